@@ -3,7 +3,6 @@ package tv.tiercast.core.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,30 +27,39 @@ class PlannerBenchmark {
     private final Crowd crowd = new Crowd(lineup, 1);
 
     @Test
-    void time() {
-        for (int size : new int[] {667, 2500, 10_000}) {
-            List<TestSite> sites = IntStream.range(0, VIEWERS / size)
-                    .mapToObj(site -> crowd.site(site, size))
-                    .toList();
+    void cuts() {
+        for (int size : new int[] {667, 5000}) {
+            List<TestSite> sites = sitesOf(size);
             long[] needKbps = sites.stream().mapToLong(TestSite::needKbps).toArray();
-            for (int percent : new int[] {30, 70}) {
-                measure(size + " viewers, cut to " + percent + "%", sites, 1_500_000 / size, false, site -> {
+            for (int percent : new int[] {30, 3}) {
+                String name = size + " viewers, cut to " + percent + "%";
+                Function<TestSite, Work> firstPlan = site -> {
                     site.planner = new SitePlanner();
-                    site.plan(Work.NONE);
                     return Work.of(Budgets.of(needKbps[site.ledger.site()] * percent / 100));
+                };
+                measure(name, sites, 3_000_000 / size, false, site -> {
+                    Work cut = firstPlan.apply(site);
+                    site.plan(Work.NONE);
+                    return cut;
                 });
-            }
-            if (size == 667) {
-                measureRoutine(sites);
-                sites.forEach(site -> site.budget(needKbps[site.ledger.site()] / 2));
-                measure(
-                        "channel change at half of need",
-                        sites,
-                        60_000,
-                        true,
-                        site -> Work.of(List.of(crowd.zap(site))));
+                measure("  as a new leader's first plan", sites, 3_000_000 / size, false, firstPlan);
+                measureApplying(sites, firstPlan);
             }
         }
+    }
+
+    @Test
+    void steadyState() {
+        List<TestSite> sites = sitesOf(667);
+        measureRoutine(sites);
+        long[] needKbps = sites.stream().mapToLong(TestSite::needKbps).toArray();
+        sites.forEach(site -> site.budget(needKbps[site.ledger.site()] / 2));
+        measure("channel change at half of need", sites, 60_000, true, site -> Work.of(List.of(crowd.zap(site))));
+        sites.forEach(site -> {
+            site.budget(100 * needKbps[site.ledger.site()]);
+            site.run(15_000);
+        });
+        measure("channel change after recovery", sites, 60_000, true, site -> Work.of(List.of(crowd.zap(site))));
     }
 
     @Test
@@ -60,7 +68,7 @@ class PlannerBenchmark {
         for (int size : new int[] {50, 200, 667, 5000}) {
             int plans = size < 1000 ? 300 : 40;
             int[] worse = new int[2];
-            long[][] nanos = new long[3][plans];
+            List<Timings> timings = List.of(new Timings(), new Timings(), new Timings());
             for (int i = 0; i < plans; i++) {
                 Judge judge = new Judge(lineup, crowd.viewers(size));
                 Offline site = Offline.of(lineup, judge.audience());
@@ -71,9 +79,9 @@ class PlannerBenchmark {
                         knapsack -> knapsack.solve(budgetKbps, 0, Long.MAX_VALUE));
                 double[] bar = judge.penalty(site.optimum(budgetKbps - budgetKbps / 100)::kbps);
                 for (int planner = 0; planner < planners.size(); planner++) {
-                    long start = System.nanoTime();
+                    timings.get(planner).start();
                     int[] items = planners.get(planner).apply(site.knapsack());
-                    nanos[planner][i] = System.nanoTime() - start;
+                    timings.get(planner).stop();
                     if (Judge.compare(judge.penalty(site.planOf(items)::kbps), bar) > 0) {
                         assertThat(planner).as("the exact planner").isLessThan(2);
                         worse[planner]++;
@@ -81,10 +89,16 @@ class PlannerBenchmark {
                 }
             }
             System.out.printf("%7d %6d  %d, %d%n", size, plans, worse[0], worse[1]);
-            print("  greedy", nanos[0]);
-            print("  greedy with search", nanos[1]);
-            print("  exact", nanos[2]);
+            timings.get(0).print("  greedy");
+            timings.get(1).print("  greedy with search");
+            timings.get(2).print("  exact");
         }
+    }
+
+    private List<TestSite> sitesOf(int size) {
+        return IntStream.range(0, VIEWERS / size)
+                .mapToObj(site -> crowd.site(site, size))
+                .toList();
     }
 
     private void measureRoutine(List<TestSite> sites) {
@@ -122,34 +136,46 @@ class PlannerBenchmark {
         return Work.of(joins);
     }
 
-    /** The first of two rounds warms the compiler up. */
+    /** As many rounds again go first, to warm the compiler up. */
     private static void measure(
             String name, List<TestSite> sites, int calls, boolean apply, Function<TestSite, Work> work) {
         int rounds = Math.max(1, calls / sites.size());
-        long[] nanos = new long[rounds * sites.size()];
+        Timings timings = new Timings();
         for (int round = -rounds; round < rounds; round++) {
+            timings = round == 0 ? new Timings() : timings;
             List<Work> works = sites.stream().map(work).toList();
             for (int i = 0; i < sites.size(); i++) {
-                Ledger ledger = sites.get(i).ledger;
-                long start = System.nanoTime();
+                timings.start();
                 SiteRecord.Builder planned = sites.get(i).plan(works.get(i));
                 SiteRecord record = planned == null ? null : planned.build();
-                nanos[Math.floorMod(round, rounds) * sites.size() + i] = System.nanoTime() - start;
-                if (record != null && apply) {
-                    ledger.apply(record);
-                } else if (record != null) {
-                    ledger.check(List.of(record));
+                timings.stop();
+                if (record != null) {
+                    timings.decided(record);
+                    if (apply) {
+                        sites.get(i).ledger.apply(record);
+                    }
                 }
                 sites.get(i).records.clear();
             }
         }
-        print(name, nanos);
+        timings.print(name);
     }
 
-    private static void print(String name, long[] nanos) {
-        Arrays.sort(nanos);
-        System.out.printf(
-                "%-36s p50 %,9.1f us   p99 %,9.1f us%n",
-                name, nanos[nanos.length / 2] / 1e3, nanos[nanos.length * 99 / 100] / 1e3);
+    private static void measureApplying(List<TestSite> sites, Function<TestSite, Work> work) {
+        List<SiteRecord> records =
+                sites.stream().map(site -> site.plan(work.apply(site)).build()).toList();
+        Timings timings = new Timings();
+        for (int round = -10; round < 10; round++) {
+            timings = round == 0 ? new Timings() : timings;
+            List<Ledger> copies = sites.stream()
+                    .map(site -> Ledger.fromSnapshot(site.ledger.snapshot()))
+                    .toList();
+            for (int i = 0; i < copies.size(); i++) {
+                timings.start();
+                copies.get(i).apply(records.get(i));
+                timings.stop();
+            }
+        }
+        timings.print("  checked and applied");
     }
 }
