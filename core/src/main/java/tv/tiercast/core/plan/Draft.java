@@ -172,9 +172,11 @@ final class Draft {
     /** The channel's tiers that have members. */
     int openTiers(Ladder ladder) {
         Tally tally = tallies.get(ladder.number());
-        if (tally != null) {
-            return tally.openTiers(ladder);
-        }
+        return tally == null ? ledgerTiers(ladder) : tally.openTiers(ladder);
+    }
+
+    /** The channel's tiers that had members before this draft. */
+    int ledgerTiers(Ladder ladder) {
         int tiers = 0;
         Groups groups = ledger.groups();
         for (int group = groups.first(ladder.number()); group != Ledger.NONE; group = groups.next(group)) {

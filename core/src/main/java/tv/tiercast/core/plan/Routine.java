@@ -9,8 +9,8 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /**
  * Planning while the budget does not bind: each viewer concerned takes an open group that puts it at goal, or opens the
- * cheapest that does. Nobody else is looked at, unless the channel then has too many groups, or viewers are still low from
- * a shortage.
+ * cheapest that does. Nobody else is looked at, unless the channel then has too many groups, or its groups change while
+ * viewers are still low from a shortage.
  */
 final class Routine {
     private Routine() {}
@@ -54,7 +54,7 @@ final class Routine {
      */
     private static void serveThoseLeftLow(Draft draft, int channel) {
         Ladder ladder = draft.lineup.ladder(channel);
-        if (ladder != null && draft.ledger.lowered() > 0) {
+        if (ladder != null && draft.ledger.lowered() > 0 && draft.openTiers(ladder) != draft.ledgerTiers(ladder)) {
             List.copyOf(draft.roster(ladder).seats).forEach(seat -> serve(draft, seat));
         }
     }
