@@ -2,6 +2,7 @@ package tv.tiercast.core.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A ledger's groups, each a (channel, kbps) with at least one member. A group's id is good until the
@@ -46,8 +47,15 @@ public final class Groups {
 
     /** The watched channels, in rising order. */
     public int[] channels() {
-        int[] channels = firstOfChannel.keySet().toIntArray();
-        Arrays.sort(channels);
+        BitSet watched = new BitSet();
+        for (int group = 0; group < limit; group++) {
+            watched.set(channel(group));
+        }
+        int[] channels = new int[firstOfChannel.size()];
+        for (int i = 0, channel = 0; i < channels.length; i++) {
+            channel = watched.nextSetBit(channel + 1);
+            channels[i] = channel;
+        }
         return channels;
     }
 
@@ -179,6 +187,10 @@ public final class Groups {
         } else {
             firstOfChannel.remove(channel);
         }
+    }
+
+    int prefetch() {
+        return Prefetch.of(rows) + Prefetch.of(addresses);
     }
 
     int[] copyRates() {

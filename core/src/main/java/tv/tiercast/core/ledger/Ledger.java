@@ -32,6 +32,7 @@ public final class Ledger {
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
     private long configVersion;
+    private int unusedSum;
 
     /** An empty ledger at version 0, with a budget of nothing. */
     public Ledger(int site) {
@@ -86,11 +87,11 @@ public final class Ledger {
         }
     }
 
-    /** The load after these records, which are neither checked nor applied. */
+    /** The load after these records, which are neither checked nor applied. None may name a viewer twice. */
     public long loadAfter(Iterable<SiteRecord> records) {
         Preview preview = new Preview(this, 4);
         for (SiteRecord record : records) {
-            record.getChangesList().forEach(preview::add);
+            preview.add(record, slotsOf(record));
         }
         return preview.loadKbps();
     }
@@ -110,6 +111,11 @@ public final class Ledger {
                 .setConfigVersion(configVersion)
                 .addAllDeviceNames(deviceNames);
         return new LedgerImage(header.build(), members, groups);
+    }
+
+    /** Brings the ledger into the processor's cache, for work on many of its viewers. */
+    public void prefetch() {
+        unusedSum += members.prefetch() + groups.prefetch();
     }
 
     public int site() {
@@ -238,6 +244,18 @@ public final class Ledger {
 
     public String deviceName(int deviceIndex) {
         return deviceNames.get(deviceIndex);
+    }
+
+    /** The slot of each change's viewer. In one tight loop the cache misses overlap. */
+    int[] slotsOf(SiteRecord record) {
+        int[] slots = new int[record.getChangesCount()];
+        if (slots.length > size() / 16) {
+            prefetch();
+        }
+        for (int i = 0; i < slots.length; i++) {
+            slots[i] = slotOf(record.getChanges(i).getViewer());
+        }
+        return slots;
     }
 
     private void applyChecked(SiteRecord record) {

@@ -1,6 +1,5 @@
 package tv.tiercast.core.ledger;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -21,7 +20,7 @@ final class Members {
     static final int INTS = 4;
 
     private final Groups groups;
-    private final Long2IntOpenHashMap slots = new Long2IntOpenHashMap();
+    private final ViewerIndex slots = new ViewerIndex();
     private long[] longs = new long[8 * LONGS];
     private int[] ints = new int[8 * INTS];
     private int parked;
@@ -87,7 +86,11 @@ final class Members {
     }
 
     void place(int slot, int channel, int kbps, long address, int traits, long number, long requestKey) {
-        unlink(slot);
+        int former = intAt(slot, GROUP);
+        int formerRank = rankOf(intAt(slot, TRAITS));
+        if (former != NONE) {
+            unlink(slot);
+        }
         int group = groups.enter(channel, kbps, address, rankOf(traits));
         longs[slot * LONGS + NUMBER] = number;
         longs[slot * LONGS + REQUEST_KEY] = requestKey;
@@ -96,11 +99,16 @@ final class Members {
         connect(group, slot, groups.firstMember(group));
         connect(group, NONE, slot);
         count(slot, 1);
+        // Last, so that a channel's only viewer changes tier without the channel leaving the index and entering again.
+        if (former != NONE) {
+            groups.leave(former, formerRank);
+        }
     }
 
     /** The last slot's viewer takes over the freed slot. */
     void remove(int slot) {
         unlink(slot);
+        groups.leave(intAt(slot, GROUP), rankOf(intAt(slot, TRAITS)));
         slots.remove(longAt(slot, VIEWER));
         int last = size();
         if (slot != last) {
@@ -112,6 +120,10 @@ final class Members {
         }
     }
 
+    int prefetch() {
+        return slots.prefetch() + Prefetch.of(ints) + Prefetch.of(longs);
+    }
+
     long[] copyLongs() {
         return Arrays.copyOf(longs, size() * LONGS);
     }
@@ -121,12 +133,8 @@ final class Members {
     }
 
     private void unlink(int slot) {
-        int group = intAt(slot, GROUP);
-        if (group != NONE) {
-            count(slot, -1);
-            connect(group, intAt(slot, PREVIOUS), intAt(slot, NEXT));
-            groups.leave(group, rankOf(intAt(slot, TRAITS)));
-        }
+        count(slot, -1);
+        connect(intAt(slot, GROUP), intAt(slot, PREVIOUS), intAt(slot, NEXT));
     }
 
     private void count(int slot, int step) {

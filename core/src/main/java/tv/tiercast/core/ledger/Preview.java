@@ -1,22 +1,35 @@
 package tv.tiercast.core.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.SiteRecord;
 
-/** The load that a ledger would have after some changes, worked out without touching it. */
+/** The load that a ledger would have after some records, worked out without touching it. */
 final class Preview {
-    private static final long ABSENT = 0;
+    private static final int NONE = Ledger.NONE;
+    private static final int UNCHANGED = -2;
 
     private final Ledger ledger;
-    private final Long2LongOpenHashMap groupOfViewer;
-    private final Long2IntOpenHashMap membersOfGroup;
+    private final Groups groups;
+
+    /** Ids, from the ledger's limit on, for the groups that it does not have. */
+    private final Long2IntOpenHashMap newGroups;
+
+    /** The group of each viewer that a record before the latest one changed. */
+    private final Long2IntOpenHashMap moved = new Long2IntOpenHashMap(0);
+
+    /** For each group id, the members that it has gained. */
+    private int[] gained = IntArrays.EMPTY_ARRAY;
+
+    private int[] kbpsOfNewGroup = IntArrays.EMPTY_ARRAY;
+    private SiteRecord latest = SiteRecord.getDefaultInstance();
     private long loadKbps;
 
     Preview(Ledger ledger, int expectedChanges) {
         this.ledger = ledger;
-        this.groupOfViewer = new Long2LongOpenHashMap(expectedChanges);
-        this.membersOfGroup = new Long2IntOpenHashMap(2 * expectedChanges);
+        this.groups = ledger.groups();
+        this.newGroups = new Long2IntOpenHashMap(Math.min(expectedChanges, groups.limit()));
         this.loadKbps = ledger.loadKbps();
     }
 
@@ -24,42 +37,62 @@ final class Preview {
         return loadKbps;
     }
 
-    boolean contains(long viewer) {
-        return groupOf(viewer) != ABSENT;
+    /** Whether the viewer is in the site after the records so far. {@code slot} is its slot in the ledger. */
+    boolean contains(long viewer, int slot) {
+        noteMoves();
+        return groupOf(viewer, slot) != NONE;
     }
 
-    void add(Change change) {
-        long from = groupOf(change.getViewer());
-        long to = change.getGone() ? ABSENT : key(change.getChannel(), change.getKbps());
-        groupOfViewer.put(change.getViewer(), to);
-        if (from != ABSENT && count(from, -1) == 0) {
-            loadKbps -= (int) from;
+    /** Takes a record that names no viewer twice, with its viewers' {@link Ledger#slotsOf slots}. */
+    void add(SiteRecord record, int[] slots) {
+        noteMoves();
+        gained = IntArrays.ensureCapacity(gained, groups.limit() + newGroups.size() + slots.length);
+        kbpsOfNewGroup = IntArrays.ensureCapacity(kbpsOfNewGroup, newGroups.size() + slots.length);
+        for (int i = 0; i < slots.length; i++) {
+            Change change = record.getChanges(i);
+            count(groupOf(change.getViewer(), slots[i]), -1);
+            count(groupAfter(change), 1);
         }
-        if (to != ABSENT && count(to, 1) == 1) {
-            loadKbps += (int) to;
-        }
+        latest = record;
     }
 
-    private long groupOf(long viewer) {
-        long changed = groupOfViewer.getOrDefault(viewer, -1);
-        if (changed != -1) {
-            return changed;
+    /** Put off until another record follows, which is rare. */
+    private void noteMoves() {
+        for (int i = 0; i < latest.getChangesCount(); i++) {
+            moved.put(latest.getChanges(i).getViewer(), groupAfter(latest.getChanges(i)));
         }
-        int slot = ledger.slotOf(viewer);
-        return slot == Ledger.NONE ? ABSENT : key(ledger.channel(slot), ledger.kbps(slot));
+        latest = SiteRecord.getDefaultInstance();
     }
 
-    private int count(long key, int step) {
-        int members = membersOfGroup.getOrDefault(key, -1);
-        if (members < 0) {
-            int group = ledger.groups().find((int) (key >>> 32), (int) key);
-            members = group == Ledger.NONE ? 0 : ledger.groups().members(group);
-        }
-        membersOfGroup.put(key, members + step);
-        return members + step;
+    private int groupOf(long viewer, int slot) {
+        int group = moved.isEmpty() ? UNCHANGED : moved.getOrDefault(viewer, UNCHANGED);
+        return group != UNCHANGED ? group : slot == NONE ? NONE : ledger.group(slot);
     }
 
-    private static long key(int channel, int kbps) {
-        return (long) channel << 32 | Integer.toUnsignedLong(kbps);
+    private int groupAfter(Change change) {
+        if (change.getGone()) {
+            return NONE;
+        }
+        int group = groups.find(change.getChannel(), change.getKbps());
+        if (group != NONE) {
+            return group;
+        }
+        long key = (long) change.getChannel() << 32 | Integer.toUnsignedLong(change.getKbps());
+        int index = newGroups.getOrDefault(key, newGroups.size());
+        if (index == newGroups.size()) {
+            newGroups.put(key, index);
+            kbpsOfNewGroup[index] = change.getKbps();
+        }
+        return groups.limit() + index;
+    }
+
+    private void count(int group, int step) {
+        if (group != NONE) {
+            boolean isNew = group >= groups.limit();
+            int before = gained[group] + (isNew ? 0 : groups.members(group));
+            long kbps = isNew ? kbpsOfNewGroup[group - groups.limit()] : groups.kbps(group);
+            gained[group] += step;
+            loadKbps += kbps * (Integer.signum(before + step) - Integer.signum(before));
+        }
     }
 }

@@ -2,7 +2,7 @@ package tv.tiercast.core.ledger;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.RejectedRecordException.Kind;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -13,15 +13,18 @@ final class RecordCheck {
     private RecordCheck() {}
 
     static void check(Ledger ledger, SiteRecord record) {
-        checkForm(ledger, ledger.version(), record, ledger::contains);
+        int[] slots = ledger.slotsOf(record);
+        checkForm(ledger, ledger.version(), record, slots, null);
         long budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : ledger.budgetKbps();
         // Most records fit even if each change opens a group and none closes one.
         long mostKbps = ledger.loadKbps();
-        for (int i = 0; i < record.getChangesCount(); i++) {
+        for (int i = 0; i < slots.length && mostKbps <= budgetKbps; i++) {
             mostKbps += record.getChanges(i).getKbps();
         }
         if (mostKbps > budgetKbps) {
-            checkLoad(ledger.site(), record.getVersion(), ledger.loadAfter(List.of(record)), budgetKbps);
+            Preview preview = new Preview(ledger, slots.length);
+            preview.add(record, slots);
+            checkLoad(ledger.site(), record.getVersion(), preview.loadKbps(), budgetKbps);
         }
     }
 
@@ -30,8 +33,9 @@ final class RecordCheck {
         long version = ledger.version();
         long budgetKbps = ledger.budgetKbps();
         for (SiteRecord record : records) {
-            checkForm(ledger, version++, record, preview::contains);
-            record.getChangesList().forEach(preview::add);
+            int[] slots = ledger.slotsOf(record);
+            checkForm(ledger, version++, record, slots, preview);
+            preview.add(record, slots);
             budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps;
             checkLoad(ledger.site(), version, preview.loadKbps(), budgetKbps);
         }
@@ -76,7 +80,9 @@ final class RecordCheck {
         return new RejectedRecordException(Kind.MALFORMED, site, detail);
     }
 
-    private static void checkForm(Ledger ledger, long version, SiteRecord record, LongPredicate admitted) {
+    /** {@code earlier} has the records between the ledger and this one, if there may be any. */
+    private static void checkForm(
+            Ledger ledger, long version, SiteRecord record, int[] slots, @Nullable Preview earlier) {
         int site = ledger.site();
         if (record.getSite() != site) {
             throw malformed(site, "the record is for site " + record.getSite());
@@ -85,20 +91,38 @@ final class RecordCheck {
             throw new RejectedRecordException(
                     Kind.WRONG_VERSION, site, "record " + record.getVersion() + " does not follow version " + version);
         }
-        LongOpenHashSet seen = record.getChangesCount() > 1 ? new LongOpenHashSet(record.getChangesCount()) : null;
-        for (int i = 0; i < record.getChangesCount(); i++) {
+        if (slots.length > 1) {
+            checkDistinct(ledger, record, slots);
+        }
+        for (int i = 0; i < slots.length; i++) {
             Change change = record.getChanges(i);
-            if (seen != null && !seen.add(change.getViewer())) {
-                throw malformed(site, "viewer " + change.getViewer() + " appears twice in one record");
-            }
             if (change.getGone()) {
                 continue;
             }
             if (!isGroup(change.getChannel(), change.getKbps())) {
                 throw malformed(site, "viewer " + change.getViewer() + " is put in an impossible group");
             }
-            if (!Priorities.isValid(change.getPriority()) && !admitted.test(change.getViewer())) {
+            if (!Priorities.isValid(change.getPriority())
+                    && (earlier == null ? slots[i] == Ledger.NONE : !earlier.contains(change.getViewer(), slots[i]))) {
                 throw malformed(site, "viewer " + change.getViewer() + " is new but has no priority");
+            }
+        }
+    }
+
+    private static void checkDistinct(Ledger ledger, SiteRecord record, int[] slots) {
+        long[] seenSlots = new long[ledger.size() / Long.SIZE + 1];
+        LongOpenHashSet newcomers = new LongOpenHashSet(0);
+        for (int i = 0; i < slots.length; i++) {
+            boolean first;
+            if (slots[i] == Ledger.NONE) {
+                first = newcomers.add(record.getChanges(i).getViewer());
+            } else {
+                first = (seenSlots[slots[i] / Long.SIZE] & 1L << slots[i]) == 0;
+                seenSlots[slots[i] / Long.SIZE] |= 1L << slots[i];
+            }
+            if (!first) {
+                throw malformed(
+                        ledger.site(), "viewer " + record.getChanges(i).getViewer() + " appears twice in one record");
             }
         }
     }

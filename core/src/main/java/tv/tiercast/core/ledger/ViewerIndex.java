@@ -1,0 +1,13 @@
+package tv.tiercast.core.ledger;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/** A number for each of a site's viewers. */
+public final class ViewerIndex extends Long2IntOpenHashMap {
+    private static final long serialVersionUID = 1;
+
+    /** Before many look-ups; see {@link Prefetch}. */
+    public int prefetch() {
+        return Prefetch.of(key) + Prefetch.of(value);
+    }
+}
