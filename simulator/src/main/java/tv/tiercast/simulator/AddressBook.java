@@ -19,15 +19,11 @@ final class AddressBook {
     }
 
     void add(SimListener listener) {
-        SimListener old = listeners.get(listener.address());
-        refuseIf(old != null && old.isOpen(), listener.address());
-        listeners.put(listener.address(), listener);
+        claim(listeners, listener.address(), listener);
     }
 
     void add(SimPort port) {
-        SimPort old = ports.get(port.socketAddress());
-        refuseIf(old != null && old.isOpen(), port.address());
-        ports.put(port.socketAddress(), port);
+        claim(ports, port.socketAddress(), port);
     }
 
     @Nullable
@@ -40,9 +36,11 @@ final class AddressBook {
         return ports.get(address);
     }
 
-    private static void refuseIf(boolean taken, Address address) {
-        if (taken) {
-            throw new OperationFailedException("Cannot listen on " + address + ": the address is in use");
+    private static <K, S extends SimSocket> void claim(Map<K, S> sockets, K key, S socket) {
+        S old = sockets.get(key);
+        if (old != null && old.isOpen()) {
+            throw new OperationFailedException("Cannot listen on " + socket.address() + ": the address is in use");
         }
+        sockets.put(key, socket);
     }
 }

@@ -7,39 +7,17 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 
 /** A listening socket. */
-final class SimListener implements Network.Listener {
-    private final SimProcess process;
-    private final Address address;
+final class SimListener extends SimSocket implements Network.Listener {
     private final Supplier<Loop> loops;
     private final LinkHandler handler;
-    private boolean closed;
 
     SimListener(SimProcess process, Address address, Supplier<Loop> loops, LinkHandler handler) {
-        this.process = process;
-        this.address = address;
+        super(process, address);
         this.loops = loops;
         this.handler = handler;
     }
 
-    @Override
-    public Address address() {
-        return address;
-    }
-
-    @Override
-    public void close() {
-        closed = true;
-    }
-
-    boolean isOpen() {
-        return !closed && process.isAlive();
-    }
-
-    SimProcess process() {
-        return process;
-    }
-
     SimLink.End accept() {
-        return new SimLink.End(process, (SimLoop) loops.get(), handler);
+        return new SimLink.End(process(), (SimLoop) loops.get(), handler);
     }
 }

@@ -7,18 +7,15 @@ import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Network;
 
 /** A UDP port. Like a real one, it drops what overflows its buffer and reuses the array that it hands out. */
-final class SimPort implements DatagramPort {
+final class SimPort extends SimSocket implements DatagramPort {
     private static final int BUFFERED_DATAGRAMS = 8_192;
 
-    private final SimProcess process;
     private final SimNetwork network;
     private final Timeline timeline;
-    private final Address address;
     private final InetSocketAddress socketAddress;
     private final SimLoop loop;
     private final Network.DatagramHandler handler;
     private final byte[] received = new byte[Network.MAX_DATAGRAM_BYTES];
-    private boolean closed;
 
     SimPort(
             SimProcess process,
@@ -27,10 +24,9 @@ final class SimPort implements DatagramPort {
             Address address,
             SimLoop loop,
             Network.DatagramHandler handler) {
-        this.process = process;
+        super(process, address);
         this.network = network;
         this.timeline = timeline;
-        this.address = address;
         this.socketAddress = address.resolve();
         this.loop = loop;
         this.handler = handler;
@@ -47,34 +43,16 @@ final class SimPort implements DatagramPort {
         });
     }
 
-    @Override
-    public Address address() {
-        return address;
-    }
-
-    @Override
-    public void close() {
-        closed = true;
-    }
-
     void receive(InetSocketAddress from, byte[] data) {
         if (loop.backlog() < BUFFERED_DATAGRAMS) {
             loop.deliver(this, () -> {
-                if (!closed) {
+                if (isOpen()) {
                     int length = Math.min(data.length, received.length);
                     System.arraycopy(data, 0, received, 0, length);
                     handler.onDatagram(from, received, length);
                 }
             });
         }
-    }
-
-    boolean isOpen() {
-        return !closed && process.isAlive();
-    }
-
-    Machine machine() {
-        return process.machine();
     }
 
     InetSocketAddress socketAddress() {

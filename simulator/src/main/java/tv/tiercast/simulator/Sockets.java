@@ -41,7 +41,7 @@ final class Sockets implements Network {
         SimListener known = network.addresses().listener(address);
         long roundTripNanos = 200_000;
         if (known != null) {
-            Machine target = known.process().machine();
+            Machine target = known.machine();
             roundTripNanos = network.route(process.machine(), target).drawDelayNanos()
                     + network.route(target, process.machine()).drawDelayNanos();
         }
@@ -61,7 +61,7 @@ final class Sockets implements Network {
     }
 
     private boolean answers(SimListener listener) {
-        Machine target = listener.process().machine();
+        Machine target = listener.machine();
         return !network.route(process.machine(), target).isBlocked()
                 && !network.route(target, process.machine()).isBlocked()
                 && (!listener.isOpen() || listener.process().isAwake());
