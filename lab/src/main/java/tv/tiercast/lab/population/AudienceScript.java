@@ -50,10 +50,10 @@ public final class AudienceScript<V> {
     public void schedule(Event event) {
         if (event.action() instanceof Action.Tune tune) {
             stage.at(event.atS(), () -> tune(event, tune));
-        } else if (event.action() instanceof Action.Arrive arrive) {
-            stage.at(event.atS(), () -> arrive(event, arrive));
-        } else if (event.action() instanceof Action.Depart depart) {
-            stage.at(event.atS(), () -> depart(event, depart));
+        } else if (event.action() instanceof Action.Flow flow) {
+            stage.at(
+                    event.atS(),
+                    flow.way() == Action.Flow.Way.ARRIVE ? () -> arrive(event, flow) : () -> depart(event, flow));
         }
     }
 
@@ -68,7 +68,7 @@ public final class AudienceScript<V> {
         }
     }
 
-    private void arrive(Event event, Action.Arrive arrive) {
+    private void arrive(Event event, Action.Flow arrive) {
         for (long left = Math.round(arrive.share() * stage.viewers().count()); left > 0; left--) {
             double atS = spread(event, arrive.overS());
             stage.at(atS, () -> {
@@ -80,7 +80,7 @@ public final class AudienceScript<V> {
         }
     }
 
-    private void depart(Event event, Action.Depart depart) {
+    private void depart(Event event, Action.Flow depart) {
         Predicate<V> eligible = viewer -> (depart.priority() == null || depart.priority() == stage.priority(viewer))
                 && (depart.channel() == Action.ANY_CHANNEL || depart.channel() == stage.channel(viewer));
         for (V viewer : pick(depart.share(), eligible)) {

@@ -7,7 +7,7 @@ import tv.tiercast.runtime.SiteSet;
 
 /** What an {@link Event} does. A new kind is a record here and a case in {@link EventReader}. */
 public sealed interface Action {
-    /** For a channel number: drawn by popularity, or, for {@link Depart}, whichever a viewer is on. */
+    /** For a channel number: drawn by popularity, or, for those who depart, whichever a viewer is on. */
     int ANY_CHANNEL = 0;
 
     sealed interface OnSites extends Action {
@@ -62,29 +62,25 @@ public sealed interface Action {
         }
     }
 
-    /** The audience grows by a share. With no priority, the newcomers have the scenario's mix. */
-    record Arrive(
+    /**
+     * The audience grows or shrinks by a share. A priority or a channel is the newcomers', or narrows who may leave.
+     * With no priority, newcomers have the scenario's mix.
+     */
+    record Flow(
             SiteSet sites,
+            Way way,
             double share,
             double overS,
             @Nullable Priority priority,
             int channel) implements OnSites {
-        @Override
-        public Arrive at(SiteSet others) {
-            return new Arrive(others, share, overS, priority, channel);
+        public enum Way {
+            ARRIVE,
+            DEPART
         }
-    }
 
-    /** The audience shrinks by a share. A priority or a channel narrows who may leave. */
-    record Depart(
-            SiteSet sites,
-            double share,
-            double overS,
-            @Nullable Priority priority,
-            int channel) implements OnSites {
         @Override
-        public Depart at(SiteSet others) {
-            return new Depart(others, share, overS, priority, channel);
+        public Flow at(SiteSet others) {
+            return new Flow(others, way, share, overS, priority, channel);
         }
     }
 

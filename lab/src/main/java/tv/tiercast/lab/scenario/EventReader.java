@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
+import tv.tiercast.lab.scenario.Action.Flow.Way;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -42,8 +43,8 @@ final class EventReader {
         kind("budget", EventReader::budget, "sites", "to_mbps", "to_share_of_need", "by");
         kind("last_mile", this::lastMile, "sites", "devices", "scale", "loss_percent");
         kind("tune", this::tune, "sites", "share", "channel", "over_s");
-        kind("arrive", this::arrive, "sites", "share", "over_s", "priority", "channel");
-        kind("depart", this::depart, "sites", "share", "over_s", "priority", "channel");
+        kind("arrive", event -> flow(event, Way.ARRIVE, 100), "sites", "share", "over_s", "priority", "channel");
+        kind("depart", event -> flow(event, Way.DEPART, 1), "sites", "share", "over_s", "priority", "channel");
         kind("delay_reports", EventReader::delayReports, "sites", "by_s");
         kind("kill", this::kill, "node", "disk");
         kind("pause", event -> new Action.Pause(node(event)), "node");
@@ -107,14 +108,9 @@ final class EventReader {
         return new Action.Tune(sites(event), event.number("share", 1, 0, 1), channel(event), overS(event));
     }
 
-    private Action arrive(YamlMap event) {
-        double share = event.require("share").number(0, 100);
-        return new Action.Arrive(sites(event), share, overS(event), priority(event), channel(event));
-    }
-
-    private Action depart(YamlMap event) {
-        double share = event.require("share").number(0, 1);
-        return new Action.Depart(sites(event), share, overS(event), priority(event), channel(event));
+    private Action flow(YamlMap event, Way way, double mostShare) {
+        double share = event.require("share").number(0, mostShare);
+        return new Action.Flow(sites(event), way, share, overS(event), priority(event), channel(event));
     }
 
     private static Action delayReports(YamlMap event) {
