@@ -23,12 +23,14 @@ public final class Conductor {
     private static final long MOST_SETTLING_US = 30_000_000;
     private static final long LOOK_MS = 100;
 
+    /** Whether every declaration got an answer, and for how many sites the controllers gave no ledger. */
+    public record Ending(boolean allDeclared, int unreadLedgers) {}
+
     private final Scenario scenario;
     private final Stage stage;
     private final OperatorSeat seat;
     private final RunLog log;
     private final LeaderWatch watch;
-    private volatile BooleanSupplier declared = () -> false;
 
     public Conductor(Scenario scenario, NetworkConfig network, int shards, Stage stage, OperatorSeat seat, RunLog log) {
         this.scenario = scenario;
@@ -59,15 +61,14 @@ public final class Conductor {
      * Plays the scenario from {@code startUs}.
      *
      * @param quiet whether no viewer's request is still unsettled
-     * @return completes on the loop, once the history is whole, with the number of ledgers that could not be read
+     * @return completes on the loop, once the history is whole
      */
-    public CompletableFuture<Integer> play(long startUs, Map<Integer, Long> needKbps, BooleanSupplier quiet) {
+    public CompletableFuture<Ending> play(long startUs, Map<Integer, Long> needKbps, BooleanSupplier quiet) {
         long endUs = startUs + Math.round(scenario.durationS() * 1e6);
         log.write(RunEvent.newBuilder()
                 .setWindow(Window.newBuilder().setStartUs(startUs).setEndUs(endUs)));
         DeclarationPlayer declarations = new DeclarationPlayer(scenario, needKbps, seat, log);
         declarations.play(startUs);
-        declared = declarations::settled;
         FaultPlayer faults = new FaultPlayer(scenario, stage, watch.leaderOfSite(), log);
         faults.play(startUs);
 
@@ -79,12 +80,8 @@ public final class Conductor {
                         endUs + MOST_SETTLING_US,
                         settled));
         return settled.thenCompose(none -> LedgerReader.readAll(scenario.allSites(), seat, log))
-                .whenComplete((unread, failure) -> watch.stop());
-    }
-
-    /** Once {@link #play} has completed: whether every declaration got an answer. */
-    public boolean allDeclared() {
-        return declared.getAsBoolean();
+                .thenApply(unread -> new Ending(declarations.settled(), unread))
+                .whenComplete((ending, failure) -> watch.stop());
     }
 
     private void await(BooleanSupplier condition, long deadlineUs, CompletableFuture<Void> then) {

@@ -6,8 +6,8 @@ import tv.tiercast.lab.conduct.FaultPlayer;
 import tv.tiercast.lab.conduct.Leaders;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.lab.conduct.Stage;
+import tv.tiercast.lab.fleet.Machines;
 import tv.tiercast.lab.scenario.Scenario;
-import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -18,6 +18,7 @@ import tv.tiercast.runtime.Redialer;
 /**
  * On a machine that is not the runner: plays its own copy of the scenario's faults on its own processes and wires,
  * from the start that the {@link Timekeeper} names. The quickest exchange gives the offset between the two clocks.
+ * A run starts only once all its machines follow it, so a runner that has started before then is an earlier run's.
  */
 final class FaultCue implements LinkHandler {
     private static final long ASK_MS = 100;
@@ -25,6 +26,7 @@ final class FaultCue implements LinkHandler {
 
     private final RunLog log;
     private final FaultPlayer faults;
+    private long runId = Timekeeper.NO_RUN;
     private long quickestUs = Long.MAX_VALUE;
     private long labAheadUs;
     private boolean started;
@@ -35,14 +37,16 @@ final class FaultCue implements LinkHandler {
         faults = new FaultPlayer(scenario, stage, site -> Leaders.NONE, log);
     }
 
-    static void follow(Platform platform, Address timekeeper, int machine, Scenario scenario, Stage stage) {
+    static void follow(Platform platform, Machines machines, Scenario scenario, Stage stage) {
+        int machine = machines.others().indexOf(machines.self());
         Loop loop = platform.newLoop("faults");
         FaultCue cue = new FaultCue(scenario, stage, loop);
-        Redialer dialer = new Redialer(platform.network(), timekeeper, loop, SILENCE_MS, cue);
+        Redialer dialer = new Redialer(platform.network(), machines.timekeeperAddress(), loop, SILENCE_MS, cue);
         loop.every(ASK_MS, TimeUnit.MILLISECONDS, () -> {
             Link link = dialer.link();
             if (link != null) {
                 link.send(ByteBuffer.allocate(Timekeeper.QUESTION_BYTES)
+                        .putLong(cue.runId)
                         .putInt(machine)
                         .putInt(cue.played)
                         .putLong(cue.log.nowUs())
@@ -61,9 +65,17 @@ final class FaultCue implements LinkHandler {
             return;
         }
         ByteBuffer answer = ByteBuffer.wrap(frame);
+        long runOfAnswer = answer.getLong();
         long askedUs = answer.getLong();
         long labUs = answer.getLong();
         long startUs = answer.getLong();
+        if (runOfAnswer != runId) {
+            if (started || startUs != Timekeeper.NOT_STARTED) {
+                return;
+            }
+            runId = runOfAnswer;
+            quickestUs = Long.MAX_VALUE;
+        }
         long tookUs = log.nowUs() - askedUs;
         if (tookUs <= quickestUs) {
             quickestUs = tookUs;

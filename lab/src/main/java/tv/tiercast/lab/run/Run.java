@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -21,10 +20,8 @@ import tv.tiercast.lab.audience.AudienceCoordinator;
 import tv.tiercast.lab.audience.AudienceNews;
 import tv.tiercast.lab.audience.AudienceProgress;
 import tv.tiercast.lab.conduct.Conductor;
-import tv.tiercast.lab.conduct.FaultPlayer;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.lab.fleet.Child;
-import tv.tiercast.lab.fleet.Machines;
 import tv.tiercast.lab.fleet.UsageMeter;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
@@ -46,8 +43,7 @@ public final class Run implements AutoCloseable {
     private final Testbed bed;
     private final Loop loop;
     private final AudienceNews audience = new AudienceNews();
-    private final int faults;
-    private final @Nullable Timekeeper timekeeper;
+    private final Cues cues;
     private @Nullable UsageMeter usage;
     private boolean passed;
     private boolean stopped;
@@ -62,11 +58,8 @@ public final class Run implements AutoCloseable {
         this.network = new Population(scenario).network();
         this.bed = new Testbed(plan);
         this.loop = bed.platform.newLoop("conductor");
-        this.faults = FaultPlayer.faultsOf(scenario).size();
         RunPlan.Spread spread = plan.spread();
-        this.timekeeper = spread != null && plan.isRunner() && faults > 0
-                ? Timekeeper.listen(bed.platform, spread.machines().timekeeperAddress())
-                : null;
+        this.cues = spread == null ? Cues.ONE_MACHINE : new SpreadCues(spread, scenario, bed.platform, bed.stage);
         Runtime.getRuntime().addShutdownHook(new Thread(this::onSignal));
     }
 
@@ -82,11 +75,7 @@ public final class Run implements AutoCloseable {
     public void serve() {
         bed.startNodes(network);
         List<Child> viewers = bed.startViewers();
-        if (faults > 0) {
-            Machines machines = Objects.requireNonNull(plan.spread()).machines();
-            int self = machines.others().indexOf(machines.self());
-            FaultCue.follow(bed.platform, machines.timekeeperAddress(), self, scenario, bed.stage);
-        }
+        cues.follow();
         usage = new UsageMeter(bed.children, plan.folder().path());
         narrator.say("Running %s", bed.children.all().stream().map(Child::name).toList());
         await(
@@ -142,22 +131,17 @@ public final class Run implements AutoCloseable {
         bed.startViewers();
         nextProgressUs = nowUs() + PROGRESS_EVERY_US;
         await("the first audience to join", START_LIMIT_S, audience::ready);
+        await("every machine to follow this run", START_LIMIT_S, cues::allFollow);
         if (bed.stage.copyOldDisks(scenario)) {
             awaitTime(nowUs() + PROGRESS_EVERY_US);
         }
     }
 
     private void conduct(Conductor conductor, AudienceCoordinator coordinator, RunLog log) {
-        RunPlan.Spread spread = plan.spread();
-        long untilWantedUs = spread == null ? 0 : (spread.startAtWallMs() - System.currentTimeMillis()) * 1000;
-        long startUs = nowUs() + Math.max(LEAD_US, untilWantedUs);
+        long startUs = nowUs() + Math.max(LEAD_US, cues.waitUs());
         narrator.say("Playing %s for %.0f s", scenario.name(), scenario.durationS());
-        CompletableFuture<Integer> unreadLedgers = onLoop(() -> {
-            if (timekeeper != null) {
-                timekeeper.start(startUs);
-            } else if (spread != null) {
-                conductor.noteOutsideFaults();
-            }
+        CompletableFuture<Conductor.Ending> played = onLoop(() -> {
+            cues.start(startUs, conductor);
             coordinator.start(startUs);
             return conductor.play(startUs, audience.needKbpsBySite(), audience::quiet);
         });
@@ -170,18 +154,14 @@ public final class Run implements AutoCloseable {
         meter.finish();
         usage = null;
         loop.execute(() -> log.write(RunEvent.newBuilder().setUsage(meter.usage())));
-        await("the system to settle", START_LIMIT_S, unreadLedgers::isDone);
-        if (!onLoop(conductor::allDeclared)) {
+        await("the system to settle", START_LIMIT_S, played::isDone);
+        Conductor.Ending ending = played.join();
+        if (!ending.allDeclared()) {
             throw new OperationFailedException("no controller answered some of the operator's declarations");
         }
-        if (spread != null && timekeeper != null) {
-            List<String> laggards = timekeeper.laggards(spread.machines().others(), faults);
-            if (!laggards.isEmpty()) {
-                throw new OperationFailedException("not every fault fired on " + laggards);
-            }
-        }
-        if (unreadLedgers.join() > 0) {
-            narrator.say("The controllers gave no ledger for %s", Narrator.count(unreadLedgers.join(), "site"));
+        cues.checkPlayed();
+        if (ending.unreadLedgers() > 0) {
+            narrator.say("The controllers gave no ledger for %s", Narrator.count(ending.unreadLedgers(), "site"));
         }
     }
 

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import tv.tiercast.runtime.Address;
+import tv.tiercast.lab.fleet.Machines;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -13,21 +13,30 @@ import tv.tiercast.runtime.Platform;
 
 /**
  * On the runner of a run across machines: tells each {@link FaultCue} the lab's time and when the scenario starts,
- * and learns how many faults it has played. A question is its machine's number, its count and its time; the answer
- * is that time, the lab's and the start.
+ * and learns how many faults it has played. A question is the id of the run that its machine follows, that machine's
+ * number, its count and its time; the answer is this run's id, that time, the lab's and the start.
  */
 final class Timekeeper implements LinkHandler {
+    static final long NO_RUN = 0;
     static final long NOT_STARTED = Long.MIN_VALUE;
-    static final int QUESTION_BYTES = 16;
-    static final int ANSWER_BYTES = 24;
+    static final int QUESTION_BYTES = 24;
+    static final int ANSWER_BYTES = 32;
 
+    private final List<String> machines;
+    private final long runId;
     private final Map<Integer, Integer> playedByMachine = new ConcurrentHashMap<>();
     private volatile long startUs = NOT_STARTED;
 
-    static Timekeeper listen(Platform platform, Address address) {
-        Timekeeper keeper = new Timekeeper();
+    private Timekeeper(List<String> machines, long runId) {
+        this.machines = machines;
+        this.runId = runId;
+    }
+
+    /** @param runId another for every run, and not {@link #NO_RUN} */
+    static Timekeeper listen(Platform platform, Machines machines, long runId) {
+        Timekeeper keeper = new Timekeeper(machines.others(), runId);
         Loop loop = platform.newLoop("timekeeper");
-        platform.network().listen(address, () -> loop, keeper);
+        platform.network().listen(machines.timekeeperAddress(), () -> loop, keeper);
         return keeper;
     }
 
@@ -35,8 +44,8 @@ final class Timekeeper implements LinkHandler {
         startUs = labUs;
     }
 
-    /** The machines that have not said that they played this many faults. */
-    List<String> laggards(List<String> machines, int faults) {
+    /** The machines that have not said that they follow this run and have played this many faults. */
+    List<String> laggards(int faults) {
         return machines.stream()
                 .filter(machine -> playedByMachine.getOrDefault(machines.indexOf(machine), -1) != faults)
                 .toList();
@@ -52,8 +61,14 @@ final class Timekeeper implements LinkHandler {
             return;
         }
         ByteBuffer question = ByteBuffer.wrap(frame);
-        playedByMachine.put(question.getInt(), question.getInt());
+        long followed = question.getLong();
+        int machine = question.getInt();
+        int played = question.getInt();
+        if (followed == runId) {
+            playedByMachine.put(machine, played);
+        }
         link.send(ByteBuffer.allocate(ANSWER_BYTES)
+                .putLong(runId)
                 .putLong(question.getLong())
                 .putLong(link.loop().nowNanos() / 1000)
                 .putLong(startUs)

@@ -126,7 +126,7 @@ public final class Simulation {
             coordinator.start(startUs);
             new TwistPlayer(world, fleet, chores, log).play(plot.twists(), startUs);
             log.at(endUs + 1_000, chores::onFaultsEnded);
-            CompletableFuture<Integer> played = conductor.play(
+            CompletableFuture<Conductor.Ending> played = conductor.play(
                     startUs, audience.needKbpsBySite(), () -> log.nowUs() > endUs + CALM_US && hasRecovered(chores));
             world.runFor(Duration.ofNanos((endUs - log.nowUs()) * 1_000));
             world.runUntil("the run has ended", PATIENCE.multipliedBy(4), played::isDone);
