@@ -113,6 +113,11 @@ public final class Ledger {
         return new LedgerImage(header.build(), members, groups);
     }
 
+    /** Whether {@link #prefetch} costs less than the cache misses of work on so many viewers. */
+    public boolean isWorthPrefetching(int viewers) {
+        return viewers > size() / 24;
+    }
+
     /** Brings the ledger into the processor's cache, for work on many of its viewers. */
     public void prefetch() {
         unusedSum += members.prefetch() + groups.prefetch();
@@ -249,7 +254,7 @@ public final class Ledger {
     /** The slot of each change's viewer. In one tight loop the cache misses overlap. */
     int[] slotsOf(SiteRecord record) {
         int[] slots = new int[record.getChangesCount()];
-        if (slots.length > size() / 16) {
+        if (isWorthPrefetching(slots.length)) {
             prefetch();
         }
         for (int i = 0; i < slots.length; i++) {

@@ -1,5 +1,7 @@
 package tv.tiercast.core.lineup;
 
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.core.quality.Quality;
@@ -18,6 +20,7 @@ public final class Ladder {
 
     private final ChannelConfig config;
     private final int number;
+    private final int shape;
     private final double lossEventsConstant;
     private final int[] kbps;
     private final long[] addresses;
@@ -27,6 +30,7 @@ public final class Ladder {
     Ladder(ChannelConfig config, List<DeviceConfig> devices, double lossEventsConstant) {
         this.config = config;
         this.number = config.getNumber();
+        this.shape = number;
         this.lossEventsConstant = lossEventsConstant;
         this.kbps = config.getTiersList().stream().mapToInt(TierConfig::getKbps).toArray();
         this.addresses =
@@ -47,6 +51,18 @@ public final class Ladder {
         }
     }
 
+    /** A copy that shares the tables of a ladder with equal {@link #contents}, to spare the processor's cache. */
+    Ladder(Ladder own, Ladder alike) {
+        this.config = own.config;
+        this.number = own.number;
+        this.addresses = own.addresses;
+        this.shape = alike.shape;
+        this.lossEventsConstant = alike.lossEventsConstant;
+        this.kbps = alike.kbps;
+        this.playableByDevice = alike.playableByDevice;
+        this.scores = alike.scores;
+    }
+
     /** Throws the {@link BadInputException} that a lineup of this network would for this channel. */
     public static void check(ChannelConfig channel, NetworkConfig network) {
         Ladder unused = new Ladder(
@@ -59,6 +75,11 @@ public final class Ladder {
 
     public int number() {
         return number;
+    }
+
+    /** Equal for a lineup's ladders that have the same rates and scores. It is the channel number of one of them. */
+    public int shape() {
+        return shape;
     }
 
     public String name() {
@@ -127,6 +148,11 @@ public final class Ladder {
             best = Math.max(best, score(device, Integer.numberOfTrailingZeros(rest), lossFraction));
         }
         return Math.min(best, minScore);
+    }
+
+    /** All that a plan depends on. */
+    List<?> contents() {
+        return List.of(IntList.of(kbps), IntList.of(playableByDevice), DoubleList.of(scores));
     }
 
     private static boolean canPlay(DeviceConfig device, TierConfig tier) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -22,6 +24,7 @@ public final class Lineup {
     private final @Nullable Ladder[] byNumber;
     private final Map<String, Ladder> byName = new HashMap<>();
     private final Map<String, Integer> deviceByName = new HashMap<>();
+    private final Map<Class<?>, Object> caches = new ConcurrentHashMap<>();
 
     private Lineup(NetworkConfig config) {
         this.config = config;
@@ -36,12 +39,14 @@ public final class Lineup {
                     "device " + device.getName() + " is defined twice");
         }
         List<Ladder> compiled = new ArrayList<>();
+        Map<List<?>, Ladder> byContents = new HashMap<>();
         for (ChannelConfig channel : config.getChannelsList()) {
             require(
                     channel.getNumber() >= 1 && channel.getNumber() <= Ledger.MAX_CHANNEL,
                     "channel " + channel.getName() + " needs a number from 1 to " + Ledger.MAX_CHANNEL);
-            compiled.add(new Ladder(
-                    channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant()));
+            Ladder ladder = new Ladder(
+                    channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant());
+            compiled.add(new Ladder(ladder, byContents.computeIfAbsent(ladder.contents(), contents -> ladder)));
         }
         this.ladders = List.copyOf(compiled);
         this.byNumber =
@@ -107,6 +112,12 @@ public final class Lineup {
 
     public int maxGroups() {
         return config.getPolicy().getMaxGroups();
+    }
+
+    /** This lineup's one cache of a type, made on first use. Threads share it, and it ends with the lineup. */
+    public <T> T cache(Class<T> type, Function<Lineup, T> maker) {
+        Object cache = caches.get(type);
+        return type.cast(cache != null ? cache : caches.computeIfAbsent(type, absent -> maker.apply(this)));
     }
 
     private static void checkPolicy(Policy policy) {

@@ -45,7 +45,7 @@ final class Admission {
 
     private @Nullable Reason objection(Seat seat, long extraKbps) {
         Standing standing = Objects.requireNonNull(survey.get(seat.channel));
-        int differing = standing.menu.firstDifference(standing.menu.last(), standing.penalty);
+        int differing = standing.firstDifference(standing.menu.last());
         if (differing <= Levels.LAST_PARKING && standing.shortLevel() != differing) {
             // Its device shares no tier with the others', and the channel may have no more groups.
             return Reason.UNPLAYABLE;

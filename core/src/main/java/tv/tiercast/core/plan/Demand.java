@@ -1,11 +1,12 @@
 package tv.tiercast.core.plan;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.quality.Quality;
 
-/** What each tier of a channel is worth to one kind of viewer, and how many there are. Sets of tiers are bit masks. */
+/** What each tier of a channel is worth to one kind of viewer. Sets of tiers are bit masks. Immutable. */
 final class Demand {
     static final int PARKED = -1;
 
@@ -24,15 +25,11 @@ final class Demand {
     /** The tier of an unmeasured viewer, which only a lack of budget may take from it; else empty. */
     final int pinned;
 
-    /** The budget has taken the pinned tier, which so no longer holds one of the channel's groups. */
-    boolean unpinned;
-
+    private final int options;
     private final int tolerable;
+    private final boolean requesting;
     private final long parkedPenalty;
     private final long[] penalties;
-    private int options;
-    private int viewers;
-    private int arrivals;
 
     Demand(Ladder ladder, Lineup lineup, Seat seat) {
         this.key = key(ladder, seat);
@@ -40,6 +37,7 @@ final class Demand {
         this.options = optionsOf(ladder, seat);
         this.pinned = pinnedOf(ladder, seat) & options;
         this.tolerable = options == 0 || isUnmeasured(seat) ? 0 : ladder.playable(seat.device);
+        this.requesting = seat.request != null;
         double loss = seat.lossPpm / 1e6;
         double goal = ladder.goal(seat.device, options, loss, lineup.minScore(rank));
         this.parkedPenalty = squared(goal - Quality.WORST);
@@ -53,13 +51,28 @@ final class Demand {
         }
     }
 
-    /** Equal for seats of one channel that have equal demands. */
+    private Demand(Demand strict, int toleratedTier) {
+        this.key = HashCommon.mix(strict.key << 4 | toleratedTier) | Long.MIN_VALUE; // no seat's key is negative
+        this.rank = strict.rank;
+        this.options = strict.options | 1 << toleratedTier;
+        this.pinned = strict.pinned;
+        this.tolerable = strict.tolerable;
+        this.requesting = strict.requesting;
+        this.parkedPenalty = strict.parkedPenalty;
+        this.penalties = strict.penalties.clone();
+        penalties[toleratedTier] = parkedPenalty + 1;
+    }
+
+    /** Seats with equal keys have equal demands, on whichever channels of a lineup they are. */
     static long key(Ladder ladder, Seat seat) {
-        return (long) optionsOf(ladder, seat) << 46
-                | (long) pinnedOf(ladder, seat) << 30
-                | (long) (seat.device + 1) << 22
-                | (long) seat.lossPpm << 2
-                | seat.rank;
+        int options = optionsOf(ladder, seat);
+        long key = ladder.shape(); // 16 bits
+        key = key << 7 | (seat.device + 1);
+        key = key << 5 | (Integer.SIZE - Integer.numberOfLeadingZeros(options)); // the highest implies the others
+        key = key << 20 | seat.lossPpm;
+        key = key << 2 | seat.rank;
+        key = key << 2 | (!isUnmeasured(seat) ? 0 : (pinnedOf(ladder, seat) & options) == 0 ? 1 : 2);
+        return key << 1 | (seat.request == null ? 0 : 1);
     }
 
     int options() {
@@ -91,34 +104,24 @@ final class Demand {
         return best;
     }
 
-    /** Counts a seat in or out, and returns how many there are. */
-    int count(Seat seat, int step) {
-        arrivals += seat.request == null ? 0 : step;
-        viewers += step;
-        return viewers;
-    }
-
-    /** Of all the viewers together. */
-    long totalPenalty(int tier) {
+    long totalPenalty(int tier, long viewers) {
         return penalties[tier] == UNUSABLE ? UNUSABLE : penalties[tier] * viewers;
     }
 
-    /** Adds the viewers to a penalty vector as parked. Those that can play nothing never count. */
-    void addParked(long[] vector) {
+    /** Adds so many viewers to a penalty vector as parked. Those that can play nothing never count. */
+    void addParked(long[] vector, long viewers) {
         if (options != 0) {
-            vector[Levels.parking(0)] += ARRIVAL_WEIGHT * arrivals;
+            vector[Levels.parking(0)] += requesting ? ARRIVAL_WEIGHT * viewers : 0;
             vector[Levels.parking(rank)] += viewers;
             vector[Levels.shortfall(rank)] += parkedPenalty * viewers;
         }
     }
 
-    /** If none of these tiers is an option, makes the lowest playable one an option, worth less than any other. */
-    void tolerateOneOf(int tiers) {
-        if ((tiers & options) == 0 && (tiers & tolerable) != 0) {
-            int tier = Integer.numberOfTrailingZeros(tiers & tolerable);
-            options |= 1 << tier;
-            penalties[tier] = parkedPenalty + 1;
-        }
+    /** If none of these tiers is an option, a demand to which the lowest playable one is, worth less than any other. */
+    Demand toleratingOneOf(int tiers) {
+        return (tiers & options) == 0 && (tiers & tolerable) != 0
+                ? new Demand(this, Integer.numberOfTrailingZeros(tiers & tolerable))
+                : this;
     }
 
     private static int optionsOf(Ladder ladder, Seat seat) {

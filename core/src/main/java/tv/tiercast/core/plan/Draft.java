@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -24,11 +23,12 @@ final class Draft {
     final List<Refusal> refusals = new ArrayList<>();
 
     private final @Nullable Measurements measurements;
+    private final Precedents precedents;
     private final long nowMs;
     private final int[] deviceByLedgerIndex;
     private final Long2ObjectLinkedOpenHashMap<Seat> edited;
     private final Int2ObjectLinkedOpenHashMap<Tally> tallies;
-    private int[] linkBySlot = IntArrays.EMPTY_ARRAY;
+    private boolean prefetched;
     private long loadKbps;
     private int size;
 
@@ -40,6 +40,7 @@ final class Draft {
         this.ledger = ledger;
         this.lineup = lineup;
         this.measurements = measurements;
+        this.precedents = Precedents.of(lineup);
         this.nowMs = nowMs;
         this.loadKbps = ledger.loadKbps();
         this.size = ledger.size();
@@ -70,12 +71,13 @@ final class Draft {
         return tallies.keySet();
     }
 
-    /** Before a look at everyone. In one tight loop the cache misses overlap; channel by channel they queue up. */
-    void fetchAllLinks() {
-        if (measurements != null) {
-            linkBySlot = new int[ledger.size()];
-            for (int slot = 0; slot < linkBySlot.length; slot++) {
-                linkBySlot[slot] = measurements.link(ledger.viewer(slot));
+    /** Before a look at many of the viewers. */
+    void prefetch() {
+        if (!prefetched) {
+            prefetched = true;
+            ledger.prefetch();
+            if (measurements != null) {
+                measurements.prefetch();
             }
         }
     }
@@ -115,11 +117,7 @@ final class Draft {
         long viewer = ledger.viewer(slot);
         int link = LinkState.NONE;
         if (measurements != null) {
-            link = measurements.asOf(
-                    viewer,
-                    linkBySlot.length > 0 ? linkBySlot[slot] : measurements.link(viewer),
-                    ledger.number(slot),
-                    heldKbps);
+            link = measurements.asOf(viewer, measurements.link(viewer), ledger.number(slot), heldKbps);
         }
         int device = deviceByLedgerIndex[ledger.deviceIndex(slot)];
         Seat seat = new Seat(viewer, ledger.channel(slot), ledger.rank(slot), device, link, heldKbps, null);
@@ -142,13 +140,19 @@ final class Draft {
                 request);
     }
 
+    /** Gives a seat its demand, apart from any roster. */
+    Demand classify(Seat seat, Ladder ladder) {
+        seat.classify(ladder, precedents.demand(Demand.key(ladder, seat), ladder, seat));
+        return seat.demand();
+    }
+
     /** Puts one seat of a viewer in the place of its present one. */
     void replace(Seat present, Seat next) {
         count(present, -1);
         count(next, 1);
         edited.put(next.viewer, next);
         if (next.request != null && !next.isAbsent()) {
-            tally(next.channel).arrivals.add(next);
+            tally(next.channel).addArrival(next);
         }
     }
 
@@ -156,8 +160,8 @@ final class Draft {
         move(tally(seat.channel), seat, kbps);
     }
 
-    /** Moves a channel's viewers to their best of these tiers. */
-    void arrange(Roster roster, int tiers) {
+    /** Moves a channel's viewers to their best of these tiers, and returns whether any moved. */
+    boolean arrange(Roster roster, int tiers) {
         Tally tally = null;
         for (int i = 0; i < roster.seats.size(); i++) {
             Seat seat = roster.seats.get(i);
@@ -167,6 +171,7 @@ final class Draft {
                 move(tally, seat, kbps);
             }
         }
+        return tally != null;
     }
 
     /** The channel's tiers that have members. */
@@ -186,14 +191,22 @@ final class Draft {
     }
 
     Roster roster(Ladder ladder) {
-        return new Roster(lineup, ladder, seats(ladder.number()));
+        return new Roster(precedents, ladder, seats(ladder.number()));
     }
 
     List<Seat> seats(int channel) {
-        List<Seat> seats = new ArrayList<>(4);
         Tally tally = tallies.get(channel);
         Groups groups = ledger.groups();
-        for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
+        int first = groups.first(channel);
+        int members = 0;
+        for (int group = first; group != Ledger.NONE; group = groups.next(group)) {
+            members += groups.members(group);
+        }
+        if (ledger.isWorthPrefetching(members)) {
+            prefetch();
+        }
+        List<Seat> seats = new ArrayList<>(members);
+        for (int group = first; group != Ledger.NONE; group = groups.next(group)) {
             for (int slot = groups.firstMember(group); slot != Ledger.NONE; slot = ledger.nextMember(slot)) {
                 Seat seat = tally == null ? null : edited.get(ledger.viewer(slot));
                 if (seat == null) {
@@ -204,7 +217,7 @@ final class Draft {
             }
         }
         if (tally != null) {
-            for (Seat seat : tally.arrivals) {
+            for (Seat seat : tally.arrivals()) {
                 if (seat.equals(edited.get(seat.viewer))) {
                     seats.add(seat);
                 }

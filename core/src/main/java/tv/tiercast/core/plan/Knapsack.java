@@ -110,7 +110,7 @@ final class Knapsack {
 
     private int bestAt(int level, int c, int item) {
         Menu menu = menus[c];
-        return menu.gainsAt(level) ? Math.max(item, menu.stripped(menu.reach(item, level, limits[c]), level)) : item;
+        return Math.max(item, menu.stripped(menu.reach(item, level, limits[c]), level));
     }
 
     /** Queues the channel's steepest step within the room, if it has one. */

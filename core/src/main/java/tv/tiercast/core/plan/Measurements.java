@@ -1,11 +1,11 @@
 package tv.tiercast.core.plan;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.site.Digest;
 
@@ -19,7 +19,7 @@ public final class Measurements {
 
     private static final int MAX_LINKS = 2 * SitePlanner.MAX_VIEWERS;
 
-    private final Long2IntOpenHashMap links = new Long2IntOpenHashMap();
+    private final ViewerIndex links = new ViewerIndex();
     private final LongArrayList changed = new LongArrayList();
     private final LongSet ignored = new LongOpenHashSet(0);
     private boolean allChanged;
@@ -29,6 +29,7 @@ public final class Measurements {
     private long seq;
     private long oldestMs;
     private long surveyedVersion;
+    private int unusedSum;
 
     /** Whether something measured then may still be planned with now. */
     public static boolean isUsable(long measuredMs, long siteNowMs) {
@@ -96,6 +97,11 @@ public final class Measurements {
     /** The site time of the oldest measurement behind any link state. */
     public long oldestMs() {
         return oldestMs;
+    }
+
+    /** Brings the links into the processor's cache. */
+    void prefetch() {
+        unusedSum += links.prefetch();
     }
 
     /** Whether a digest came since changes were last taken. */

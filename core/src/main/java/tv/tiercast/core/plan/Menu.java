@@ -1,83 +1,87 @@
 package tv.tiercast.core.plan;
 
+import java.util.Arrays;
+
 /**
  * The sets of tiers worth carrying for one channel, called items. Each item costs more uplink than the one before and
  * has a better penalty vector. Item 0 carries nothing; the last is the cheapest way to serve the channel best.
  */
 final class Menu {
-    private final int[] tiers;
-    private final int[] kbps;
-    private final long[] penalties;
+    // A row of ints for each item. At each level it has two items, 16 bits each, which spare the solver a search.
+    private static final int TIERS = 0;
+    private static final int KBPS = 1;
+    private static final int REACH_AND_STRIPPED = 2;
+    private static final int WIDTH = REACH_AND_STRIPPED + Levels.COUNT;
 
-    /** For each item, the first level at which it is better than the one before; -1 at both ends. */
-    private final byte[] gainLevels;
+    /** The items' vectors, one after another. */
+    final long[] penalties;
 
-    private int anyGainLevels;
+    private final int[] rows;
+    private final int last;
 
-    Menu(int[] tiers, int[] kbps, long[] penalties) {
-        this.tiers = tiers;
-        this.kbps = kbps;
-        this.penalties = penalties;
-        this.gainLevels = new byte[tiers.length + 1];
-        for (int item = 1; item < tiers.length; item++) {
-            gainLevels[item] =
-                    (byte) Levels.firstDifference(penalties, (item - 1) * Levels.COUNT, penalties, item * Levels.COUNT);
-            anyGainLevels |= 1 << gainLevels[item];
+    /** Copies the first {@code size} items. */
+    Menu(int[] tiers, int[] kbps, long[] penalties, int size) {
+        this.penalties = Arrays.copyOf(penalties, size * Levels.COUNT);
+        this.rows = new int[size * WIDTH];
+        this.last = size - 1;
+        for (int item = 0; item < size; item++) {
+            rows[item * WIDTH + TIERS] = tiers[item];
+            rows[item * WIDTH + KBPS] = kbps[item];
         }
-        gainLevels[0] = -1;
-        gainLevels[tiers.length] = -1;
+        for (int item = 1; item < size; item++) {
+            int gainLevel = gainLevel(item);
+            for (int level = 0, at = item * WIDTH + REACH_AND_STRIPPED; level < Levels.COUNT; level++, at++) {
+                rows[at] = level < gainLevel ? rows[at - WIDTH] : item;
+            }
+        }
+        for (int item = last; item >= 0; item--) {
+            int nextGainLevel = item == last ? -1 : gainLevel(item + 1);
+            for (int level = 0, at = item * WIDTH + REACH_AND_STRIPPED; level < Levels.COUNT; level++, at++) {
+                rows[at] |= (level <= nextGainLevel ? rows[at + WIDTH] >>> 16 : item) << 16;
+            }
+        }
     }
 
     int last() {
-        return tiers.length - 1;
+        return last;
     }
 
     int tiers(int item) {
-        return tiers[item];
+        return rows[item * WIDTH + TIERS];
     }
 
     int kbps(int item) {
-        return kbps[item];
+        return rows[item * WIDTH + KBPS];
     }
 
     long penalty(int item, int level) {
         return penalties[item * Levels.COUNT + level];
     }
 
-    /** Whether some item is better than the one before first at this level. */
-    boolean gainsAt(int level) {
-        return (anyGainLevels >> level & 1) != 0;
+    /** The item that carries exactly these tiers, or -1. */
+    int itemOf(int tiers) {
+        int item = last;
+        while (item >= 0 && tiers(item) != tiers) {
+            item--;
+        }
+        return item;
     }
 
-    /** The first level at which an item differs from a vector. */
-    int firstDifference(int item, long[] vector) {
-        return Levels.firstDifference(penalties, item * Levels.COUNT, vector, 0);
-    }
-
-    /** Whether an item is better than a vector in the levels through this one. */
-    boolean beats(int item, long[] vector, int level) {
-        int differing = firstDifference(item, vector);
-        return differing <= level && penalty(item, differing) < vector[differing];
-    }
-
-    boolean isWorse(int item, long[] vector) {
-        return Levels.compare(penalties, item * Levels.COUNT, vector, 0) > 0;
+    /** Whether an item gives a picture to everyone that can have one. */
+    boolean parksNobody(int item) {
+        return Levels.firstDifference(penalties, item * Levels.COUNT, new long[Levels.COUNT], 0) > Levels.LAST_PARKING;
     }
 
     /** The cheapest item that equals this one in the levels through {@code level}. */
     int stripped(int item, int level) {
-        int cheapest = item;
-        while (gainLevels[cheapest] > level) {
-            cheapest--;
-        }
-        return cheapest;
+        return level < 0 ? 0 : rows[item * WIDTH + REACH_AND_STRIPPED + level] & 0xFFFF;
     }
 
     /** The item from {@code item} on that is the best buy for one level at this price per kbit/s. */
     int bestBuy(int item, int level, double price) {
         int best = item;
         for (int next = item + 1, reach = reach(item, level, last()); next <= reach; next++) {
-            if (penalty(best, level) - penalty(next, level) > price * (kbps[next] - kbps[best])) {
+            if (penalty(best, level) - penalty(next, level) > price * (kbps(next) - kbps(best))) {
                 best = next;
             }
         }
@@ -86,10 +90,11 @@ final class Menu {
 
     /** The dearest item, up to {@code limit}, that equals this one in the levels before {@code level}. */
     int reach(int item, int level, int limit) {
-        int dearest = item;
-        while (dearest < limit && gainLevels[dearest + 1] >= level) {
-            dearest++;
-        }
-        return dearest;
+        return Math.max(item, Math.min(limit, rows[item * WIDTH + REACH_AND_STRIPPED + level] >>> 16));
+    }
+
+    /** The first level at which an item is better than the one before. */
+    private int gainLevel(int item) {
+        return Levels.firstDifference(penalties, (item - 1) * Levels.COUNT, penalties, item * Levels.COUNT);
     }
 }

@@ -30,6 +30,9 @@ final class MenuSearch {
     private int lastDepthRow;
     private int pinned;
 
+    /** The least cost so far of a set that parks nobody. */
+    private int floorKbps;
+
     /** A set without all the {@link #pinned} tiers counts only if it is worse than this. */
     private long[] bar = NO_BAR;
 
@@ -39,11 +42,11 @@ final class MenuSearch {
         pinned = roster.pinned();
         size = 0;
         bar = NO_BAR;
-        search(roster, firstDepthRow, 0, 0, candidates);
+        searchAll(roster, candidates);
         if ((tiers[size - 1] & pinned) != pinned) {
             protectUnmeasured(roster, candidates);
         }
-        return new Menu(Arrays.copyOf(tiers, size), Arrays.copyOf(kbps, size), Arrays.copyOf(penalties, size * LEVELS));
+        return new Menu(tiers, kbps, penalties, size);
     }
 
     /** The best set moves an unmeasured viewer to keep within max_groups, which only avoiding the slate can justify. */
@@ -52,10 +55,10 @@ final class MenuSearch {
         size = 0;
         bar = new long[LEVELS];
         Arrays.fill(bar, Long.MAX_VALUE);
-        search(roster, firstDepthRow, 0, 0, candidates);
+        searchAll(roster, candidates);
         boolean parksNoMore = size > 0 && Levels.firstDifference(lastPenalty(), 0, best, 0) > Levels.LAST_PARKING;
         bar = parksNoMore ? lastPenalty() : NO_BAR;
-        search(roster, firstDepthRow, 0, 0, candidates);
+        searchAll(roster, candidates);
     }
 
     private long[] lastPenalty() {
@@ -63,18 +66,19 @@ final class MenuSearch {
     }
 
     private void tabulate(Roster roster) {
-        kinds = roster.demands.size();
+        kinds = roster.census.kinds();
         firstDepthRow = roster.ladder.size() * kinds;
         lastDepthRow = firstDepthRow + Math.min(Math.min(roster.maxGroups, kinds), roster.ladder.size()) * kinds;
         table = LongArrays.ensureCapacity(table, lastDepthRow + kinds, 0);
         levelOfKind = IntArrays.ensureCapacity(levelOfKind, kinds, 0);
         for (int kind = 0; kind < kinds; kind++) {
-            Demand demand = roster.demands.get(kind);
+            Demand demand = roster.census.demand(kind);
+            long viewers = roster.census.viewers(kind);
             levelOfKind[kind] = Levels.shortfall(demand.rank);
             for (int tier = 0; tier < roster.ladder.size(); tier++) {
-                table[tier * kinds + kind] = demand.totalPenalty(tier);
+                table[tier * kinds + kind] = demand.totalPenalty(tier, viewers);
             }
-            table[firstDepthRow + kind] = Demand.UNUSABLE;
+            table[firstDepthRow + kind] = demand.options() == 0 ? 0 : Demand.UNUSABLE;
         }
     }
 
@@ -99,27 +103,54 @@ final class MenuSearch {
         return signs < 0;
     }
 
-    private void search(Roster roster, int row, int chosen, int chosenKbps, int remaining) {
+    private void searchAll(Roster roster, int candidates) {
+        floorKbps = Integer.MAX_VALUE;
+        consider(roster.census, firstDepthRow, 0, 0, true);
+        extend(roster, firstDepthRow, 0, 0, candidates);
+    }
+
+    /** Tries each of the remaining tiers as the next below those chosen. */
+    private void extend(Roster roster, int row, int chosen, int chosenKbps, int remaining) {
+        int nextRow = row + kinds;
+        for (int rest = remaining; rest != 0; rest &= rest - 1) {
+            int tier = Integer.numberOfTrailingZeros(rest);
+            long gains = 0;
+            long penaltyBits = 0;
+            for (int kind = 0; kind < kinds; kind++) {
+                // The lesser of two penalties, without a branch that would be mispredicted.
+                long change = table[tier * kinds + kind] - table[row + kind];
+                long least = table[row + kind] + (change & change >> 63);
+                table[nextRow + kind] = least;
+                gains |= change;
+                penaltyBits |= least;
+            }
+            if (gains < 0) {
+                int set = chosen | 1 << tier;
+                int setKbps = chosenKbps + roster.ladder.kbps(tier);
+                boolean parks = penaltyBits == Demand.UNUSABLE;
+                if (!parks || setKbps < floorKbps) {
+                    consider(roster.census, nextRow, set, setKbps, parks);
+                }
+                int below = remaining & ((1 << tier) - 1);
+                if (below != 0 && nextRow < lastDepthRow) {
+                    extend(roster, nextRow, set, setKbps, below);
+                }
+            }
+        }
+    }
+
+    private void consider(Census census, int row, int set, int setKbps, boolean parks) {
         Arrays.fill(vector, 0);
         for (int kind = 0; kind < kinds; kind++) {
             if (table[row + kind] == Demand.UNUSABLE) {
-                roster.demands.get(kind).addParked(vector);
+                census.demand(kind).addParked(vector, census.viewers(kind));
             } else {
                 vector[levelOfKind[kind]] += table[row + kind];
             }
         }
-        if (bar.length == 0 || (chosen & pinned) == pinned || Levels.compare(vector, 0, bar, 0) > 0) {
-            insert(chosen, chosenKbps);
-        }
-        for (int rest = row < lastDepthRow ? remaining : 0; rest != 0; rest &= rest - 1) {
-            int tier = Integer.numberOfTrailingZeros(rest);
-            if (helps(tier, row)) {
-                for (int kind = 0; kind < kinds; kind++) {
-                    table[row + kinds + kind] = Math.min(table[row + kind], table[tier * kinds + kind]);
-                }
-                int below = remaining & ((1 << tier) - 1);
-                search(roster, row + kinds, chosen | 1 << tier, chosenKbps + roster.ladder.kbps(tier), below);
-            }
+        if (bar.length == 0 || (set & pinned) == pinned || Levels.compare(vector, 0, bar, 0) > 0) {
+            insert(set, setKbps);
+            floorKbps = parks ? floorKbps : Math.min(floorKbps, setKbps);
         }
     }
 

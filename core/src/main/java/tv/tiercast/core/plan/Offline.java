@@ -58,10 +58,11 @@ public final class Offline {
         for (List<Seat> watching : byChannel.values()) {
             Ladder ladder = lineup.ladder(watching.get(0).channel);
             if (ladder != null) {
-                rosters.add(new Roster(lineup, ladder, watching));
+                rosters.add(new Roster(Precedents.of(lineup), ladder, watching));
             }
         }
-        menus = rosters.stream().map(new MenuSearch()::menuOf).toArray(Menu[]::new);
+        MenuSearch search = new MenuSearch();
+        menus = rosters.stream().map(roster -> roster.menu(search)).toArray(Menu[]::new);
     }
 
     public static Offline of(Lineup lineup, List<Viewer> audience) {

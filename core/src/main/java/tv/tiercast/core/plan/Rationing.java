@@ -90,7 +90,7 @@ final class Rationing {
         denied.accept(knapsack.price());
         boolean raised = false;
         for (int c = 0; c < menus.length; c++) {
-            if (menus[c].beats(items[c], wanting.get(c).penalty, level)) {
+            if (wanting.get(c).isBeatenBy(items[c], level)) {
                 firstRaisedLevel = Math.min(firstRaisedLevel, level);
                 sheet.carry(wanting.get(c), items[c]);
                 raised = true;
@@ -123,7 +123,7 @@ final class Rationing {
         List<Standing> wasteful = new ArrayList<>();
         for (int c = 0; c < menus.length; c++) {
             roomKbps -= menus[c].kbps(items[c]);
-            if (items[c] != limits[c] || menus[c].beats(items[c], standings[c].penalty, Levels.LAST)) {
+            if (items[c] != limits[c] || standings[c].isBeatenBy(items[c], Levels.LAST)) {
                 sheet.carry(standings[c], items[c]);
             } else if (menus[c].tiers(items[c]) != standings[c].openTiers) {
                 wasteful.add(standings[c]);

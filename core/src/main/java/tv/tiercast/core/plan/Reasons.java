@@ -61,7 +61,7 @@ record Reasons(
         int bestTiers = standing.menu.tiers(standing.menu.last());
         return standing.shortLevel() <= Levels.shortfall(seat.rank)
                 || (bestTiers & seat.demand().pinned) != 0
-                || seat.demand().unpinned;
+                || seat.unpinned;
     }
 
     private Reason ofImprovement(Seat seat, Reason previous) {

@@ -15,6 +15,10 @@ final class RecordWriter {
     private final Ledger ledger;
     private final Reasons reasons;
     private final SiteRecord.Builder record = SiteRecord.newBuilder();
+
+    /** Serves for every move, as each sets the same fields. */
+    private Change.@Nullable Builder move;
+
     private long oldestMs = Long.MAX_VALUE;
 
     private RecordWriter(Draft draft, Reasons reasons) {
@@ -58,7 +62,7 @@ final class RecordWriter {
                 addMove(seat);
             }
         } else if (!seat.isAbsent()) {
-            record.addChanges(place(seat, draft.lineup.ladder(seat.channel))
+            record.addChanges(place(Change.newBuilder(), seat, draft.lineup.ladder(seat.channel))
                     .setReason(Reason.REQUESTED)
                     .setRequestKey(request.getRequestKey())
                     .setPriority(request.getPriority())
@@ -82,15 +86,15 @@ final class RecordWriter {
                 || address(seat, ladder) != ledger.address(seat.slot)) {
             Reason reason =
                     ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, committedKbps, ledger.reason(seat.slot));
-            record.addChanges(place(seat, ladder).setReason(reason));
+            move = move == null ? Change.newBuilder() : move;
+            record.addChanges(place(move, seat, ladder).setReason(reason));
             oldestMs = Math.min(oldestMs, draft.oldestMeasurementMs());
         }
     }
 
-    private static Change.Builder place(Seat seat, @Nullable Ladder ladder) {
+    private static Change.Builder place(Change.Builder change, Seat seat, @Nullable Ladder ladder) {
         int ceilingKbps = LinkState.ceilingKbps(seat.link);
-        return Change.newBuilder()
-                .setViewer(seat.viewer)
+        return change.setViewer(seat.viewer)
                 .setChannel(seat.channel)
                 .setKbps(seat.kbps)
                 .setAddress(address(seat, ladder))

@@ -47,7 +47,7 @@ final class Refit {
         for (Seat seat : List.copyOf(draft.edited())) {
             Ladder ladder = draft.lineup.ladder(seat.channel);
             if (seat.heldKbps == Seat.ARRIVING && ladder != null) {
-                seat.classify(ladder, new Demand(ladder, draft.lineup, seat));
+                draft.classify(seat, ladder);
                 sheet.seatSomewhere(seat, ladder);
                 notePlaced(seat.channel, 1 << Levels.shortfall(seat.rank));
             }

@@ -1,24 +1,24 @@
 package tv.tiercast.core.plan;
 
-import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.lineup.Ladder;
-import tv.tiercast.core.lineup.Lineup;
 
 /** A channel's viewers, sorted into kinds with one demand each, so that a crowd costs no more than one of each kind. */
 final class Roster {
     final Ladder ladder;
     final List<Seat> seats;
-    final List<Demand> demands = new ArrayList<>(4);
+    final Census census;
     final int maxGroups;
 
-    private final Lineup lineup;
+    private final Precedents precedents;
+    private int unpinned;
 
-    Roster(Lineup lineup, Ladder ladder, List<Seat> seats) {
-        this.lineup = lineup;
+    Roster(Precedents precedents, Ladder ladder, List<Seat> seats) {
+        this.precedents = precedents;
         this.ladder = ladder;
         this.seats = seats;
-        this.maxGroups = lineup.maxGroups();
+        this.census = new Census(Math.min(seats.size(), 16));
+        this.maxGroups = precedents.maxGroups;
         for (int i = 0; i < seats.size(); i++) {
             classify(seats.get(i));
         }
@@ -36,34 +36,16 @@ final class Roster {
         while (seats.get(index).viewer != viewer) {
             index--;
         }
-        Seat seat = seats.remove(index);
-        if (seat.demand().count(seat, -1) == 0) {
-            demands.remove(seat.demand());
-        }
+        census.remove(seats.remove(index).demand());
+    }
+
+    Menu menu(MenuSearch search) {
+        return unpinned == 0 ? precedents.menu(this, search) : search.menuOf(this);
     }
 
     /** The tiers that unmeasured viewers hold. */
     int pinned() {
-        int pinned = 0;
-        for (int kind = 0; kind < demands.size(); kind++) {
-            pinned |= demands.get(kind).unpinned ? 0 : demands.get(kind).pinned;
-        }
-        return pinned;
-    }
-
-    /** The penalty vector when these tiers are carried and everyone takes its best. */
-    long[] penaltyOf(int tiers) {
-        long[] vector = new long[Levels.COUNT];
-        for (int kind = 0; kind < demands.size(); kind++) {
-            Demand demand = demands.get(kind);
-            int tier = demand.bestOf(tiers, Demand.PARKED);
-            if (tier == Demand.PARKED) {
-                demand.addParked(vector);
-            } else {
-                vector[Levels.shortfall(demand.rank)] += demand.totalPenalty(tier);
-            }
-        }
-        return vector;
+        return census.pinned() & ~unpinned;
     }
 
     /** The rate that a seat takes when these tiers are carried; 0 for the slate. It stays put among equals. */
@@ -90,7 +72,8 @@ final class Roster {
     }
 
     void unpin(int tiers) {
-        demands.forEach(demand -> demand.unpinned |= (demand.pinned & tiers) != 0);
+        unpinned |= tiers;
+        seats.forEach(seat -> seat.unpinned |= (seat.demand().pinned & tiers) != 0);
     }
 
     /** The tiers that lowered seats hold. */
@@ -118,15 +101,9 @@ final class Roster {
 
     private void classify(Seat seat) {
         long key = Demand.key(ladder, seat);
-        int kind = 0;
-        while (kind < demands.size() && demands.get(kind).key != key) {
-            kind++;
-        }
-        if (kind == demands.size()) {
-            demands.add(new Demand(ladder, lineup, seat));
-        }
-        seat.classify(ladder, demands.get(kind));
-        demands.get(kind).count(seat, 1);
+        int kind = census.find(key);
+        seat.classify(ladder, kind < census.kinds() ? census.demand(kind) : precedents.demand(key, ladder, seat));
+        census.add(kind, seat.demand());
     }
 
     /**
@@ -135,8 +112,13 @@ final class Roster {
      */
     private void shareWithUnmeasured() {
         int pinned = pinned();
-        if (Integer.bitCount(pinned) >= maxGroups) {
-            demands.forEach(demand -> demand.tolerateOneOf(pinned));
+        if (Integer.bitCount(pinned) >= maxGroups && !census.allAcceptOneOf(pinned)) {
+            for (Seat seat : seats) {
+                Demand tolerant = seat.demand().toleratingOneOf(pinned);
+                census.remove(seat.demand());
+                census.add(census.find(tolerant.key), tolerant);
+                seat.classify(ladder, tolerant);
+            }
         }
     }
 }

@@ -22,7 +22,7 @@ final class Routine {
      */
     static boolean plan(Draft draft, @Nullable LongList changedViewers, List<SiteRequest> requests, long capKbps) {
         if (changedViewers == null) {
-            draft.fetchAllLinks();
+            draft.prefetch();
             for (int slot = 0; slot < draft.ledger.size(); slot++) {
                 serve(draft, draft.seatAt(slot, draft.ledger.kbps(slot)));
             }
@@ -64,8 +64,7 @@ final class Routine {
         if (ladder == null || isPlainlyAtGoal(draft, ladder, seat)) {
             return;
         }
-        Demand demand = new Demand(ladder, draft.lineup, seat);
-        seat.classify(ladder, demand);
+        Demand demand = draft.classify(seat, ladder);
         if (demand.options() != 0 && demand.penalty(ladder.tierOf(seat.kbps)) != 0) {
             int open = demand.bestOf(draft.openTiers(ladder), Demand.PARKED);
             int tier = demand.penalty(open) == 0 ? open : demand.bestOf(demand.options(), Demand.PARKED);
@@ -89,8 +88,8 @@ final class Routine {
             return true;
         }
         Roster roster = draft.roster(ladder);
-        Menu menu = new MenuSearch().menuOf(roster);
+        Menu menu = roster.menu(new MenuSearch());
         draft.arrange(roster, menu.tiers(menu.last()));
-        return menu.firstDifference(menu.last(), new long[Levels.COUNT]) > Levels.LAST_PARKING;
+        return menu.parksNobody(menu.last());
     }
 }

@@ -37,6 +37,9 @@ final class Seat {
     /** Where the draft puts it. */
     int kbps;
 
+    /** The budget has closed the group that it held unmeasured, which so no longer counts as one of the channel's. */
+    boolean unpinned;
+
     private @Nullable Demand demand;
     private int heldTier = Demand.PARKED;
 

@@ -7,50 +7,64 @@ final class Standing {
     final int openTiers;
     final int openKbps;
 
-    /** With everyone in its best open group. */
-    final long[] penalty;
+    // The vector with everyone in its best open group, which is usually one of the menu's.
+    private final long[] penalties;
+    private final int penaltiesFrom;
 
-    // For each level, the cheapest item that is as good through that level as the open tiers; as the menu's best.
-    private final int[] kept = new int[Levels.COUNT];
-    private final int[] best = new int[Levels.COUNT];
+    /** The cheapest item as good as the open tiers. */
+    private final int asGood;
+
+    /** Through the levels before this one, the next cheaper item is as good too. */
+    private final int cheaperServesBefore;
+
     private final int shortLevel;
 
-    /** The cheapest item as good as the open tiers is better than they are. */
+    /** {@link #asGood} is better than the open tiers. */
     private final boolean offMenu;
 
     Standing(Roster roster, Menu menu, int openTiers) {
         this.channel = roster.ladder.number();
         this.menu = menu;
         this.openTiers = openTiers;
-        this.openKbps = roster.costKbps(openTiers);
-        this.penalty = roster.penaltyOf(openTiers);
-        int bestItem = menu.last();
-        for (int level = Levels.LAST; level >= 0; level--) {
-            bestItem = menu.stripped(bestItem, level);
-            best[level] = bestItem;
+        int item = menu.itemOf(openTiers);
+        boolean listed = item >= 0;
+        this.openKbps = listed ? menu.kbps(item) : roster.costKbps(openTiers);
+        this.penalties = listed ? menu.penalties : roster.census.penaltyOf(openTiers);
+        this.penaltiesFrom = listed ? item * Levels.COUNT : 0;
+        if (!listed) {
+            item = menu.last();
+            while (item > 0 && Levels.compare(menu.penalties, (item - 1) * Levels.COUNT, penalties, 0) <= 0) {
+                item--;
+            }
         }
-        int asGood = menu.last();
-        while (asGood > 0 && !menu.isWorse(asGood - 1, penalty)) {
-            asGood--;
-        }
-        // Through the levels before the one that makes it worse, the next cheaper item is as good too.
-        int cheaperServesBefore = asGood == 0 ? 0 : menu.firstDifference(asGood - 1, penalty);
-        for (int level = Levels.LAST; level >= 0; level--) {
-            kept[level] = menu.stripped(level < cheaperServesBefore ? asGood - 1 : asGood, level);
-        }
-        this.offMenu = menu.beats(asGood, penalty, Levels.LAST);
-        this.shortLevel = menu.beats(menu.last(), penalty, Levels.LAST)
-                ? menu.firstDifference(menu.last(), penalty)
-                : Levels.COUNT;
+        this.asGood = item;
+        this.cheaperServesBefore = listed || item == 0 ? 0 : firstDifference(item - 1);
+        this.offMenu = !listed && isBeatenBy(item, Levels.LAST);
+        this.shortLevel = item < menu.last() || offMenu ? firstDifference(menu.last()) : Levels.COUNT;
+    }
+
+    long penalty(int level) {
+        return penalties[penaltiesFrom + level];
+    }
+
+    /** The first level at which an item differs from the open tiers. */
+    int firstDifference(int item) {
+        return Levels.firstDifference(menu.penalties, item * Levels.COUNT, penalties, penaltiesFrom);
+    }
+
+    /** Whether an item is better than the open tiers in the levels through this one. */
+    boolean isBeatenBy(int item, int level) {
+        int differing = firstDifference(item);
+        return differing <= level && menu.penalty(item, differing) < penalty(differing);
     }
 
     /** The cheapest item that gives up nothing in the levels through this one. */
     int kept(int level) {
-        return kept[level];
+        return menu.stripped(level < cheaperServesBefore ? asGood - 1 : asGood, level);
     }
 
     int keptKbps(int level) {
-        return menu.kbps(kept[level]);
+        return menu.kbps(kept(level));
     }
 
     /** The uplink that could be saved with nobody worse off. */
@@ -60,19 +74,14 @@ final class Standing {
 
     /** What it takes to serve the levels through this one as well as they can be. */
     int needKbps(int level) {
-        return menu.kbps(best[level]);
-    }
-
-    /** What this level may not take from the channel: what it has there, and all that earlier levels need. */
-    int claimKbps(int level) {
-        return level == 0 ? keptKbps(0) : Math.max(keptKbps(level), needKbps(level - 1));
+        return menu.kbps(menu.stripped(menu.last(), level));
     }
 
     /** False if no item that is better through this level costs at most so much more than {@link #kept}. */
     boolean couldGain(int level, long roomKbps) {
-        int item = kept[level];
+        int item = kept(level);
         return (item < menu.last() && menu.kbps(item + 1) - menu.kbps(item) <= roomKbps)
-                || (item == kept[Levels.LAST] && offMenu);
+                || (item == kept(Levels.LAST) && offMenu);
     }
 
     /** The first level at which more uplink would help, or {@link Levels#COUNT}. */

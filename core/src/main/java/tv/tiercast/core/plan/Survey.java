@@ -17,6 +17,9 @@ final class Survey {
     private final double[] price = new double[Levels.COUNT];
     private final int[] channelsByShortLevel = new int[Levels.COUNT + 1];
 
+    /** The sums are first made when one is asked for, which after a cut is when most channels have changed again. */
+    private boolean summed;
+
     Survey(int expectedChannels) {
         standings = new Int2ObjectLinkedOpenHashMap<>(expectedChannels);
     }
@@ -33,20 +36,21 @@ final class Survey {
     /** Replaces a channel's standing; null when nobody watches it. */
     void put(int channel, @Nullable Standing standing) {
         Standing before = standing == null ? standings.remove(channel) : standings.put(channel, standing);
-        add(before, -1);
-        add(standing, 1);
+        count(before, -1);
+        count(standing, 1);
     }
 
     long keptKbps(int level) {
-        return keptKbps[level];
+        return sum(keptKbps, level);
     }
 
     long needKbps(int level) {
-        return needKbps[level];
+        return sum(needKbps, level);
     }
 
+    /** What this level may not take: in each channel, the more of what it has there and what earlier levels need. */
     long claimKbps(int level) {
-        return claimKbps[level];
+        return sum(claimKbps, level);
     }
 
     /** The gain per kbit/s that uplink fetched at this level when it was last offered to all; 0 if there was enough. */
@@ -59,7 +63,7 @@ final class Survey {
     }
 
     long penalty(int level) {
-        return penalty[level];
+        return sum(penalty, level);
     }
 
     /** The first level at which more uplink would help some channel, or {@link Levels#COUNT}. */
@@ -71,16 +75,33 @@ final class Survey {
         return level;
     }
 
-    private void add(@Nullable Standing standing, int sign) {
-        if (standing == null) {
-            return;
+    private long sum(long[] sums, int level) {
+        if (!summed) {
+            summed = true;
+            standings.values().forEach(standing -> addToSums(standing, 1));
         }
-        channelsByShortLevel[standing.shortLevel()] += sign;
+        return sums[level];
+    }
+
+    private void count(@Nullable Standing standing, int sign) {
+        if (standing != null) {
+            channelsByShortLevel[standing.shortLevel()] += sign;
+            if (summed) {
+                addToSums(standing, sign);
+            }
+        }
+    }
+
+    private void addToSums(Standing standing, int sign) {
+        int earlierNeed = 0;
         for (int level = 0; level < Levels.COUNT; level++) {
-            keptKbps[level] += (long) sign * standing.keptKbps(level);
-            needKbps[level] += (long) sign * standing.needKbps(level);
-            claimKbps[level] += (long) sign * standing.claimKbps(level);
-            penalty[level] += sign * standing.penalty[level];
+            int kept = standing.keptKbps(level);
+            int need = standing.needKbps(level);
+            keptKbps[level] += (long) sign * kept;
+            needKbps[level] += (long) sign * need;
+            claimKbps[level] += (long) sign * Math.max(kept, earlierNeed);
+            penalty[level] += sign * standing.penalty(level);
+            earlierNeed = need;
         }
     }
 }

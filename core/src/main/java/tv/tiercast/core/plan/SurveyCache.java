@@ -46,7 +46,7 @@ final class SurveyCache {
         int[] channels = ledger.groups().channels();
         survey = new Survey(channels.length);
         Refit refit = new Refit(draft, survey, damper, channels.length);
-        draft.fetchAllLinks();
+        draft.prefetch();
         if (mend != null) {
             refit.startFrom(mend);
         }

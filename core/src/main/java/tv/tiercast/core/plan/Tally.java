@@ -10,15 +10,24 @@ import tv.tiercast.core.lineup.Ladder;
 /** The sizes of one channel's groups in a draft. */
 final class Tally {
     /** Seats that requests asked for, refused ones included. */
-    final List<Seat> arrivals = new ArrayList<>();
+    private List<Seat> arrivals = List.of();
 
-    private int[] kbpsThenMembers = new int[8];
+    private int[] kbpsThenMembers = new int[4];
     private int length;
 
     Tally(Groups groups, int channel) {
         for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
             add(groups.kbps(group), groups.members(group));
         }
+    }
+
+    List<Seat> arrivals() {
+        return arrivals;
+    }
+
+    void addArrival(Seat seat) {
+        arrivals = arrivals.isEmpty() ? new ArrayList<>(2) : arrivals;
+        arrivals.add(seat);
     }
 
     /** Changes a group's size, and returns what that does to the load. */

@@ -56,7 +56,7 @@ final class Worksheet {
             survey.put(channel, null);
         } else {
             rosters.put(channel, roster);
-            survey.put(channel, new Standing(roster, search.menuOf(roster), draft.openTiers(roster.ladder)));
+            surveyAnew(roster);
         }
     }
 
@@ -87,12 +87,15 @@ final class Worksheet {
      * has closed since. Such a channel is surveyed again without that group, so that amends can be made.
      */
     void freeClosedPins() {
-        for (Roster roster : List.copyOf(rosters.values())) {
-            Standing standing = Objects.requireNonNull(survey.get(roster.ladder.number()));
-            int closed = roster.pinned() & ~standing.openTiers;
-            if (closed != 0 && roster.lowersBefore(standing.shortLevel())) {
-                roster.unpin(closed);
-                resurvey(roster);
+        for (Roster roster : rosters.values()) {
+            int pinned = roster.pinned();
+            if (pinned != 0) {
+                Standing standing = Objects.requireNonNull(survey.get(roster.ladder.number()));
+                int closed = pinned & ~standing.openTiers;
+                if (closed != 0 && roster.lowersBefore(standing.shortLevel())) {
+                    roster.unpin(closed);
+                    surveyAnew(roster);
+                }
             }
         }
     }
@@ -145,10 +148,13 @@ final class Worksheet {
         return roster;
     }
 
+    private void surveyAnew(Roster roster) {
+        survey.put(roster.ladder.number(), new Standing(roster, roster.menu(search), draft.openTiers(roster.ladder)));
+    }
+
     private void arrange(Standing standing, int tiers) {
         Roster roster = roster(standing.channel);
-        draft.arrange(roster, tiers);
-        int open = draft.openTiers(roster.ladder);
+        int open = draft.arrange(roster, tiers) ? draft.openTiers(roster.ladder) : standing.openTiers;
         if (open != standing.openTiers) {
             survey.put(standing.channel, new Standing(roster, standing.menu, open));
         }
