@@ -113,8 +113,17 @@ public final class LinkFilter extends ReportWindow {
 
     /** When the oldest report behind a state made at {@code nowMs} was measured; {@code nowMs} if there is none. */
     public long oldestMeasurementMs(long nowMs) {
-        int count = count(nowMs);
+        return oldestMs(count(nowMs), nowMs);
+    }
+
+    /** {@code count} is the number of reports that are fresh at {@code nowMs}, here and below. */
+    long oldestMs(int count, long nowMs) {
         return count == 0 ? nowMs : measuredMs(count - 1);
+    }
+
+    /** Reads fields from both ends of the object, which spans two cache lines or three. */
+    long touch() {
+        return measuredMs(0) + droppedMs + yieldedKbps;
     }
 
     /** Whether one of the newest {@code reports} shows loss that a narrow link of its own does not explain. */
@@ -128,9 +137,8 @@ public final class LinkFilter extends ReportWindow {
     }
 
     /** The state for a digest. With {@code upstream}, whatever the viewer loses is not its own link's doing. */
-    int state(int[] ladderKbps, int presentKbps, boolean upstream, long nowMs) {
+    int state(int[] ladderKbps, int presentKbps, boolean upstream, int count, long nowMs) {
         tierKbps = presentKbps;
-        int count = count(nowMs);
         if (count == 0) {
             return LinkState.NONE;
         }
@@ -138,7 +146,7 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.of(snap(ladderKbps, presentKbps), 0);
         }
         if (!isEnough(count)) {
-            return held(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, 0, 0, nowMs);
+            return held(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, 0, 0, count, nowMs);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
             return LinkState.of(snap(ladderKbps, mostKbps(count)), 0);
@@ -149,8 +157,8 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.of(snap(ladderKbps, presentKbps - 1), 0, LinkState.LOSSY);
         }
         return has(0, CAPACITY)
-                ? held(ladderKbps, sureKbps(count), lossPpm, 0, nowMs)
-                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), lossPpm, LinkState.TRIAL, nowMs);
+                ? held(ladderKbps, sureKbps(count), lossPpm, 0, count, nowMs)
+                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), lossPpm, LinkState.TRIAL, count, nowMs);
     }
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
@@ -162,8 +170,8 @@ public final class LinkFilter extends ReportWindow {
         }
         int lossPpm = droppedForLoss ? leastLossPpm(count) : 0; // any other loss may be upstream
         return has(0, CAPACITY)
-                ? held(ladderKbps, leastKbps(count, mostKbps(count) * BLIP_SHARE) / HEADROOM, lossPpm, 0, nowMs)
-                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), lossPpm, LinkState.TRIAL, nowMs);
+                ? held(ladderKbps, leastKbps(count, mostKbps(count) * BLIP_SHARE) / HEADROOM, lossPpm, 0, count, nowMs)
+                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), lossPpm, LinkState.TRIAL, count, nowMs);
     }
 
     /** Whether every fresh report is below the present tier, and a move down would help. */
@@ -203,16 +211,18 @@ public final class LinkFilter extends ReportWindow {
     }
 
     /** A state whose ceiling is the offer, less what the hold-downs forbid, but never below the present tier. */
-    private int held(int[] ladderKbps, double offerKbps, int lossPpm, int flagIfUp, long nowMs) {
+    private int held(int[] ladderKbps, double offerKbps, int lossPpm, int flagIfUp, int count, long nowMs) {
         long sinceDropMs = nowMs - droppedMs;
         long holdMs = HOLD_MS << strikes;
         boolean stillLossy = droppedForLoss
                 && nowMs - Math.max(droppedMs, raisedMs) < LOSSY_HOLD_MS << lossStrikes
-                && showsLoss(count(nowMs));
+                && showsLoss(count);
         int offered = snap(ladderKbps, Math.max(tierKbps, offerKbps));
         int allowed = sinceDropMs < HOLD_MS || stillLossy ? tierKbps : sinceDropMs < holdMs ? failedKbps - 1 : offered;
-        int ceiling = Math.min(offered, snap(ladderKbps, Math.max(tierKbps, Math.max(allowed, yieldedKbps))));
-        boolean unproven = has(0, CAPACITY) && mostKbps(count(nowMs)) < ceiling && ceiling > ladderKbps[0];
+        int ceiling = allowed >= offered
+                ? offered
+                : Math.min(offered, snap(ladderKbps, Math.max(tierKbps, Math.max(allowed, yieldedKbps))));
+        boolean unproven = has(0, CAPACITY) && mostKbps(count) < ceiling && ceiling > ladderKbps[0];
         int flags = (ceiling < offered ? LinkState.HELD_DOWN : 0) | (unproven ? LinkState.UNPROVEN : 0);
         return LinkState.of(ceiling, lossPpm, ceiling > tierKbps ? flags | flagIfUp : flags);
     }

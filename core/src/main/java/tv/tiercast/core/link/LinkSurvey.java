@@ -16,6 +16,7 @@ public final class LinkSurvey {
     private long takenMs = Long.MIN_VALUE / 2;
     private long nowMs = Long.MIN_VALUE / 2;
     private long oldestMs;
+    private long unusedSum;
 
     public void begin(long nowMs) {
         LossCensus spare = taken;
@@ -28,20 +29,29 @@ public final class LinkSurvey {
     }
 
     /**
+     * Brings a filter into the processor's cache. Called for all viewers in a loop of its own before they are surveyed, it
+     * lets the cache misses overlap, which otherwise take most of a survey's time.
+     */
+    public void prefetch(LinkFilter viewer) {
+        unusedSum += viewer.touch();
+    }
+
+    /**
      * One viewer's state for the digest under way.
      *
      * @param ladderKbps the rates of its channel's tiers, rising; not empty
      * @param presentKbps the tier that it holds; 0 if parked
      */
     public int survey(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps) {
+        int fresh = viewer.count(nowMs);
         int lasting = viewer.count(nowMs + CENSUS_LIFE_MS);
-        boolean lossy = viewer.showsLoss(viewer.count(nowMs));
+        boolean lossy = viewer.showsLoss(fresh);
         if (lasting > 0 && presentKbps > 0) {
             underWay.count(channel, lossy && viewer.showsLoss(lasting));
         }
         boolean upstream = lossy && nowMs - takenMs <= CENSUS_LIFE_MS && taken.isShared(channel);
-        oldestMs = Math.min(oldestMs, upstream ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMeasurementMs(nowMs));
-        return viewer.state(ladderKbps, presentKbps, upstream, nowMs);
+        oldestMs = Math.min(oldestMs, upstream ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
+        return viewer.state(ladderKbps, presentKbps, upstream, fresh, nowMs);
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

@@ -54,11 +54,12 @@ class ReportWindow {
 
     /** How many reports are fresh at {@code nowMs}. They have the indexes from 0, the newest first. */
     final int count(long nowMs) {
-        int count = 0;
-        while (count < SIZE && packed(count) != 0 && nowMs - measuredMs(count) <= MAX_AGE_MS) {
-            count++;
-        }
-        return count;
+        // Without a loop or a branch, as every viewer is counted for every digest. No report is older than the next.
+        long spareMs = MAX_AGE_MS - (nowMs - newestMs);
+        return freshBit(first, spareMs)
+                + freshBit(second, spareMs)
+                + freshBit(third, spareMs)
+                + freshBit(fourth, spareMs);
     }
 
     /** Whether so many fresh reports are enough to move the viewer. A slow viewer's each stand for seconds. */
@@ -71,7 +72,7 @@ class ReportWindow {
     }
 
     final long measuredMs(int index) {
-        return newestMs - ((newestMs - packed(index)) & 0xFFFF);
+        return newestMs - beforeNewestMs(packed(index));
     }
 
     final boolean has(int index, long mark) {
@@ -110,6 +111,15 @@ class ReportWindow {
             least = Math.min(least, lossPpm(i));
         }
         return least;
+    }
+
+    /** 1 if there is a report, and it is at most {@code spareMs} older than the newest; else 0. */
+    private int freshBit(long report, long spareMs) {
+        return (int) ((-report & (beforeNewestMs(report) - spareMs - 1)) >>> 63);
+    }
+
+    private long beforeNewestMs(long report) {
+        return (newestMs - report) & 0xFFFF;
     }
 
     private long packed(int index) {
