@@ -59,8 +59,10 @@ public final class Measurements {
         for (int i = 0; i < digest.getViewerCount(); i++) {
             put(digest.getViewer(i), digest.getLink(i));
         }
-        ignored.forEach(this::noteChange);
-        ignored.clear();
+        if (!ignored.isEmpty()) { // even an empty set is walked to the size that it once had
+            ignored.forEach(this::noteChange);
+            ignored.clear();
+        }
         this.clockId = clockId;
         seq = digest.getSeq();
         oldestMs = digest.getOldestMeasurementMs();

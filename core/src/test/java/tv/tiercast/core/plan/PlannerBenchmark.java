@@ -13,6 +13,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /**
@@ -52,6 +53,7 @@ class PlannerBenchmark {
     void steadyState() {
         List<TestSite> sites = sitesOf(667);
         measureRoutine(sites);
+        measureDigests(sites);
         long[] needKbps = sites.stream().mapToLong(TestSite::needKbps).toArray();
         sites.forEach(site -> site.budget(needKbps[site.ledger.site()] / 2));
         measure("channel change at half of need", sites, 60_000, true, site -> Work.of(List.of(crowd.zap(site))));
@@ -124,6 +126,35 @@ class PlannerBenchmark {
             return Work.NONE;
         });
         measure("667 joins in one record", sites, 3000, false, this::manyJoins);
+    }
+
+    /** Each lists 20 viewers again, with the links that they had. */
+    private void measureDigests(List<TestSite> sites) {
+        Timings timings = new Timings();
+        for (int round = -200; round < 200; round++) {
+            timings = round == 0 ? new Timings() : timings;
+            List<Digest> digests =
+                    sites.stream().map(site -> relist(site).nextDigest()).toList();
+            for (int i = 0; i < sites.size(); i++) {
+                timings.start();
+                sites.get(i).measurements.accept(0, digests.get(i));
+                timings.stop();
+            }
+            sites.forEach(site -> site.commit(Work.NONE));
+        }
+        timings.print("taking a digest");
+        measure("planning after it", sites, 60_000, true, site -> {
+            relist(site).sendDigest();
+            return Work.NONE;
+        });
+    }
+
+    private TestSite relist(TestSite site) {
+        for (int i = 0; i < 20; i++) {
+            long viewer = site.ledger.viewer(crowd.random.nextInt(site.ledger.size()));
+            site.report(viewer, site.links.get(viewer));
+        }
+        return site;
     }
 
     private Work manyJoins(TestSite site) {

@@ -147,13 +147,16 @@ final class TestSite {
     }
 
     void sendDigest() {
-        if (!reporting) {
-            return;
+        if (reporting) {
+            measurements.accept(0, nextDigest());
         }
+    }
+
+    Digest nextDigest() {
         Digest.Builder digest =
                 Digest.newBuilder().setSeq(++digestSeq).setFull(digestSeq == 1).setOldestMeasurementMs(nowMs - 3000);
         unsentLinks.forEach((viewer, link) -> digest.addViewer(viewer).addLink(link));
         unsentLinks.clear();
-        measurements.accept(0, digest.build());
+        return digest.build();
     }
 }
