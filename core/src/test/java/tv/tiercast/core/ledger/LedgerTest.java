@@ -64,6 +64,26 @@ class LedgerTest {
         assertThat(rejected).isPositive();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void foreseesTheLoadAfterSeveralRecords(long seed) {
+        Random random = new Random(seed);
+        Map<Long, Place> model = new HashMap<>();
+        for (int batch = 0; batch < 40; batch++) {
+            List<SiteRecord> records = new ArrayList<>();
+            for (int i = 1; i <= 4; i++) {
+                SiteRecord.Builder builder = next().setVersion(ledger.version() + i);
+                random.longs(random.nextInt(12), 1, 20)
+                        .distinct()
+                        .forEach(viewer -> builder.addChanges(change(random, viewer, model)));
+                records.add(builder.setBudget(Budgets.of(load(model))).build());
+                assertThat(ledger.loadAfter(records)).isEqualTo(load(model));
+            }
+            ledger.applyAll(records);
+            assertThat(ledger.loadKbps()).isEqualTo(load(model));
+        }
+    }
+
     @Test
     void rejectsWrongRecordsWithoutEffect() {
         ledger.apply(next().setBudget(Budgets.of(1000)).addChanges(join(1, 400)).build());
@@ -74,6 +94,9 @@ class LedgerTest {
         assertRejected(
                 Kind.MALFORMED,
                 next().addChanges(join(2, 400)).addChanges(join(2, 400)).build());
+        assertRejected(
+                Kind.MALFORMED,
+                next().addChanges(join(1, 400)).addChanges(join(1, 400)).build());
         assertRejected(
                 Kind.MALFORMED, next().addChanges(join(2, 400).clearPriority()).build());
         assertRejected(
