@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 public final class ViewerIndex extends Long2IntOpenHashMap {
     private static final long serialVersionUID = 1;
 
-    /** Before many look-ups; see {@link Prefetch}. */
+    /** Brings the table into the processor's cache. The caller must keep the result, or the compiler drops the reads. */
     public int prefetch() {
         return Prefetch.of(key) + Prefetch.of(value);
     }

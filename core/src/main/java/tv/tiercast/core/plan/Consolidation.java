@@ -52,7 +52,7 @@ final class Consolidation {
         for (int i = 0; i < roster.seats.size(); i++) {
             Seat seat = roster.seats.get(i);
             boolean settled = seat.kbps == seat.heldKbps && ledger.number(seat.slot) <= settledVersion;
-            int kbps = roster.bestKbps(seat, tiers);
+            int kbps = roster.kbps(seat.bestOf(tiers));
             steady |= settled ? roster.ladder.bitOf(seat.kbps) : 0;
             if (kbps != seat.kbps) {
                 if (!settled) {

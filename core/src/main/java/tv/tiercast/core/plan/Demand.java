@@ -92,6 +92,9 @@ final class Demand {
      * from {@code held}, or else the nearest below.
      */
     int bestOf(int tiers, int held) {
+        if (held >= 0 && (tiers >> held & 1) != 0 && penalties[held] == 0) {
+            return held;
+        }
         int best = PARKED;
         long least = UNUSABLE;
         for (int rest = tiers & options; rest != 0; rest &= rest - 1) {

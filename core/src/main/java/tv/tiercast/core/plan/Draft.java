@@ -114,15 +114,22 @@ final class Draft {
 
     /** A new seat for a viewer of the ledger that holds {@code heldKbps}. */
     Seat seatAt(int slot, int heldKbps) {
-        long viewer = ledger.viewer(slot);
-        int link = LinkState.NONE;
-        if (measurements != null) {
-            link = measurements.asOf(viewer, measurements.link(viewer), ledger.number(slot), heldKbps);
-        }
-        int device = deviceByLedgerIndex[ledger.deviceIndex(slot)];
-        Seat seat = new Seat(viewer, ledger.channel(slot), ledger.rank(slot), device, link, heldKbps, null);
+        int link = linkAt(slot, heldKbps);
+        Seat seat = new Seat(
+                ledger.viewer(slot), ledger.channel(slot), ledger.rank(slot), deviceAt(slot), link, heldKbps, null);
         seat.slot = slot;
         return seat;
+    }
+
+    int linkAt(int slot, int heldKbps) {
+        return measurements == null
+                ? LinkState.NONE
+                : measurements.asOf(ledger.viewer(slot), ledger.number(slot), heldKbps);
+    }
+
+    /** The lineup's index, or -1. */
+    int deviceAt(int slot) {
+        return deviceByLedgerIndex[ledger.deviceIndex(slot)];
     }
 
     /** The seat that a request asks for, on the slate until it is moved. */
@@ -160,18 +167,21 @@ final class Draft {
         move(tally(seat.channel), seat, kbps);
     }
 
-    /** Moves a channel's viewers to their best of these tiers, and returns whether any moved. */
-    boolean arrange(Roster roster, int tiers) {
+    /** Moves a channel's viewers to their best of these tiers, and returns those that then have members. */
+    int arrange(Roster roster, int tiers) {
         Tally tally = null;
+        int open = 0;
         for (int i = 0; i < roster.seats.size(); i++) {
             Seat seat = roster.seats.get(i);
-            int kbps = roster.bestKbps(seat, tiers);
+            int tier = seat.bestOf(tiers);
+            int kbps = roster.kbps(tier);
+            open |= tier == Demand.PARKED ? 0 : 1 << tier;
             if (kbps != seat.kbps) {
                 tally = tally == null ? tally(seat.channel) : tally;
                 move(tally, seat, kbps);
             }
         }
-        return tally != null;
+        return open;
     }
 
     /** The channel's tiers that have members. */

@@ -87,7 +87,8 @@ public final class Measurements {
      * took effect allowed only for an earlier tier, so it is no ground for taking this one away, or for giving that one back.
      * The next digest may vouch for the same state without listing it, so the viewer then counts as changed.
      */
-    int asOf(long viewer, int link, long number, int heldKbps) {
+    int asOf(long viewer, long number, int heldKbps) {
+        int link = link(viewer);
         boolean aboutEarlierTier = LinkState.ceilingKbps(link) < heldKbps || LinkState.has(link, LinkState.UNPROVEN);
         if (number <= surveyedVersion || !aboutEarlierTier) {
             return link;
@@ -101,7 +102,7 @@ public final class Measurements {
         return oldestMs;
     }
 
-    /** Brings the links into the processor's cache. */
+    /** Brings the links into the processor's cache, for a look at many of them. */
     void prefetch() {
         unusedSum += links.prefetch();
     }

@@ -31,13 +31,15 @@ final class Menu {
         for (int item = 1; item < size; item++) {
             int gainLevel = gainLevel(item);
             for (int level = 0, at = item * WIDTH + REACH_AND_STRIPPED; level < Levels.COUNT; level++, at++) {
-                rows[at] = level < gainLevel ? rows[at - WIDTH] : item;
+                int strippedBefore = rows[at - WIDTH];
+                rows[at] = level < gainLevel ? strippedBefore : item;
             }
         }
-        for (int item = last; item >= 0; item--) {
-            int nextGainLevel = item == last ? -1 : gainLevel(item + 1);
-            for (int level = 0, at = item * WIDTH + REACH_AND_STRIPPED; level < Levels.COUNT; level++, at++) {
-                rows[at] |= (level <= nextGainLevel ? rows[at + WIDTH] >>> 16 : item) << 16;
+        for (int level = 0; level < Levels.COUNT; level++) {
+            int reach = last;
+            for (int item = last, at = last * WIDTH + REACH_AND_STRIPPED + level; item >= 0; item--, at -= WIDTH) {
+                rows[at] |= reach << 16;
+                reach = stripped(item, level - 1) == item ? item - 1 : reach;
             }
         }
     }

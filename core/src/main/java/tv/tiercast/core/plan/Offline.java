@@ -120,7 +120,7 @@ public final class Offline {
         for (int c = 0; c < menus.length; c++) {
             Roster roster = rosters.get(c);
             for (Seat seat : roster.seats) {
-                kbps[(int) seat.viewer] = roster.bestKbps(seat, menus[c].tiers(items[c]));
+                kbps[(int) seat.viewer] = roster.kbps(seat.bestOf(menus[c].tiers(items[c])));
             }
             loadKbps += menus[c].kbps(items[c]);
         }

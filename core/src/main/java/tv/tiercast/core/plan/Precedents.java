@@ -19,15 +19,13 @@ final class Precedents {
 
     private record Known(Census census, Menu menu) {}
 
-    final int maxGroups;
+    final Lineup lineup;
 
-    private final Lineup lineup;
     private final @Nullable Demand[] demands = new Demand[SIZE];
     private final @Nullable Known[] menus = new Known[SIZE];
 
     private Precedents(Lineup lineup) {
         this.lineup = lineup;
-        this.maxGroups = lineup.maxGroups();
     }
 
     static Precedents of(Lineup lineup) {

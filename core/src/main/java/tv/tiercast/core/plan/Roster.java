@@ -18,7 +18,7 @@ final class Roster {
         this.ladder = ladder;
         this.seats = seats;
         this.census = new Census(Math.min(seats.size(), 16));
-        this.maxGroups = precedents.maxGroups;
+        this.maxGroups = precedents.lineup.maxGroups();
         for (int i = 0; i < seats.size(); i++) {
             classify(seats.get(i));
         }
@@ -48,9 +48,8 @@ final class Roster {
         return census.pinned() & ~unpinned;
     }
 
-    /** The rate that a seat takes when these tiers are carried; 0 for the slate. It stays put among equals. */
-    int bestKbps(Seat seat, int tiers) {
-        int tier = seat.demand().bestOf(tiers, seat.heldTier());
+    /** 0 for {@link Demand#PARKED}. */
+    int kbps(int tier) {
         return tier == Demand.PARKED ? 0 : ladder.kbps(tier);
     }
 

@@ -24,7 +24,9 @@ final class Routine {
         if (changedViewers == null) {
             draft.prefetch();
             for (int slot = 0; slot < draft.ledger.size(); slot++) {
-                serve(draft, draft.seatAt(slot, draft.ledger.kbps(slot)));
+                if (!isPlainlyAtGoal(draft, slot)) {
+                    serve(draft, draft.seatAt(slot, draft.ledger.kbps(slot)));
+                }
             }
         } else {
             for (int i = 0; i < changedViewers.size(); i++) {
@@ -61,7 +63,7 @@ final class Routine {
 
     private static void serve(Draft draft, Seat seat) {
         Ladder ladder = draft.lineup.ladder(seat.channel);
-        if (ladder == null || isPlainlyAtGoal(draft, ladder, seat)) {
+        if (ladder == null) {
             return;
         }
         Demand demand = draft.classify(seat, ladder);
@@ -72,13 +74,19 @@ final class Routine {
         }
     }
 
-    /** Spares most viewers the scoring of every tier, which counts when a new leader looks over all its sites. */
-    private static boolean isPlainlyAtGoal(Draft draft, Ladder ladder, Seat seat) {
-        int tier = ladder.tierOf(seat.kbps);
-        return tier >= 0
-                && seat.device >= 0
-                && seat.kbps <= LinkState.ceilingKbps(seat.link)
-                && ladder.score(seat.device, tier, seat.lossPpm / 1e6) > draft.lineup.minScore(seat.rank);
+    /** Spares most viewers a seat, which counts when a new leader looks over all its sites. */
+    private static boolean isPlainlyAtGoal(Draft draft, int slot) {
+        Ladder ladder = draft.lineup.ladder(draft.ledger.channel(slot));
+        int kbps = draft.ledger.kbps(slot);
+        int tier = ladder == null ? -1 : ladder.tierOf(kbps);
+        int device = draft.deviceAt(slot);
+        int link = draft.linkAt(slot, kbps);
+        return ladder != null
+                && tier >= 0
+                && device >= 0
+                && kbps <= LinkState.ceilingKbps(link)
+                && ladder.score(device, tier, LinkState.lossPpm(link) / 1e6)
+                        > draft.lineup.minScore(draft.ledger.rank(slot));
     }
 
     /** False if that would park someone. */

@@ -75,6 +75,11 @@ final class Seat {
         return heldTier;
     }
 
+    /** The tier that it takes when these are carried, once it has been classified. It stays put among equals. */
+    int bestOf(int tiers) {
+        return demand().bestOf(tiers, heldTier);
+    }
+
     boolean isAbsent() {
         return channel == 0;
     }

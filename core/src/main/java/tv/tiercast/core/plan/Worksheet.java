@@ -70,7 +70,7 @@ final class Worksheet {
 
     /** Has a channel carry an item of its menu. */
     void carry(Standing standing, int item) {
-        arrange(standing, standing.menu.tiers(item));
+        arrange(roster(standing.channel), standing, standing.menu.tiers(item));
     }
 
     /** In the channels looked into, keeps within max_groups and moves everyone to its best open group. */
@@ -78,7 +78,7 @@ final class Worksheet {
         for (Roster roster : rosters.values()) {
             Standing standing = Objects.requireNonNull(survey.get(roster.ladder.number()));
             boolean crowded = Integer.bitCount(standing.openTiers) > roster.maxGroups;
-            arrange(standing, crowded ? standing.menu.tiers(standing.kept(Levels.LAST)) : standing.openTiers);
+            arrange(roster, standing, crowded ? standing.menu.tiers(standing.kept(Levels.LAST)) : standing.openTiers);
         }
     }
 
@@ -108,7 +108,7 @@ final class Worksheet {
             if (reopened != 0
                     && Integer.bitCount(standing.openTiers | reopened) <= roster.maxGroups
                     && draft.loadKbps() + roster.costKbps(reopened) <= budgetKbps) {
-                arrange(standing, standing.openTiers | reopened);
+                arrange(roster, standing, standing.openTiers | reopened);
             }
         }
     }
@@ -152,9 +152,8 @@ final class Worksheet {
         survey.put(roster.ladder.number(), new Standing(roster, roster.menu(search), draft.openTiers(roster.ladder)));
     }
 
-    private void arrange(Standing standing, int tiers) {
-        Roster roster = roster(standing.channel);
-        int open = draft.arrange(roster, tiers) ? draft.openTiers(roster.ladder) : standing.openTiers;
+    private void arrange(Roster roster, Standing standing, int tiers) {
+        int open = draft.arrange(roster, tiers);
         if (open != standing.openTiers) {
             survey.put(standing.channel, new Standing(roster, standing.menu, open));
         }
