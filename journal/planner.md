@@ -45,13 +45,13 @@ moves per viewer-hour in place of 3.2 (`evening.yaml`, 4 sites; the link filter 
 
 ## Making a cut cheaper
 
-The profile of a 667-viewer cut is flat: about 60% building menus, 10% solving, 20% moving viewers, with 490 KB allocated.
+The profile of a 667-viewer cut was flat: about 60% building menus, 10% solving, 20% moving viewers, with 490 KB allocated.
 Flat tables in the menu search, a primitive heap, and skipping amends that cannot fit took the median from about 600 µs to
 about 450 on a busy machine. A branch-free vector comparison gained nothing and was dropped. Keeping every site's menus ready
 was not built: busy channels change between reviews and are most of the cost, and a successor has no menus when it matters most.
 
-On an idle machine a cut then took 376 µs, and 661 at p99, so the goal of 500 is missed by a third. Next I would share one menu
-among all channels that have the same ladder and one viewer of the same kind, and keep seats in columns instead of objects.
+On an idle machine a cut then took 376 µs, and 661 at p99, against a goal of 500. [A second pass](planner-speed.md) shared
+menus between channels and sites.
 
 The compiler matters more. The first 20 cuts in a JVM that had only run reviews took 1.3 to 2.4 ms each, which is why
 controllers rehearse storms.
