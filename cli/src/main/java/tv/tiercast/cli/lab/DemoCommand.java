@@ -47,7 +47,8 @@ public final class DemoCommand implements Callable<Integer> {
         Scenario scenario = Scenario.load(file);
         RunFolder folder = RunFolder.open(null, false);
         Narrator narrator = new Narrator(spec.commandLine().getErr());
-        try (Run run = new Run(new RunPlan(file, scenario, Sizing.of(scenario, 0, 0, 0, 0), folder, null), narrator)) {
+        try (Run run =
+                new Run(new RunPlan(file, scenario, Sizing.of(scenario, 0, 0, 0, 0, false), folder, null), narrator)) {
             boolean passed = RunCommand.print(run.play(() -> introduce(run, narrator), keep), json, spec);
             if (keep) {
                 String command = System.getenv().getOrDefault("TIERCAST_COMMAND", "tiercast");

@@ -86,7 +86,7 @@ public final class RunCommand implements Callable<Integer> {
             spread.check(scenario);
         }
         int hosts = spread == null ? agents : spread.machines().siteHosts().size();
-        Sizing sizing = Sizing.of(scenario, hosts, lanes, shards, controllerCores);
+        Sizing sizing = Sizing.of(scenario, hosts, lanes, shards, controllerCores, spread != null);
         return new RunPlan(file, scenario, sizing, RunFolder.open(out, spread != null), spread);
     }
 

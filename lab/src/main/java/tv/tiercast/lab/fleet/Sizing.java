@@ -12,18 +12,20 @@ import tv.tiercast.runtime.BadInputException;
  * @param hosts agent processes, each with a forwarder process
  * @param lanes threads of each agent, and of the viewers of its sites
  * @param controllerCores the cores to which each controller is held; 0 for no limit
+ * @param spread whether each controller has a machine of its own
  * @param viewers in the whole fleet
  */
-public record Sizing(int hosts, int lanes, int shards, int controllers, int controllerCores, long viewers) {
+public record Sizing(
+        int hosts, int lanes, int shards, int controllers, int controllerCores, boolean spread, long viewers) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int SMALL_MACHINE_CORES = 4;
     private static final long LARGE_FLEET = 200_000;
     private static final double VIEWERS_PER_LANE = 125_000;
 
     /** Each 0 is filled in to suit the scenario. */
-    public static Sizing of(Scenario scenario, int hosts, int lanes, int shards, int controllerCores) {
+    public static Sizing of(Scenario scenario, int hosts, int lanes, int shards, int controllerCores, boolean spread) {
         long viewers = Math.round(scenario.sites().count() * scenario.sites().viewers());
-        if (controllerCores > 0 && controllerCores * scenario.controllers() >= CORES) {
+        if (!spread && controllerCores > 0 && controllerCores * scenario.controllers() >= CORES) {
             throw new BadInputException("this machine has " + CORES + " cores, too few to give " + controllerCores
                     + " to each of " + scenario.controllers() + " controllers");
         }
@@ -32,7 +34,7 @@ public record Sizing(int hosts, int lanes, int shards, int controllers, int cont
         int laneCount =
                 lanes > 0 ? lanes : Math.max(leastLanes, (int) Math.round(viewers / VIEWERS_PER_LANE / hostCount));
         int shardCount = shards > 0 ? shards : 4 * Math.max(3, scenario.controllers());
-        return new Sizing(hostCount, laneCount, shardCount, scenario.controllers(), controllerCores, viewers);
+        return new Sizing(hostCount, laneCount, shardCount, scenario.controllers(), controllerCores, spread, viewers);
     }
 
     /** A small fleet's viewers share one process. */
@@ -45,11 +47,12 @@ public record Sizing(int hosts, int lanes, int shards, int controllers, int cont
         if (controllerCores == 0 || node.kind() != Node.Kind.CONTROLLER) {
             return otherCpus();
         }
-        return node.index() * controllerCores + "-" + ((node.index() + 1) * controllerCores - 1);
+        int first = spread ? 0 : node.index() * controllerCores;
+        return first + "-" + (first + controllerCores - 1);
     }
 
     String otherCpus() {
-        return controllerCores == 0 ? "" : controllers * controllerCores + "-" + (CORES - 1);
+        return controllerCores == 0 || spread ? "" : controllers * controllerCores + "-" + (CORES - 1);
     }
 
     /**
