@@ -25,10 +25,11 @@ final class HedgedCall<A> {
     private static final long RETRY_PAUSE_MS = 50;
 
     /**
+     * @param atOnce how many controllers are asked from the start
      * @param hedgeMs the wait before the next controller is asked too
      * @param retryMs for how long a controller that has failed is asked again
      */
-    record Pace(long hedgeMs, long retryMs) {}
+    record Pace(int atOnce, long hedgeMs, long retryMs) {}
 
     /** An answer, and who gave it. */
     record Won<A>(A answer, Connection by) {}
@@ -68,9 +69,11 @@ final class HedgedCall<A> {
 
     private synchronized void askNext() {
         if (!result.isDone() && !unasked.isEmpty()) {
-            Connection next = unasked.remove(0);
-            trying.add(next);
-            threads.execute(() -> ask(next));
+            do {
+                Connection next = unasked.remove(0);
+                trying.add(next);
+                threads.execute(() -> ask(next));
+            } while (trying.size() < pace.atOnce() && !unasked.isEmpty());
             later(pace.hedgeMs(), this::askNext);
         }
     }

@@ -43,8 +43,10 @@ import tv.tiercast.runtime.SiteSet;
  * {@link BadInputException} or {@link OperationFailedException}; futures complete on its own threads.
  */
 public final class OperatorClient implements AutoCloseable {
-    private static final HedgedCall.Pace DECLARING = new HedgedCall.Pace(15, 10_000);
-    private static final HedgedCall.Pace READING = new HedgedCall.Pace(400, 0);
+    /** No answer can come before the site has been reached, so a wait would only add to a dead controller's delay. */
+    private static final HedgedCall.Pace DECLARING = new HedgedCall.Pace(2, 100, 10_000);
+
+    private static final HedgedCall.Pace READING = new HedgedCall.Pace(1, 400, 0);
     private static final int TIMEOUT_MS = 10_000;
     private static final int LONG_TIMEOUT_MS = 120_000;
     private static final int PROBE_TIMEOUT_MS = 1000;
@@ -154,7 +156,7 @@ public final class OperatorClient implements AutoCloseable {
     public CompletableFuture<SiteSnapshot> ledger(int site) {
         SiteRequest request =
                 SiteRequest.newBuilder().setSite(Integer.toString(site)).build();
-        return hedged(Endpoints.LEDGER, request, new HedgedCall.Pace(READING.hedgeMs(), 5000), answer -> true);
+        return hedged(Endpoints.LEDGER, request, new HedgedCall.Pace(1, READING.hedgeMs(), 5000), answer -> true);
     }
 
     /** Whether every controller says that it is ready. */

@@ -49,7 +49,7 @@ final class Warmer {
                         List.of(controller),
                         to -> to.call(Endpoints.BUDGETS, request.build(), TIMEOUT_MS),
                         answer -> true,
-                        new HedgedCall.Pace(TIMEOUT_MS, 0),
+                        new HedgedCall.Pace(1, TIMEOUT_MS, 0),
                         threads,
                         timer)
                 .start()
