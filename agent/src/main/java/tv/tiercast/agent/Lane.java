@@ -3,7 +3,7 @@ package tv.tiercast.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ControllerLink;
@@ -35,8 +35,8 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     private final ForwarderLink forwarder;
     private final Ladders ladders = new Ladders();
     private final Int2ObjectLinkedOpenHashMap<Site> sites = new Int2ObjectLinkedOpenHashMap<>();
-    private final ArrayDeque<Site> woken = new ArrayDeque<>();
     private final DatagramDoor door;
+    private List<Site> woken = new ArrayList<>();
 
     Lane(Platform platform, Loop loop, LaneSettings settings, List<Address> seeds) {
         this.loop = loop;
@@ -127,9 +127,10 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
 
     private void advanceWoken() {
         long nowMs = clock.nowMs();
-        for (Site site = woken.poll(); site != null; site = woken.poll()) {
-            site.advance(nowMs);
-        }
+        // A site that wakes itself again waits for the next turn.
+        List<Site> due = woken;
+        woken = new ArrayList<>();
+        due.forEach(site -> site.advance(nowMs));
         flush(nowMs);
     }
 

@@ -167,6 +167,19 @@ class RequestsTest {
     }
 
     @Test
+    void theLeaderThatHasJustFailedIsNotTheFirstRelay() {
+        Player viewer = rig.watching(1, 5);
+        rig.controllers.mute.add(0);
+        rig.controllers.leader = 1;
+        rig.controllers.term++;
+        rig.controllers.announce();
+        rig.run(10);
+        rig.controllers.mute.add(1);
+        viewer.ask(6);
+        assertThat(viewer.outcome(90).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
     void aPausedAgentDoesNotTakeItselfForCutOff() {
         Player viewer = rig.watching(1, 5);
         rig.agent.pause();

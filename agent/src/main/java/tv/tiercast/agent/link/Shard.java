@@ -93,7 +93,11 @@ public final class Shard {
         ControllerLink direct =
                 heard.stream().filter(link -> link.id == leader).findFirst().orElse(null);
         heard.remove(direct);
-        heard.sort(Comparator.comparing(link -> !link.presence(number).getServed()));
+        // One that has not heard of the newest term may be the leader that has just failed.
+        long term = newest.getTerm();
+        heard.sort(Comparator.comparing(
+                        (ControllerLink link) -> link.presence(number).getTerm() < term)
+                .thenComparing(link -> !link.presence(number).getServed()));
         relays = heard;
         ControllerLink link = direct != null ? direct : relay(0);
         Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);

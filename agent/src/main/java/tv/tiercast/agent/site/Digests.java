@@ -15,6 +15,9 @@ import tv.tiercast.protocol.site.Digest;
 final class Digests {
     static final long PERIOD_MS = 500;
 
+    /** A lane's sites share this many moments in a period. Each frame wakes a thread on every replica. */
+    private static final int SLOTS = 10;
+
     private final Audience audience;
     private final Backlog backlog;
 
@@ -33,6 +36,12 @@ final class Digests {
     Digests(Audience audience, Backlog backlog) {
         this.backlog = backlog;
         this.audience = audience;
+    }
+
+    /** Where in each period a site of this phase, from 0 to 1, is surveyed. */
+    static long offsetMs(double phase) {
+        int slot = (int) (phase * SLOTS);
+        return slot * PERIOD_MS / SLOTS;
     }
 
     long capacityKbps() {

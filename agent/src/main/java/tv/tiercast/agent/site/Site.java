@@ -64,7 +64,7 @@ public final class Site implements Standing {
         digests = new Digests(audience, backlog);
         courier = new Courier(id, claim, backlog, gate, audience, digests);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
-        surveyAtMs = lane.clock().nowMs() + (long) (phase * Digests.PERIOD_MS);
+        surveyAtMs = lane.clock().nowMs() + Digests.offsetMs(phase);
     }
 
     public Reception reception() {
@@ -140,8 +140,8 @@ public final class Site implements Standing {
                 audience.run(Digests.PERIOD_MS, nowMs);
             }
         }
-        audience.advance(nowMs);
 
+        audience.advance(nowMs);
         if (nowMs - attachedMs >= attachEveryMs()
                 && mayAttach(forwarderDown, nowMs)
                 && courier.attach(shard, claim.attach(tableSeen), attaches, nowMs)) {
@@ -152,6 +152,7 @@ public final class Site implements Standing {
             courier.advance(shard, forwarderDown, nowMs);
         }
         awake = false;
+        audience.tell(nowMs);
     }
 
     @Override

@@ -12,8 +12,20 @@ final class Announcer {
     /** A viewer whose session has ended may be gone for good. It is still told whenever it speaks. */
     private static final int TELLINGS_OF_AN_END = 3;
 
+    /** About half a millisecond, after which the lane's other sites have their turn. */
+    static final int TELLINGS_PER_TURN = 128;
+
     private final List<Session> unconfirmed = new ArrayList<>();
+    private final Runnable wake;
     private long dueMs = Long.MAX_VALUE;
+
+    // A pass over the list: where it goes on, and how many of those before that stay, closed up at the front.
+    private int next;
+    private int kept;
+
+    Announcer(Runnable wake) {
+        this.wake = wake;
+    }
 
     /** The viewer must hear of its present assignment. {@link #tell} sends it, unless a reply carries it first. */
     void owe(Session session) {
@@ -39,14 +51,20 @@ final class Announcer {
         }
     }
 
-    /** Sends what is due. */
+    /** Sends what is due, or one turn's worth of it. The site is then woken for the rest. */
     void tell(long nowMs) {
-        if (nowMs < dueMs) {
-            return;
+        if (next == 0) {
+            if (nowMs < dueMs) {
+                return;
+            }
+            dueMs = Long.MAX_VALUE;
         }
-        dueMs = Long.MAX_VALUE;
-        int kept = 0;
-        for (Session session : unconfirmed) {
+        for (int sent = 0; next < unconfirmed.size(); next++) {
+            if (sent == TELLINGS_PER_TURN) {
+                wake.run();
+                return;
+            }
+            Session session = unconfirmed.get(next);
             Endpoint to = session.endpoint();
             if (to == null
                     || session.heldNumber >= session.number
@@ -56,17 +74,24 @@ final class Announcer {
             }
             if (nowMs >= dueMs(session)) {
                 send(session, to, ToViewer.newBuilder(), nowMs);
+                sent++;
             }
             dueMs = Math.min(dueMs, dueMs(session));
             unconfirmed.set(kept++, session);
         }
-        unconfirmed.subList(kept, unconfirmed.size()).clear();
+        keepOnly(kept);
     }
 
     /** For a site that another agent now speaks for. */
     void clear() {
         unconfirmed.forEach(session -> session.awaitingConfirm = false);
-        unconfirmed.clear();
+        keepOnly(0);
+    }
+
+    private void keepOnly(int count) {
+        unconfirmed.subList(count, unconfirmed.size()).clear();
+        next = 0;
+        kept = 0;
     }
 
     private static long dueMs(Session session) {

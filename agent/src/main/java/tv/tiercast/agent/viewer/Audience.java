@@ -11,13 +11,15 @@ import tv.tiercast.protocol.viewer.ToViewer;
 
 /** The viewers' side of one site, as the rest of the site sees it. */
 public final class Audience {
-    private final Announcer announcer = new Announcer();
-    private final Sessions sessions = new Sessions(announcer);
+    private final Announcer announcer;
+    private final Sessions sessions;
     private final RequestQueue queue;
     private final Reception reception;
     private final Surveyor surveyor;
 
     public Audience(Keyring keyring, Ladders ladders, Standing site) {
+        announcer = new Announcer(site::wake);
+        sessions = new Sessions(announcer);
         queue = new RequestQueue(announcer, site);
         reception = new Reception(sessions, new RequestDesk(queue, announcer, keyring, site), announcer, keyring, site);
         surveyor = new Surveyor(ladders);
@@ -27,7 +29,7 @@ public final class Audience {
         return reception;
     }
 
-    /** Answers and tells the viewers whom these records concern. */
+    /** Answers the viewers whom these records concern, and begins to tell those that they move. */
     public void onInstalled(Ledger ledger, List<SiteRecord> records, boolean whole, long nowMs) {
         reception.onInstalled(ledger.version());
         sessions.follow(ledger, records, whole, nowMs);
@@ -65,9 +67,13 @@ public final class Audience {
         }
     }
 
-    /** Moves requests along and repeats what is unconfirmed. */
+    /** Moves requests along. */
     public void advance(long nowMs) {
         queue.advance(nowMs);
+    }
+
+    /** Tells viewers of their assignments, and repeats what is unconfirmed. */
+    public void tell(long nowMs) {
         announcer.tell(nowMs);
     }
 

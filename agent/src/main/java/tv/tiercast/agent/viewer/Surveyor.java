@@ -19,6 +19,9 @@ final class Surveyor {
     void listChanges(List<Session> sessions, boolean blind, long nowMs, Digest.Builder digest) {
         survey.begin(nowMs);
         for (Session session : sessions) {
+            survey.prefetch(session.filter);
+        }
+        for (Session session : sessions) {
             // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
             int[] ladder = blind || session.requestUnderWay ? null : ladders.of(session.channel);
             int link = ladder == null

@@ -1,0 +1,97 @@
+package tv.tiercast.agent.viewer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.viewer.Announcer.TELLINGS_PER_TURN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.datagram.DatagramKey;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.viewer.ToViewer;
+
+class AnnouncerTest {
+    private static final int VIEWERS = 3 * TELLINGS_PER_TURN + 5;
+
+    private final List<Long> told = new ArrayList<>();
+    private boolean woken;
+    private final Announcer announcer = new Announcer(() -> woken = true);
+    private final List<Session> sessions =
+            LongStream.range(0, VIEWERS).mapToObj(this::watching).toList();
+
+    @Test
+    void aLargeMoveIsToldInTurnsAndOnceToEach() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        assertThat(told).hasSize(TELLINGS_PER_TURN);
+        finish(1000);
+        assertThat(told).hasSize(VIEWERS).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aViewerMovedAgainBetweenTurnsIsToldAgain() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        move(sessions.get(0));
+        finish(1000);
+        announcer.tell(1001);
+        assertThat(told).hasSize(VIEWERS + 1).endsWith(0L);
+    }
+
+    @Test
+    void onlyThoseThatHaveNotConfirmedAreToldAgain() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        finish(1000);
+        for (long nowMs : List.of(2000L, 4000L)) {
+            sessions.stream().filter(each -> each.viewer % 3 == 0).forEach(each -> each.heldNumber = each.number);
+            told.clear();
+            announcer.tell(nowMs);
+            finish(nowMs);
+            assertThat(told)
+                    .containsExactlyElementsOf(LongStream.range(0, VIEWERS)
+                            .filter(viewer -> viewer % 3 != 0)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    @Test
+    void aSiteThatIsLostBetweenTurnsTellsNobodyMore() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        announcer.clear();
+        finish(1000);
+        assertThat(told).hasSize(TELLINGS_PER_TURN);
+    }
+
+    private void finish(long nowMs) {
+        while (woken) {
+            woken = false;
+            announcer.tell(nowMs);
+        }
+    }
+
+    private void move(Session session) {
+        session.number++;
+        announcer.owe(session);
+    }
+
+    private Session watching(long viewer) {
+        Session session = new Session(viewer, 0);
+        session.channel = 1;
+        session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0), new Endpoint() {
+            @Override
+            public void send(ToViewer message) {
+                told.add(viewer);
+            }
+
+            @Override
+            public long fingerprint() {
+                return viewer;
+            }
+        });
+        return session;
+    }
+}
