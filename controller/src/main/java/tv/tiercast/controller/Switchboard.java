@@ -44,6 +44,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     private final Map<Integer, Shard> shards = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
     private volatile @Nullable Fleet fleet;
+    private volatile @Nullable Drills drills;
 
     Switchboard(Platform platform, ControllerSettings settings, Cluster cluster, ClusterOperator operator) {
         this.settings = settings;
@@ -62,7 +63,9 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     }
 
     void startDrills(Loop loop, int cores) {
-        new Drills(loop, shards, node.counters(), cores).start();
+        Drills started = new Drills(loop, shards, node.counters(), cores);
+        drills = started;
+        started.start();
     }
 
     CompletableFuture<Member> listing() {
@@ -108,6 +111,12 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     public void onRemoved(int shard) {
         shards.remove(shard);
         port.announce();
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+        Drills running = drills;
+        return running != null && running.isWarmingUp();
     }
 
     private void listen(Member self) {

@@ -99,6 +99,20 @@ class ContinuityTest {
     }
 
     @Test
+    void aRestartedControllerLeadsAgainOnlyAfterItsFirstDrills() {
+        cluster.controllers.get(leader).kill();
+        cluster.run(100);
+        cluster.controllers.get(leader).setCores(4);
+        cluster.start(leader);
+        cluster.node(leader).startDrills();
+        cluster.await(
+                "drills", () -> cluster.operator(leader).counters().getOrDefault("cuts_rehearsed_total", 0L) >= 400);
+        cluster.run(12_000);
+        assertThat(agent.leader()).isNotEqualTo(leader);
+        cluster.await("its shard back", () -> agent.leader() == leader);
+    }
+
+    @Test
     void sitesCanBeAddedAndRemoved() {
         cluster.configure(network -> network.addSites(TestCluster.site(8)).removeSites(0));
         assertThat(cluster.audience(8, 3).ledger.loadKbps()).isPositive();

@@ -96,6 +96,31 @@ class DeclarationTest {
         assertThat(cluster.operator(follower).counters()).containsEntry("records_rejected_total", 0L);
     }
 
+    /** Simulated time. With nothing urgent, the leader's silence alone takes 25 to 30 ms. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCutDoesNotWaitOutTheUsualSilenceOfAHungLeader(boolean byLink) {
+        cluster.controllers.get(leader).pause();
+        if (byLink) {
+            agent.capacityKbps = CUT_KBPS;
+            agent.beat();
+        } else {
+            var unused = cluster.send(follower, 0, declaration(1, CUT_KBPS));
+        }
+        cluster.run(24);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+    }
+
+    @Test
+    void oneThatMovesNobodyDeposesNoLeaderThatStumbles() {
+        cluster.controllers.get(leader).pause();
+        var outcome = cluster.send(follower, 0, declaration(1, BASE_KBPS / 2));
+        cluster.run(19);
+        cluster.controllers.get(leader).resume();
+        assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.IN_FORCE);
+        assertThat(agent.leader()).isEqualTo(leader);
+    }
+
     @Test
     void outlivesTheControllerThatReceivedIt() {
         Machine machine = cluster.controllers.get(leader);

@@ -41,4 +41,7 @@ public interface Replica {
     default boolean proposeQuietly(ByteString entry) {
         return propose(entry);
     }
+
+    /** Viewers are waiting for the leader. For the next moments it is replaced after a shorter silence than usual. */
+    default void watchLeaderClosely() {}
 }

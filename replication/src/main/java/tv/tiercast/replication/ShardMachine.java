@@ -23,6 +23,11 @@ public interface ShardMachine {
     /** The replica's term, leader, readiness or being served has changed. */
     void onRoleChange();
 
+    /** Whether it would be a slow leader for now. It then leads only where no other replica can. */
+    default boolean isWarmingUp() {
+        return false;
+    }
+
     /** The shard has left this controller. Nothing is called after this. */
     void onRemoved();
 }

@@ -25,6 +25,7 @@ final class Chain implements ShardMachine {
     private int count;
     private long hash;
     boolean removed;
+    boolean warmingUp;
 
     Chain(Replica replica, List<Long> history, Runnable onNewEntry) {
         this.replica = replica;
@@ -96,6 +97,11 @@ final class Chain implements ShardMachine {
         if (!replica.ready()) {
             inFlight.clear();
         }
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+        return warmingUp;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.simulator.Machine;
@@ -144,6 +145,36 @@ class SuccessionTest {
         slow.setSendDelay(Duration.ZERO, Duration.ZERO);
         slow.disk().setSyncTime(Duration.ofMillis(1));
         cluster.awaitSettled(0);
+    }
+
+    @Test
+    void aControllerThatIsWarmingUpWaitsForItsShards() {
+        TestCluster cluster = TestCluster.started(14, 3, 1);
+        cluster.awaitSettled(0);
+        cluster.machine(0).kill();
+        cluster.run(100);
+        cluster.machine(0).restart();
+        cluster.run(500);
+        cluster.node(0).chains.get(0).warmingUp = true;
+        cluster.run(10_000);
+        assertThat(cluster.leader(0)).isIn(1, 2);
+
+        cluster.node(0).chains.get(0).warmingUp = false;
+        cluster.awaitSettled(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 1", "true, false, 2", "true, true, 1"})
+    void amongEqualLogsAWarmReplicaSucceeds(boolean nextIsWarmingUp, boolean lastIsWarmingUp, int successor) {
+        TestCluster cluster = TestCluster.started(15, 3, 1);
+        cluster.awaitSettled(0);
+        cluster.loaded = false;
+        cluster.node(1).chains.get(0).warmingUp = nextIsWarmingUp;
+        cluster.node(2).chains.get(0).warmingUp = lastIsWarmingUp;
+        cluster.run(200);
+        cluster.machine(0).pause();
+        cluster.run(50);
+        assertThat(cluster.leader(0)).isEqualTo(successor);
     }
 
     @Test

@@ -15,6 +15,7 @@ public final class Machine {
     private final World world;
     private final int index;
     private final String name;
+    private int cores = 2;
     private final @Nullable Identity identity;
     private final SplittableRandom random;
     private final SimDisk disk;
@@ -119,6 +120,15 @@ public final class Machine {
 
     public SimDisk disk() {
         return disk;
+    }
+
+    int cores() {
+        return cores;
+    }
+
+    /** What its programs are told from now on. It changes how many loops they start, not how fast those run. */
+    public void setCores(int count) {
+        cores = count;
     }
 
     public String name() {

@@ -13,8 +13,6 @@ import tv.tiercast.runtime.Platform;
 
 /** One life of a machine's program, from its start to its death. */
 final class SimProcess implements Platform {
-    private static final int CORES = 2;
-
     private static final long WORLD_BEGINS_WALL_MS = 1_800_000_000_000L;
 
     /** A socket or link that goes when its process does. */
@@ -68,7 +66,7 @@ final class SimProcess implements Platform {
 
     @Override
     public int cores() {
-        return CORES;
+        return machine.cores();
     }
 
     @Override

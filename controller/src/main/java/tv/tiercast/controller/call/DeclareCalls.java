@@ -21,7 +21,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** The declarations made at this controller. Each goes to all its site's replicas until one of them answers. */
-final class DeclareCalls {
+public final class DeclareCalls {
     private static final long REPEAT_MS = 200;
     private static final int MAX_SENDS = 20;
     private static final int MAX_OPEN_DECLARATIONS = 400_000;
@@ -54,12 +54,12 @@ final class DeclareCalls {
     private final Map<Long, Call> calls = new HashMap<>();
     private int openDeclarations;
 
-    DeclareCalls(Loop loop, NodeContext node) {
+    public DeclareCalls(Loop loop, NodeContext node) {
         this.loop = loop;
         this.node = node;
     }
 
-    void start(long id, List<SiteDeclaration> declarations, CompletableFuture<List<DeclarationOutcome>> result) {
+    public void start(long id, List<SiteDeclaration> declarations, CompletableFuture<List<DeclarationOutcome>> result) {
         if (openDeclarations + declarations.size() > MAX_OPEN_DECLARATIONS) {
             result.completeExceptionally(new OperationFailedException(
                     "this controller has room for " + MAX_OPEN_DECLARATIONS + " declarations at a time"));
@@ -77,7 +77,7 @@ final class DeclareCalls {
         send(id);
     }
 
-    void onAnswers(DeclareAnswers answers) {
+    public void onAnswers(DeclareAnswers answers) {
         for (DeclareAnswers.Item answer : answers.getItemsList()) {
             Call call = calls.get(answer.getCall());
             if (call != null) {

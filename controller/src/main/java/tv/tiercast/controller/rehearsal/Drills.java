@@ -34,11 +34,15 @@ public final class Drills {
     private static final long LEAST_LATER_PAUSE_NANOS = MILLISECONDS.toNanos(250);
     private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(5000);
 
+    /** The compiler is busy for about this long after the first rounds. */
+    private static final long COMPILING_NANOS = MILLISECONDS.toNanos(10_000);
+
     private final Loop loop;
     private final Map<Integer, Shard> shards;
     private final Counters counters;
     private int attempts;
     private int rounds;
+    private volatile long warmAtNanos = Long.MIN_VALUE;
 
     /** {@code loop} should do nothing else. */
     public Drills(Loop loop, Map<Integer, Shard> shards, Counters counters, int cores) {
@@ -52,6 +56,11 @@ public final class Drills {
         loop.execute(this::fetch);
     }
 
+    /** Whether the first rounds' code is still being compiled, so that a cut would be slow. Any thread may ask. */
+    public boolean isWarmingUp() {
+        return loop.nowNanos() < warmAtNanos;
+    }
+
     private void fetch() {
         List<Shard> held = List.copyOf(shards.values());
         if (held.isEmpty()) {
@@ -63,7 +72,11 @@ public final class Drills {
                 .copySite(
                         attempts / held.size(),
                         specimen -> loop.execute(() -> specimen.ifPresentOrElse(
-                                this::rehearse, () -> fetchAfter(LEAST_LATER_PAUSE_NANOS / held.size()))));
+                                this::rehearse,
+                                () -> fetchAfter(
+                                        isWarmingUp()
+                                                ? LEAST_FIRST_PAUSE_NANOS
+                                                : LEAST_LATER_PAUSE_NANOS / held.size()))));
     }
 
     private void rehearse(Specimen specimen) {
@@ -81,7 +94,10 @@ public final class Drills {
             return;
         }
         long tookNanos = loop.nowNanos() - startNanos;
-        rounds = Math.min(FIRST_ROUNDS, rounds + 1);
+        if (rounds < FIRST_ROUNDS) {
+            rounds++;
+            warmAtNanos = loop.nowNanos() + COMPILING_NANOS;
+        }
         fetchAfter(
                 rounds < FIRST_ROUNDS
                         ? Math.max(LEAST_FIRST_PAUSE_NANOS, FIRST_REST * tookNanos)

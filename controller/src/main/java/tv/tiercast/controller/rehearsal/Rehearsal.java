@@ -4,14 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tv.tiercast.controller.call.DeclareCalls;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.shard.Shard;
 import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.site.Specimen;
-import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -34,6 +36,7 @@ public final class Rehearsal implements Shard.Watcher {
     private final LoneReplica replica;
     private final AgentLink link = new AgentLink(new Nowhere(), counters);
     private final Shard shard;
+    private final DeclareCalls calls;
     private long digestSeq;
     private long requestSeq;
 
@@ -51,8 +54,14 @@ public final class Rehearsal implements Shard.Watcher {
         this.replica = new LoneReplica(specimen.fleet().shardOf(original.site()), this::apply);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node = new NodeContext(
-                0, specimen::fleet, (to, number, message) -> overTheWire(message), clock, replica::nowMs, counters);
+                0,
+                specimen::fleet,
+                (to, number, message) -> pass(overTheWire(message)),
+                clock,
+                replica::nowMs,
+                counters);
         this.shard = new Shard(replica, node, (view, query) -> query, this);
+        this.calls = new DeclareCalls(replica, node);
     }
 
     @Override
@@ -60,6 +69,11 @@ public final class Rehearsal implements Shard.Watcher {
 
     @Override
     public void onRemoved(int number) {}
+
+    @Override
+    public boolean isWarmingUp() {
+        return false;
+    }
 
     private void play(int round) {
         long kbps = (long) (SHARES_OF_LOAD[round % SHARES_OF_LOAD.length] * original.loadKbps());
@@ -112,13 +126,19 @@ public final class Rehearsal implements Shard.Watcher {
     }
 
     private void declare(Declaration.Builder declaration) {
-        Declare.Builder declare = Declare.newBuilder();
-        declare.addItemsBuilder()
-                .getDeclarationBuilder()
-                .setSite(original.site())
-                .setDeclaration(declaration);
-        shard.onPeerMessage(
-                0, overTheWire(PeerMessage.newBuilder().setDeclare(declare).build()));
+        SiteDeclaration.Builder cut = SiteDeclaration.newBuilder().setSite(original.site());
+        calls.start(1, List.of(cut.setDeclaration(declaration).build()), new CompletableFuture<>());
+    }
+
+    /** The scratch shard stands for each of the site's replicas, so it hears a declaration more than once. */
+    private void pass(PeerMessage message) {
+        replica.execute(() -> {
+            if (message.hasDeclareAnswers()) {
+                calls.onAnswers(message.getDeclareAnswers());
+            } else {
+                shard.onPeerMessage(0, message);
+            }
+        });
     }
 
     private void apply(ByteString entry, long index) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Loop;
 
 /**
@@ -23,7 +24,8 @@ final class PutOffEntries {
     private final ObjLongConsumer<ByteString> applier;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private long bytes;
-    private boolean scheduled;
+    private long hurriedThrough;
+    private Loop.@Nullable Timer resumption;
 
     PutOffEntries(Loop loop, ObjLongConsumer<ByteString> applier) {
         this.loop = loop;
@@ -36,8 +38,16 @@ final class PutOffEntries {
         while (bytes > MAX_BYTES) {
             applyOldest();
         }
-        if (!scheduled) {
+        if (resumption == null) {
             applyOneIfDue();
+        }
+    }
+
+    /** Ends the wait of those that are here now. They still take turns with the loop's other work. */
+    void hurry() {
+        if (!entries.isEmpty()) {
+            hurriedThrough = entries.getLast().index;
+            resumeAfter(0);
         }
     }
 
@@ -53,20 +63,26 @@ final class PutOffEntries {
     }
 
     private void applyOneIfDue() {
-        scheduled = false;
-        if (!entries.isEmpty() && entries.element().dueMs <= loop.nowMs()) {
+        resumption = null;
+        if (!entries.isEmpty() && msUntilDue() == 0) {
             applyOldest();
         }
         if (!entries.isEmpty()) {
-            scheduled = true;
-            long nowMs = loop.nowMs();
-            long dueMs = entries.element().dueMs;
-            if (dueMs > nowMs) {
-                loop.schedule(dueMs - nowMs, MILLISECONDS, this::applyOneIfDue);
-            } else {
-                loop.execute(this::applyOneIfDue);
-            }
+            resumeAfter(msUntilDue());
         }
+    }
+
+    private long msUntilDue() {
+        Entry oldest = entries.element();
+        long nowMs = loop.nowMs();
+        return oldest.index <= hurriedThrough || oldest.dueMs <= nowMs ? 0 : oldest.dueMs - nowMs;
+    }
+
+    private void resumeAfter(long ms) {
+        if (resumption != null) {
+            resumption.cancel();
+        }
+        resumption = loop.schedule(ms, MILLISECONDS, this::applyOneIfDue);
     }
 
     private void applyOldest() {

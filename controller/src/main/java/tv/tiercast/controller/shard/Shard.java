@@ -35,11 +35,13 @@ public final class Shard implements ShardMachine, HostedShard {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long TICK_MS = 250;
 
-    /** Hears, on the shard's loop, of changes that agents must be told of. */
+    /** The controller around the shard. It hears, on the shard's loop, of changes that agents must be told of. */
     public interface Watcher {
         void onPresenceChanged();
 
         void onRemoved(int shard);
+
+        boolean isWarmingUp();
     }
 
     private final Replica replica;
@@ -125,14 +127,20 @@ public final class Shard implements ShardMachine, HostedShard {
         if (leadership != null && !isCurrent(leadership)) {
             stopLeading();
         }
-        // A successor catches up while it is being elected, and a leader never plans on an old ledger.
-        putOff.applyAll();
+        // The last leader may not have sent these records, and its successor must not plan on an old ledger.
+        putOff.hurry();
         if (leadership == null && replica.ready()) {
+            putOff.applyAll();
             leadership = new Leadership(replica, node, post, inbox);
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
         }
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+        return watcher.isWarmingUp();
     }
 
     @Override
@@ -236,6 +244,8 @@ public final class Shard implements ShardMachine, HostedShard {
     private void consider(Site site) {
         if (leadership != null) {
             leadership.consider(site);
+        } else if (site.awaitsCut()) {
+            replica.watchLeaderClosely();
         }
     }
 

@@ -9,8 +9,10 @@ import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.Declare;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
@@ -105,6 +107,15 @@ public final class Site implements SiteView {
             long sentKbps = isConnected() ? session.contact.sentKbps() : 0;
             series.sample(host.node().wallMs().getAsLong(), ledger(), sentKbps);
         }
+    }
+
+    /** Whether the site carries more than a declaration or a link reading that is not in its ledger yet allows. */
+    public boolean awaitsCut() {
+        Budget declared = declarations.addTo(ledger().budget());
+        OptionalLong capacity = session.contact.capacityKbps();
+        long loadKbps = ledger().loadKbps();
+        return (capacity != null && capacity.orElse(Long.MAX_VALUE) < loadKbps)
+                || Budgets.effectiveKbps(declared) < loadKbps;
     }
 
     /** Whether a follower has lately passed on a message from the site. */

@@ -131,4 +131,9 @@ class OverloadTest implements Shard.Watcher {
 
     @Override
     public void onRemoved(int number) {}
+
+    @Override
+    public boolean isWarmingUp() {
+        return false;
+    }
 }

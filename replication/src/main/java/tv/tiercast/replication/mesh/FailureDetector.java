@@ -8,10 +8,15 @@ import java.util.TreeMap;
  * Decides which peers are up: those whose pulse link is open and who were heard within the last few
  * ticks. Silence is counted in ticks of the loop that reads the sockets, never by the clock, so this
  * node's own pause is not taken for everyone else's death.
+ *
+ * <p>While viewers wait for a leader, a false alarm costs less than a late one. A peer is then given only as much
+ * silence as it has lately been seen to come back from.
  */
 final class FailureDetector {
     static final int TICK_MS = 5;
     private static final int SILENT_TICKS = 5;
+    private static final int URGENT_SILENT_TICKS = 2;
+    private static final int URGENCY_TICKS = 100 / TICK_MS;
 
     // A peer that keeps coming back from short silences is overloaded, not dead, and earns patience.
     private static final int FREE_FALSE_ALARMS = 2;
@@ -23,11 +28,13 @@ final class FailureDetector {
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final Runnable onChange;
     private long ticks;
+    private long urgentUntilTick;
 
     private static final class Peer {
         boolean up = true;
         long heardAtTick;
         int falseAlarms;
+        long usualSilentTicks = URGENT_SILENT_TICKS;
     }
 
     FailureDetector(Runnable onChange) {
@@ -61,6 +68,9 @@ final class FailureDetector {
         }
         long silentTicks = ticks - peer.heardAtTick;
         peer.heardAtTick = ticks;
+        if (silentTicks <= LONGEST_FALSE_ALARM_TICKS) {
+            peer.usualSilentTicks = Math.max(peer.usualSilentTicks, Math.min(SILENT_TICKS, silentTicks));
+        }
         if (!peer.up) {
             peer.up = true;
             if (silentTicks <= LONGEST_FALSE_ALARM_TICKS) {
@@ -70,14 +80,28 @@ final class FailureDetector {
         }
     }
 
+    /** Urgent work has begun to wait for a peer. */
+    void onUrgentWork() {
+        urgentUntilTick = ticks + URGENCY_TICKS;
+        judge();
+    }
+
     void tick() {
         ticks++;
+        if (ticks % FORGET_ONE_EVERY_TICKS == 0) {
+            for (Peer peer : peers.values()) {
+                peer.falseAlarms = Math.max(0, peer.falseAlarms - 1);
+                peer.usualSilentTicks = Math.max(URGENT_SILENT_TICKS, peer.usualSilentTicks - 1);
+            }
+        }
+        judge();
+    }
+
+    private void judge() {
         boolean changed = false;
         for (Peer peer : peers.values()) {
-            if (ticks % FORGET_ONE_EVERY_TICKS == 0 && peer.falseAlarms > 0) {
-                peer.falseAlarms--;
-            }
-            int patience = SILENT_TICKS + TICKS_PER_FALSE_ALARM * Math.max(0, peer.falseAlarms - FREE_FALSE_ALARMS);
+            long patience = (ticks < urgentUntilTick ? peer.usualSilentTicks : SILENT_TICKS)
+                    + (long) TICKS_PER_FALSE_ALARM * Math.max(0, peer.falseAlarms - FREE_FALSE_ALARMS);
             if (peer.up && ticks - peer.heardAtTick > patience) {
                 peer.up = false;
                 changed = true;

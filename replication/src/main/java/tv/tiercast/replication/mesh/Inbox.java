@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class Inbox implements LinkHandler {
     private final MeshHandler handler;
     private final FailureDetector detector = new FailureDetector(this::publishPeers);
     private final Map<Link, Hello> callers = new LinkedHashMap<>();
+    private final AtomicBoolean urgencyDue = new AtomicBoolean();
 
     Inbox(Loop loop, IntFunction<Loop> lanes, Hello self, MeshHandler handler) {
         this.loop = loop;
@@ -36,6 +38,16 @@ final class Inbox implements LinkHandler {
         this.handler = handler;
         loop.every(FailureDetector.TICK_MS, MILLISECONDS, detector::tick);
         loop.every(NOTICE_MS, MILLISECONDS, this::announce);
+    }
+
+    /** Any thread may call it. */
+    void onUrgentWork() {
+        if (urgencyDue.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                urgencyDue.set(false);
+                detector.onUrgentWork();
+            });
+        }
     }
 
     void announce() {

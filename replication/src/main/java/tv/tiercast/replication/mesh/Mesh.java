@@ -36,7 +36,7 @@ public final class Mesh {
     private final Map<Integer, List<Outbound>> peers = new ConcurrentSkipListMap<>();
     private final List<Outbound> seeds = new ArrayList<>();
     private Hello self;
-    private @Nullable Inbox inbox;
+    private volatile @Nullable Inbox inbox;
 
     public Mesh(Platform platform, int id, Map<Address, Address> routes, MeshHandler handler) {
         this.platform = platform;
@@ -95,6 +95,14 @@ public final class Mesh {
         List<Outbound> links = peers.get(to);
         if (links != null) {
             links.get(laneOf(message.getShard())).send(message.toByteArray());
+        }
+    }
+
+    /** For the next moments, peers are given up after a shorter silence. Any thread may call it. */
+    public void watchPeersClosely() {
+        Inbox listening = inbox;
+        if (listening != null) {
+            listening.onUrgentWork();
         }
     }
 

@@ -96,6 +96,11 @@ final class Shards implements Host {
     }
 
     @Override
+    public void watchPeersClosely() {
+        mesh.watchPeersClosely();
+    }
+
+    @Override
     public boolean isGone(int member) {
         return roster.isGone(member);
     }

@@ -7,6 +7,7 @@ import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.wire.AppendReject;
+import tv.tiercast.replication.wire.Position;
 
 /** A leader's view of how far each log has come. Every method does nothing unless this replica leads. */
 public final class Followers {
@@ -35,7 +36,17 @@ public final class Followers {
 
     /** Forgets how far the follower had come, and finds out afresh. */
     public void probe(int id) {
-        resume(id, log.last().getIndex() + 1);
+        resume(id, 0, log.last().getIndex() + 1);
+    }
+
+    /**
+     * Sends a new leader's entries at once to the follower whose vote has said where its log ends. MicroRaft would spend a
+     * round trip on an empty append first, as it does for any follower with no match.
+     */
+    void sendAfter(int id, Position last) {
+        long mayMatch = log.lastNotAfter(last).getIndex();
+        // A match that is no higher than the commit index can commit nothing, even if it is wrong.
+        resume(id, Math.min(mayMatch, state.commitIndex()), mayMatch + 1);
     }
 
     /** The leader's own log is durable up to this index. */
@@ -57,7 +68,7 @@ public final class Followers {
         FollowerState follower = find(id);
         if (follower != null && follower.responseReceived(reject.getFlow(), 0)) {
             long mayMatch = log.lastNotAfter(reject.getHint()).getIndex();
-            resume(id, mayMatch + 1);
+            resume(id, 0, mayMatch + 1);
         }
     }
 
@@ -76,10 +87,10 @@ public final class Followers {
         }
     }
 
-    private void resume(int id, long nextIndex) {
+    private void resume(int id, long matchIndex, long nextIndex) {
         FollowerState follower = find(id);
         if (follower != null) {
-            follower.matchIndex(0);
+            follower.matchIndex(matchIndex);
             follower.nextIndex(nextIndex);
             follower.resetRequestBackoff();
             update(id);

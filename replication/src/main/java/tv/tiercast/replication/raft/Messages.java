@@ -65,7 +65,7 @@ final class Messages {
                         .setGroupId(shard)
                         .setSender(sender)
                         .setTerm(term)
-                        .setGranted(message.getVote())
+                        .setGranted(message.getVote().getGranted())
                         .build();
             case SNAPSHOT_PART -> snapshot(shard, sender, term, message.getSnapshotPart());
             default -> throw new IllegalArgumentException(message.getBodyCase() + " is not a Raft message");

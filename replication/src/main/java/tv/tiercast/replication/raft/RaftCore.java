@@ -127,7 +127,11 @@ public final class RaftCore {
             followers.onSnapshotAck(from);
         }
         requestedPrevious = message.getAppend().getPrevious();
+        boolean led = leads();
         node.handle(Messages.decode(from, message));
+        if (leads() && !led) {
+            followers.sendAfter(from, message.getVote().getLast());
+        }
         if (current && message.hasAppendAck()) {
             followers.onAck(from);
         }
@@ -219,7 +223,7 @@ public final class RaftCore {
             } else if (message instanceof VoteRequest request) {
                 out.setVoteRequest(Positions.of(request.getLastLogTerm(), request.getLastLogIndex()));
             } else if (message instanceof VoteResponse vote) {
-                out.setVote(vote.isGranted());
+                out.getVoteBuilder().setGranted(vote.isGranted()).setLast(last());
             } else {
                 return false;
             }

@@ -19,6 +19,7 @@ final class Follower {
     private long healthySinceMs = NEVER;
     private long durableIndex;
     private long writeMs;
+    private long warmingUpAtMs = -NEVER / 2;
     private boolean probeDue;
     private boolean snapshotDue;
     private @Nullable ChunkPump snapshot;
@@ -53,6 +54,11 @@ final class Follower {
         return healthySinceMs == NEVER ? -1 : shard.nowMs() - healthySinceMs;
     }
 
+    /** How long ago it last said that it was warming up. */
+    long warmMs() {
+        return shard.nowMs() - warmingUpAtMs;
+    }
+
     /** It has restarted, and its disk may hold less than it once acknowledged. */
     void onRestarted() {
         durableIndex = 0;
@@ -82,6 +88,7 @@ final class Follower {
         heardMs = shard.nowMs();
         long latestMs = shard.loop.nowMs() - ack.getBeatSentMs() + ack.getSyncUs() / 1_000;
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
+        warmingUpAtMs = ack.getWarmingUp() ? heardMs : warmingUpAtMs;
         boolean healthy = ack.getServed() && ack.getCommit() >= expectedCommit;
         healthySinceMs = healthy ? Math.min(healthySinceMs, heardMs) : NEVER;
         if (ack.getCommit() < expectedCommit) {

@@ -61,6 +61,7 @@ final class Following {
         BeatAck.Builder ack = BeatAck.newBuilder()
                 .setCommit(shard.raft.commitIndex())
                 .setServed(served())
+                .setWarmingUp(shard.warmingUp.getAsBoolean())
                 .setBeatSentMs(newest.getSentMs())
                 .setSyncUs(log.lastSyncNanos() / 1_000);
         shard.send(from, PeerMessage.newBuilder().setBeatAck(ack));

@@ -10,7 +10,7 @@ import tv.tiercast.replication.wire.Position;
  * leader stops proposing, waits until the heir holds all of a fully committed log, and tells it to stand.
  */
 final class Handover {
-    /** Long enough for the storm that followed a failure to pass, and a returning node to warm up. */
+    /** Long enough for the storm that followed a failure to pass. */
     private static final long SETTLE_MS = 3_000;
 
     private static final long LEAVING_SETTLE_MS = 200;
@@ -63,7 +63,7 @@ final class Handover {
             if (follower != null
                     && shard.rank(voter) < bestRank
                     && follower.healthyMs() >= waitMs
-                    && (mustLeave || isQuick(follower))) {
+                    && (mustLeave || (isWarm(follower, waitMs) && isQuick(follower)))) {
                 bestRank = shard.rank(voter);
                 heir = voter;
                 sinceMs = shard.nowMs();
@@ -84,6 +84,11 @@ final class Handover {
             told = true;
             shard.send(heir, PeerMessage.newBuilder().setTakeOver(last));
         }
+    }
+
+    /** Among controllers that started together, none is better than the heir. */
+    private boolean isWarm(Follower candidate, long forMs) {
+        return candidate.warmMs() >= forMs || shard.warmingUp.getAsBoolean();
     }
 
     /** A node with a slow disk or link is better left a follower, where the other one hides it. */

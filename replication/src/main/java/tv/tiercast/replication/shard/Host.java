@@ -16,6 +16,9 @@ public interface Host {
 
     boolean isUp(int member);
 
+    /** For the next moments, a shorter silence counts as being down. */
+    void watchPeersClosely();
+
     /** Whether the operator has given the member up, even if the directory does not say so yet. */
     boolean isGone(int member);
 

@@ -1,6 +1,7 @@
 package tv.tiercast.replication.shard;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.raft.RaftCore;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -14,13 +15,15 @@ final class Shard {
     final Loop loop;
     final Host host;
     final RaftCore raft;
+    final BooleanSupplier warmingUp;
     private long nowMs;
 
-    Shard(int number, Loop loop, Host host, RaftCore raft) {
+    Shard(int number, Loop loop, Host host, RaftCore raft, BooleanSupplier warmingUp) {
         this.number = number;
         this.loop = loop;
         this.host = host;
         this.raft = raft;
+        this.warmingUp = warmingUp;
     }
 
     /** Counts ticks, so that nothing times out merely because this loop stood still. */

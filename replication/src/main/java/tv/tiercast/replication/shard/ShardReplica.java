@@ -55,7 +55,7 @@ public final class ShardReplica implements Replica {
         log = store.log();
         effects = new Effects(host, loop, log);
         raft = new RaftCore(number, host.self(), stored.checkpoint(), effects);
-        shard = new Shard(number, loop, host, raft);
+        shard = new Shard(number, loop, host, raft, this::isWarmingUp);
         startup = new StartupRule(shard, random.nextLong());
         succession = new Succession(shard, startup, log);
         following = new Following(shard, startup, log);
@@ -124,6 +124,11 @@ public final class ShardReplica implements Replica {
         return true;
     }
 
+    @Override
+    public void watchLeaderClosely() {
+        shard.host.watchPeersClosely();
+    }
+
     public ClusterStatus.Shard status() {
         return new ClusterStatus.Shard(
                 shard.number,
@@ -190,6 +195,10 @@ public final class ShardReplica implements Replica {
             dispatch(from, message);
         }
         settle();
+    }
+
+    private boolean isWarmingUp() {
+        return machine.isWarmingUp();
     }
 
     private void dispatch(int from, PeerMessage message) {

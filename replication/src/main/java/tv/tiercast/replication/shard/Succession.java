@@ -13,8 +13,8 @@ import tv.tiercast.storage.AppendLog;
 
 /**
  * Elections without a random wait. A replica that knows no living leader reports a vacancy, with its
- * last entry. Once a majority has, all of them see the same winner: the longest log, and among equals
- * the first in the placement. Only that one stands, so votes do not split, and a replica that is alone
+ * last entry. Once a majority has, all of them see the same winner: the longest log, among equals one
+ * that is not warming up, and then the first in the placement. Only that one stands, so votes do not split, and a replica that is alone
  * in its doubt never raises the term.
  */
 final class Succession {
@@ -107,6 +107,7 @@ final class Succession {
                 .setLast(last)
                 .setDemanded(demanded)
                 .setCanStand(canStand() && hearsMajority())
+                .setWarmingUp(shard.warmingUp.getAsBoolean())
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {
@@ -143,6 +144,8 @@ final class Succession {
             return isAhead && voter != lastLeader && shard.host.isUp(voter);
         }
         int logs = Positions.ORDER.compare(report.vacancy().getLast(), shard.raft.last());
-        return report.vacancy().getCanStand() && (logs > 0 || (logs == 0 && isAhead));
+        boolean warmingUp = sent.vacancy().getWarmingUp();
+        boolean winsTie = report.vacancy().getWarmingUp() == warmingUp ? isAhead : warmingUp;
+        return report.vacancy().getCanStand() && (logs > 0 || (logs == 0 && winsTie));
     }
 }

@@ -2,6 +2,7 @@ package tv.tiercast.replication.mesh;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
@@ -26,11 +27,50 @@ class FailureDetectorTest {
         }
         assertThat(msUntilDown()).isBetween(120, 130);
 
-        for (int ms = 0; ms < 20_000; ms += FailureDetector.TICK_MS) {
+        hearPulses(20_000);
+        assertThat(msUntilDown()).isEqualTo(30);
+    }
+
+    @Test
+    void urgentWorkShortensTheWaitForAMomentOnly() {
+        detector.onPulseOpened(1);
+        detector.onUrgentWork();
+        assertThat(msUntilDown()).isEqualTo(15);
+        hearPulses(100);
+        assertThat(msUntilDown()).isEqualTo(30);
+    }
+
+    @Test
+    void silenceFromBeforeTheUrgentWorkCounts() {
+        detector.onPulseOpened(1);
+        tick(3);
+        assertThat(detector.up()).containsExactly(1);
+        detector.onUrgentWork();
+        assertThat(detector.up()).isEmpty();
+    }
+
+    @Test
+    void aPeerWithAnUnevenPulseIsGivenItsUsualSilenceUntilItSteadies() {
+        detector.onPulseOpened(1);
+        tick(4);
+        detector.onHeard(1);
+        detector.onUrgentWork();
+        assertThat(msUntilDown()).isEqualTo(25);
+
+        hearPulses(8_000);
+        detector.onUrgentWork();
+        assertThat(msUntilDown()).isEqualTo(15);
+    }
+
+    private void tick(int times) {
+        IntStream.range(0, times).forEach(unused -> detector.tick());
+    }
+
+    private void hearPulses(int forMs) {
+        for (int ms = 0; ms < forMs; ms += FailureDetector.TICK_MS) {
             detector.tick();
             detector.onHeard(1);
         }
-        assertThat(msUntilDown()).isEqualTo(30);
     }
 
     private int msUntilDown() {

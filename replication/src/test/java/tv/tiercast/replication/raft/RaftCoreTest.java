@@ -10,6 +10,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.replication.wire.Checkpoint;
 import tv.tiercast.replication.wire.Entry;
 import tv.tiercast.replication.wire.LogRecord;
@@ -72,6 +74,30 @@ class RaftCoreTest {
         leader.followers().probe(1);
         deliver(Set.of(0, 1));
         assertThat(cores.get(1).last()).isEqualTo(leader.last());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aWinnerNeedsNoAnswerBeforeItSendsItsVoterWhatThatLacks(int entriesBehind) {
+        elect(3);
+        commit(3, Set.of(0, 1, 2));
+        commit(entriesBehind, Set.of(0, 1));
+        RaftCore successor = cores.get(1);
+        successor.stand();
+        for (Letter letter = post.poll(); letter != null; letter = post.poll()) {
+            boolean answersAppend =
+                    letter.message().hasAppendAck() || letter.message().hasAppendReject();
+            if (letter.to() != 0 && !answersAppend) {
+                cores.get(letter.to()).receive(letter.from(), letter.message());
+            }
+        }
+        assertThat(cores.get(2).last()).isEqualTo(successor.last());
+        assertThat(successor.last().getTerm()).isEqualTo(successor.term());
+
+        successor.followers().onDurable(successor.term(), successor.last().getIndex());
+        assertThat(successor.commitIndex())
+                .as("a vote is no acknowledgement")
+                .isLessThan(successor.last().getIndex());
     }
 
     @Test
