@@ -12,8 +12,8 @@ final class Announcer {
     /** A viewer whose session has ended may be gone for good. It is still told whenever it speaks. */
     private static final int TELLINGS_OF_AN_END = 3;
 
-    /** About half a millisecond, after which the lane's other sites have their turn. */
-    static final int TELLINGS_PER_TURN = 128;
+    /** About 2 ms, and all of a usual site. The lane then turns to its other sites. */
+    static final int TELLINGS_PER_TURN = 512;
 
     private final List<Session> unconfirmed = new ArrayList<>();
     private final Runnable wake;
