@@ -206,12 +206,22 @@ public final class RaftCore {
             int to = Model.id(target);
             PeerMessage.Builder out = PeerMessage.newBuilder().setShard(shard).setTerm(message.getTerm());
             if (message instanceof AppendEntriesRequest request) {
-                effects.send(to, out.setAppend(Messages.encode(request)).build());
+                if (state.isVotingMember(target) || hasCommittedInTerm()) {
+                    effects.send(to, out.setAppend(Messages.encode(request)).build());
+                }
             } else if (message instanceof InstallSnapshotRequest) {
                 effects.sendSnapshot(to);
             } else if (encodeAnswer(message, out)) {
                 effects.sendWhenDurable(to, out.build());
             }
+        }
+
+        /**
+         * Until then a learner gets nothing. If it alone held this term's entries when the leader's disk was lost, it could
+         * not stand, and would refuse its vote to a candidate whose log had already promoted it.
+         */
+        private boolean hasCommittedInTerm() {
+            return log.at(commitIndex()).getTerm() == term();
         }
 
         /** False for pre-votes, which vacancies replace, and for acknowledgements that nobody awaits. */

@@ -101,6 +101,28 @@ class RaftCoreTest {
     }
 
     @Test
+    void aLearnerIsNeverTheOnlyOneToHoldANewLeadersEntries() {
+        Checkpoint.Builder stored = founding(3).toBuilder();
+        stored.getMembersBuilder().addAll(3);
+        IntStream.range(0, 4).forEach(id -> cores.add(core(id, stored.build())));
+        RaftCore leader = cores.get(0);
+        leader.stand();
+        while (!leader.leads()) {
+            Letter letter = post.remove();
+            cores.get(letter.to()).receive(letter.from(), letter.message());
+        }
+        syncLeader();
+        deliver(Set.of(0, 3));
+        assertThat(cores.get(3).last().getTerm()).isLessThan(leader.term());
+
+        leader.followers().probe(1);
+        deliver(Set.of(0, 1));
+        leader.followers().probe(3);
+        deliver(Set.of(0, 3));
+        assertThat(cores.get(3).last()).isEqualTo(leader.last());
+    }
+
+    @Test
     void memoryStaysBoundedPastMicroRaftsOwnSnapshots() {
         RaftCore leader = elect(3);
         for (int round = 0; round < 70; round++) {
