@@ -34,5 +34,9 @@ partition, and it is harsher than dropping: requests and records arrive seconds 
 - **A run passed with half its storms missing.** Across machines, an `isolate` scenario sent the operator's calls through a loopback
   proxy, whose address the controllers' certificates do not name. No declaration arrived, no promise was broken, and only the
   time-to-fit, a flat 3,000 ms, gave it away. The operator now dials directly there, and an unanswered declaration fails any run.
+- **A host followed an earlier run's runner.** Across machines, a host took the start time of whichever runner was listening, and the
+  new run then failed with "not every fault fired". An id made from the flags or the scenario would be the same when a run is repeated, and
+  a flag for it is one more thing to get wrong. So the runner draws an id, a host adopts one only before that run's start, and the runner
+  starts only once every host has adopted its own.
 - **Power loss takes a careless copy too.** A controller did not come back from one because the script that had copied its keys never
   synced them. The pause and partition that followed were therefore double failures; they cost time and broke no promise.

@@ -59,9 +59,31 @@ The whole-cluster simulation found two in about 550 restores from a backup. An a
 empty ledger from the restored cluster, and one that had been replaced unnoticed offered its own older ledger. Both had
 trusted something other than the forwarder. Now a new ledger is not granted, nor an old one offered, before its table is read.
 
+## Can an old request get the opposite answer?
+
+Yes, if a viewer repeats a settled request after its session has ended. The repeat has no effect. We played four such cases on the agent's test rig:
+
+| First answer | Then | The repeat gets |
+|---|---|---|
+| Join `ADMITTED` | The viewer leaves, and the agent restarts | `REFUSED`, `AGENT_CHANGED` |
+| Join `ADMITTED` | The session expires, and the agent restarts | `REFUSED`, `AGENT_CHANGED` |
+| Join `ADMITTED` | The viewer leaves and is silent for 10 minutes; no restart | `REFUSED`, `TOO_OLD` |
+| Leave `REFUSED`, `AGENT_CHANGED` | The viewer leaves again, and the agent restarts | `ADMITTED` |
+
+The agent alone cannot prevent it. A viewer's key leaves the ledger with it, so "admitted, then gone" and "never arrived" give the same
+ledger and the same datagram. The second is the ordinary join that was open when the agent died, and its client moves on only after a
+final answer.
+
+| Option | Why not |
+|---|---|
+| Answer `PENDING` with `TOO_OLD` whenever there is no trace | Today's clients would retry for ever. If they learned to ask anew instead, nothing would be contradicted, but an open join or leave of a non-member would lose its final answer at every restart, and those are the requests that clients do retry |
+| Tell the two apart by `held_number` | A viewer that left and is joining again holds a number too |
+| Keep each site's last departures in the ledger, with their keys, and a mark for the newest one forgotten | It would work, if clients also ask anew on "no longer known" for requests behind the mark. It changes the ledger, its snapshots and every client, for the sake of repeats that the protocol tells clients not to make |
+
+None is built, so this remains a departure from the design.
+
 ## Limits
 
 A retry of a request older than the viewer's last 8, or than its last admission under an earlier agent, is answered
-`PENDING` with `TOO_OLD`. A join that was admitted and then left under an earlier agent is refused if it is repeated
-before any newer request; telling it apart would take a record of every departure. A refusal that an earlier agent gave comes back with another reason. A refusal that reaches the
+`PENDING` with `TOO_OLD`. A refusal that an earlier agent gave comes back with another reason. A refusal that reaches the
 agent only inside a snapshot has lost its reason, and is given as `OVERLOAD`.
