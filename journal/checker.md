@@ -40,7 +40,7 @@ run at 3,000 sites, and not in 3,000 small seeds.
 | "Admitted but not delivered", 5 of 2.7 million | The watcher's first messages ran on cold code and arrived 69 ms late, and the forwarder's clock was mapped from those alone | A first pass finds each clock's offset from later messages too |
 | "Never told", 3 of 8,000 seeds | With half of all reports lost or late, a new agent had not heard from the viewer in 5 s | Judged only once the viewer has heard from that agent, or after 20 s |
 
-Each change makes a rule accept more, so each was meant to go no further than the promise's own words (some do; see the second reading),
+Each change makes a rule accept more, so each was meant to go no further than the promise's own words (some did; see the second reading),
 and `PlantedBugTest` and the paired stories in `CheckerTest` had to keep failing where they should.
 
 One change went the other way. After the planner began to call a lowering for `max_groups` a consolidation, the checker believed the
@@ -56,7 +56,7 @@ label. It now does so only if the channel has no group to spare, and that found 
 
 ## Second reading
 
-Each change was read again, in the code at dfdf9e0, against the promise's words. The tighter rules suggested here have not been tried.
+Each change was read again, in the code at dfdf9e0, against the promise's words.
 
 | Change | Was the old rule wrong? | Is the new one as strict as the promise? |
 |---|---|---|
@@ -74,6 +74,46 @@ The first table leaves out two more:
 | No refusal is demanded of an agent that may have lost its keys (9b7df2d) | Yes: a cut-off site that loses both agent and forwarder's disk may stay dark | **No.** Any earlier fault of the agent, with any recent one of the forwarder, is excused, even with the disk kept. Admissions are still caught |
 | No move up is judged after a change of configuration (ffaa435) | Yes: the new lowest tier needs no measurement | **No.** It could judge rates above the lowest of both catalogs |
 
-In the three `fresh` exceptions some report of the last 5 s must still exist, and the move is counted as judged, so that count overstates
-the evidence. `CheckerTest` has no story at the edge of any of them. The independent check asks for grounds in all three, so there
-`fresh` rests on it, at 2,080 viewers. Nothing here shows a broken promise; it shows where one could hide.
+## Tightening
+
+The five rules marked "No", and the one marked "Nearly", were then tightened. `FreshTest` and `CutOffTest` have a story on each side of every edge.
+
+| Rule | Now |
+|---|---|
+| A tier held lately | No longer grounds |
+| A move down after an earlier one for the link | Always needs trouble in a report. The suggested excuse for the seconds after a move up proved unnecessary |
+| An install of several records | Needs grounds like any other. Two records that net a move down but end on a move up for the link could still raise a false alarm; we have seen none |
+| An agent that may have lost its keys | Excused only after a restart, until it has had 4 s with its forwarder's table |
+| A move up after a change of configuration | Judged, unless it is to the lowest tier of some catalog so far. The reason `CATALOG` no longer excuses it |
+| The controllers' last word | A kill, or a forwarder's fault, adds no time |
+
+We found a seventh on the way. The history writes 0 both for a dead link and for a viewer that reports no bandwidth, and any 0 was grounds
+for a move up. Now only a trail of nothing but zeros is.
+
+Under the new rules 11 of 7,500 seeds failed (816, 960 and 1292 are the first), all from one planner defect that the excuse for changes of
+configuration had hidden. When `max_groups` is lowered and unmeasured viewers hold all of a channel's groups, a viewer with a weak link
+is made to share the lowest of them, even one that was on a tier that its link carried: from 400 to 2,500 kbit/s on a link of 80. No old
+measurement is used, but the move has no grounds and starves the viewer, so the rule stands.
+
+The hour of random faults on real processes (`7d3c04c`, 573 faults) passes under both the old rules and the new.
+
+## On an overloaded machine
+
+One `priority` violation in an overloaded run had never been diagnosed, so we overloaded four runs on purpose, on a machine that had other work too.
+
+| Run | Cores | Generator lag, p99 | Violations |
+|---|---|---|---|
+| `storm.yaml` at 240 sites | 2 | 0.4 s | None |
+| 82 random faults, 160 sites | 2 | 0.7 s | 64 `durable` |
+| 304 random faults, 160 sites | 4 | 1.5 s | 54 `cut_off`, 12 `budget` |
+| 80 storms, 200 sites | 2 | 37 s | 913 `priority`, 353 `never_dropped`, 18 `fresh` |
+
+| Promise | What the history and logs show |
+|---|---|
+| `priority` | All are in the order of recoveries, the one rule that must assume that reports arrived. The first came just after a 5 s stall, and the five that we read were raised 0.4 to 0.9 s after the lower priority, as if with their next report. The promise allows that for lack of reports. It is an inference: the history does not show what an agent received |
+| `fresh` | Each of the 18 had only 2 or 3 of its 8 reports on record. The lab handled the move about 5 s late, when newer reports had overwritten the grounds |
+| `never_dropped` | The five that we read were true expiries: the viewer had gone and fallen silent, and its leave was held up until it was too old |
+| `cut_off`, `budget` | All fell in two restarts of every controller. Refusals were heard after more than 3 s, and the controllers had not refitted a site 5 s after their ports opened |
+| `durable` | One agent's lane restarted just before its forwarder was killed twice. Its log shows no restore of its own, so it seems never to have read the table; its sites were mended after 5.4 to 6.3 s in the five that we read |
+
+We loosened no rule for these. The verdict now names a late lab beside its violations.

@@ -21,6 +21,7 @@ public final class Traffic {
     private long answeredLate;
     private long viewerSeconds;
     private long reports;
+    private long worstLagUs;
 
     Traffic() {}
 
@@ -56,6 +57,11 @@ public final class Traffic {
         return comparedLedgers;
     }
 
+    /** The most that the lab's viewers ever ran behind their schedule. */
+    long worstLagUs() {
+        return worstLagUs;
+    }
+
     void add(Site site, long endUs) {
         servedSites += site.table().version() > 0 ? 1 : 0;
         comparedLedgers += site.ledger() != null ? 1 : 0;
@@ -79,6 +85,7 @@ public final class Traffic {
         viewerSeconds +=
                 tally.getViewerSecondsList().stream().mapToLong(Long::longValue).sum() - tally.getRefusedSeconds();
         reports += tally.getReportsSent();
+        worstLagUs = tally.getWorstLagUsList().stream().reduce(worstLagUs, Math::max);
     }
 
     void add(Traffic other) {
@@ -92,6 +99,7 @@ public final class Traffic {
         answeredLate += other.answeredLate;
         viewerSeconds += other.viewerSeconds;
         reports += other.reports;
+        worstLagUs = Math.max(worstLagUs, other.worstLagUs);
     }
 
     /** The reasons, if any, why this is too little for a pass. */

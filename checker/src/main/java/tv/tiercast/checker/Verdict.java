@@ -16,6 +16,7 @@ import tv.tiercast.checker.replay.Violation;
 /** What the checker made of a history. */
 public final class Verdict {
     private static final int SHOWN_PER_PROMISE = 5;
+    private static final long TELLING_LAG_US = 1_000_000;
 
     private final Findings findings;
     private final Traffic traffic;
@@ -103,6 +104,12 @@ public final class Verdict {
         for (Promise promise : Promise.values()) {
             text.append(String.format(
                     Locale.ROOT, "%-14s %,10d %,14d\n", promise.key(), findings.violations(promise), judged(promise)));
+        }
+        if (!violations().isEmpty() && traffic.worstLagUs() > TELLING_LAG_US) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    "The lab's viewers ran up to %.1f s late, which can itself cause violations. Repeat with more cores.\n",
+                    traffic.worstLagUs() / 1e6));
         }
         doubts.forEach(doubt -> text.append("Not a pass: ").append(doubt).append(".\n"));
         if (doubts.isEmpty()) {

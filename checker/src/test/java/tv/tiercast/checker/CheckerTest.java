@@ -2,6 +2,7 @@ package tv.tiercast.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
+import static tv.tiercast.checker.Story.twoViewers;
 import static tv.tiercast.checker.history.DeclarationAnswered.Outcome.IN_FORCE;
 import static tv.tiercast.checker.history.DeclarationAnswered.Outcome.PENDING;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
@@ -13,21 +14,17 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.Fault;
-import tv.tiercast.checker.history.RecentReports;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.history.Tally;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** Most tests tell two stories that differ in one thing: the first is allowed, and the second is not. */
 class CheckerTest {
-    /** A critical viewer on channel 1 and a basic one on channel 2, both at goal; version 2. */
-    private static Story twoViewers() {
-        return new Story().at(1).joins(1, 1, 4_500).joins(4, 2, 4_500).at(2);
-    }
-
     @Test
     void aRunMustHaveItsFaultsAndSomeTraffic() {
         assertThat(twoViewers().verdict().passed()).isTrue();
@@ -46,6 +43,16 @@ class CheckerTest {
         assertThat(verdict.toText())
                 .contains("never_dropped at 2.000 s, site 0, viewer 4", "sent request 2 for channel 2");
         assertThat(verdict.toJson().at("/details/0/viewer").asLong()).isEqualTo(4);
+    }
+
+    @Test
+    void aLateLabIsNamedBesideViolationsButExcusesNone() {
+        Story story = twoViewers().delivers(holds(4, 0, 0, BUDGET));
+        Verdict verdict = story.site(
+                        SiteEvent.newBuilder().setTally(Tally.newBuilder().addWorstLagUs(2_500_000)))
+                .verdict();
+        assertThat(verdict.passed()).isFalse();
+        assertThat(verdict.toText()).contains("ran up to 2.5 s late");
     }
 
     @Test
@@ -226,25 +233,6 @@ class CheckerTest {
         }
     }
 
-    @Test
-    void aMoveNeedsGroundsInAReportThatWasSentAndIsFresh() {
-        assertThat(movedDown(4.9, 0, 1_000).broken()).isEmpty();
-        assertThat(movedDown(5.2, 0, 1_000).broken()).containsExactly("fresh");
-        assertThat(movedDown(1, 3_000, 1_000).broken()).containsExactly("fresh");
-        assertThat(movedDown(1, 0, 90_000).broken()).containsExactly("fresh");
-    }
-
-    @Test
-    void aCutOffSiteAdmitsNobodyOnceItHasHadTimeToNotice() {
-        assertThat(cutOff().at(3).joins(2, 1, 4_500).broken()).isEmpty();
-        assertThat(cutOff().at(5).joins(2, 1, 4_500).broken()).containsOnly("cut_off");
-        assertThat(cutOff().at(5).asks(2, 1).at(9).broken()).containsExactly("cut_off");
-    }
-
-    private static Story cutOff() {
-        return twoViewers().fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 20);
-    }
-
     private static Story inHandoff(int kbps) {
         return twoViewers().delivers(holds(4, 2, kbps, OWN_LINK).addHandoffKbps(4_500));
     }
@@ -259,31 +247,12 @@ class CheckerTest {
                 holds(4, 2, 4_500, REQUESTED).setNumber(2));
     }
 
-    private static Story movedDown(double reportAgeS, int delayMs, int bandwidthKbps) {
-        RecentReports.Builder reports = RecentReports.newBuilder().setNumber(3);
-        addReport(reports, reportAgeS, delayMs, bandwidthKbps);
-        return twoViewers()
-                .at(10)
-                .site(SiteEvent.newBuilder().setViewer(1).setReports(reports))
-                .delivers(holds(1, 1, 400, OWN_LINK));
-    }
-
     /** The basic viewer is raised a second before the critical one. */
     private static Story raisedLate(int bandwidthKbps) {
-        RecentReports.Builder reports = RecentReports.newBuilder().setNumber(5);
-        for (int age = 7; age >= 0; age--) {
-            addReport(reports, age + 0.5, 0, bandwidthKbps);
-        }
         Story story = twoViewers().budget(800).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
         story.at(10).budget(10_000).delivers(holds(4, 2, 4_500, RECOVERY)).at(11);
-        return story.site(SiteEvent.newBuilder().setViewer(1).setReports(reports))
+        return story.reported(
+                        1, IntStream.generate(() -> bandwidthKbps).limit(8).toArray())
                 .delivers(holds(1, 1, 4_500, RECOVERY));
-    }
-
-    private static void addReport(RecentReports.Builder reports, double ageS, int delayMs, int bandwidthKbps) {
-        reports.addMeasuredAgoUs((int) (ageS * 1e6))
-                .addDelayMs(delayMs)
-                .addBandwidthKbps(bandwidthKbps)
-                .addLossPpm(0);
     }
 }

@@ -10,6 +10,7 @@ import tv.tiercast.checker.history.FaultUndone;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.HistoryWriter;
+import tv.tiercast.checker.history.RecentReports;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.RunHeader;
@@ -48,6 +49,11 @@ final class Story {
         site(SiteEvent.newBuilder().setDelivery(delivery().setWhole(true)));
     }
 
+    /** A critical viewer on channel 1 and a basic one on channel 2, both at goal; version 2. */
+    static Story twoViewers() {
+        return new Story().at(1).joins(1, 1, 4_500).joins(4, 2, 4_500).at(2);
+    }
+
     static Holding.Builder holds(long viewer, int channel, int kbps, Reason reason) {
         return Holding.newBuilder()
                 .setViewer(viewer)
@@ -64,6 +70,28 @@ final class Story {
     Story budget(long kbps) {
         budgetKbps = kbps;
         return this;
+    }
+
+    /** Records that the forwarder takes in one install with the next. */
+    Story skips(int records) {
+        version += records;
+        return this;
+    }
+
+    /** What the viewer had reported before the next record, one a second and the last half a second ago. */
+    Story reported(long viewer, int... bandwidthsKbps) {
+        RecentReports.Builder reports = RecentReports.newBuilder().setNumber(version + 1);
+        for (int i = 0; i < bandwidthsKbps.length; i++) {
+            addReport(reports, bandwidthsKbps.length - i - 0.5, 0, bandwidthsKbps[i]);
+        }
+        return site(SiteEvent.newBuilder().setViewer(viewer).setReports(reports));
+    }
+
+    static void addReport(RecentReports.Builder reports, double ageS, int delayMs, int bandwidthKbps) {
+        reports.addMeasuredAgoUs((int) (ageS * 1e6))
+                .addDelayMs(delayMs)
+                .addBandwidthKbps(bandwidthKbps)
+                .addLossPpm(0);
     }
 
     Story joins(long viewer, int channel, int kbps) {
@@ -132,10 +160,12 @@ final class Story {
                         .setOutcome(outcome)));
     }
 
+    /** A fault of the controllers hits all three. */
     Story fault(Fault.Kind kind, Fault.Target target, String detail, double forS) {
         int id = run.size();
         run(RunEvent.newBuilder()
                 .setFault(Fault.newBuilder()
+                        .addAllNodes(target == Fault.Target.CONTROLLER ? List.of("c0", "c1", "c2") : List.of())
                         .setId(id)
                         .setKind(kind)
                         .setTarget(target)

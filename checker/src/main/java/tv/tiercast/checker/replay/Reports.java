@@ -25,6 +25,11 @@ public final class Reports {
         return fromUs >= recordedUs - COVERED_US;
     }
 
+    /** If not, the viewer reports only what it receives, and is moved up by trials. */
+    public boolean givesBandwidth() {
+        return recent.getBandwidthKbpsList().stream().anyMatch(kbps -> kbps != 0);
+    }
+
     public List<Report> measuredBetween(long fromUs, long untilUs) {
         List<Report> reports = new ArrayList<>();
         int count = Math.min(

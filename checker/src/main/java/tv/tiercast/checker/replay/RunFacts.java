@@ -3,8 +3,10 @@ package tv.tiercast.checker.replay;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
@@ -20,8 +22,8 @@ public final class RunFacts {
     private final Map<Integer, Declarations> declarations = new TreeMap<>();
     private final Map<Integer, Outages> outages = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
+    private final NavigableMap<Long, Catalog> laterCatalogs = new TreeMap<>();
     private int faults;
-    private long catalogUntilUs = History.NEVER_US;
 
     public RunFacts(History history) {
         this.history = history;
@@ -43,7 +45,7 @@ public final class RunFacts {
                 case LEDGER -> ledgers.put(event.getLedger().getSite(), event);
                 case NETWORK -> {
                     allowBases(event.getNetwork());
-                    catalogUntilUs = Math.min(catalogUntilUs, event.getAtUs());
+                    laterCatalogs.put(event.getAtUs(), new Catalog(event.getNetwork()));
                 }
                 default -> {}
             }
@@ -84,7 +86,12 @@ public final class RunFacts {
     }
 
     long catalogUntilUs() {
-        return catalogUntilUs;
+        return laterCatalogs.isEmpty() ? History.NEVER_US : laterCatalogs.firstKey();
+    }
+
+    /** The first catalog, and each that the operator had asked for by then. */
+    Stream<Catalog> catalogsBy(long atUs) {
+        return Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream());
     }
 
     private void allowBases(NetworkConfig network) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
@@ -17,6 +19,9 @@ public final class Site {
 
     /** How long a healthy site gets to finish what it has begun. */
     public static final long SETTLE_US = 5_000_000;
+
+    /** Time enough for an agent to start, and to read its forwarder's table. */
+    private static final long READ_TABLE_US = 4_000_000;
 
     private static final int EVENTS_SHOWN = 24;
 
@@ -53,6 +58,12 @@ public final class Site {
     /** False once the configuration may have changed: which one a decision used cannot be seen from outside. */
     public boolean catalogHolds(long atUs) {
         return atUs + SLACK_US < run.catalogUntilUs();
+    }
+
+    /** Whether it is the device's lowest tier, which needs no measurement, in any catalog that may have been used. */
+    public boolean mayBeLowestTier(Place place, String device) {
+        return run.catalogsBy(place.sinceUs() + SLACK_US)
+                .anyMatch(catalog -> catalog.menu(place.channel(), device).lowestKbps() == place.kbps());
     }
 
     public Outages outages() {
@@ -98,14 +109,27 @@ public final class Site {
         return !inGap && seenUntilUs > atUs - SETTLE_US;
     }
 
-    /**
-     * Whether the agent surely ran between these times, and had the keys to answer with. One that has
-     * restarted while cut off finds them only in the forwarder's table.
-     */
+    /** Whether the agent surely ran between these times, and had the keys to answer with. */
     public boolean agentCouldAnswer(long fromUs, long untilUs) {
-        boolean keysAtHand = watched(fromUs, untilUs) && outages().locallyCalm(fromUs, untilUs);
-        long troubleFromUs = keysAtHand ? fromUs : Long.MIN_VALUE;
-        return !outages().any(troubleFromUs, untilUs, span -> span.hits(Fault.Target.AGENT));
+        if (outages().any(fromUs, untilUs, span -> span.hits(Fault.Target.AGENT))) {
+            return false;
+        }
+        List<FaultSpan> earlier = outages().during(Long.MIN_VALUE, untilUs);
+        OptionalLong startedUs = earlier.stream()
+                .filter(span -> span.hits(Fault.Target.AGENT) && !span.is(Fault.Kind.PAUSE, Fault.Target.AGENT))
+                .mapToLong(FaultSpan::untilUs)
+                .max();
+        // An agent that has restarted while cut off finds the keys only in the forwarder's table, and then keeps them.
+        return startedUs.isEmpty()
+                || LongStream.concat(
+                                earlier.stream().mapToLong(FaultSpan::untilUs),
+                                gaps.stream().mapToLong(Gap::untilUs))
+                        .filter(atUs -> atUs >= startedUs.getAsLong() && atUs <= untilUs - READ_TABLE_US)
+                        .anyMatch(atUs -> tableWasAtHand(atUs + 1, atUs + READ_TABLE_US));
+    }
+
+    private boolean tableWasAtHand(long fromUs, long untilUs) {
+        return watched(fromUs, untilUs) && outages().locallyCalm(fromUs, untilUs);
     }
 
     /** Counts a case that could have been a violation. */

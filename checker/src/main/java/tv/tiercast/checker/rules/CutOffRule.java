@@ -50,11 +50,15 @@ final class CutOffRule implements Rule {
     private static long lastWordUs(Site site, FaultSpan allDown, long atUs) {
         long lastUs = allDown.fromUs();
         for (FaultSpan other : site.outages().during(allDown.fromUs() - HELD_UP_US, atUs)) {
-            if (!other.equals(allDown) && other.fromUs() <= allDown.fromUs() + HELD_UP_US) {
+            if (!other.equals(allDown) && canHoldUp(other) && other.fromUs() <= allDown.fromUs() + HELD_UP_US) {
                 lastUs = Math.max(lastUs, (other.untilUs() <= atUs ? other.untilUs() : allDown.fromUs()) + HELD_UP_US);
             }
         }
         return lastUs;
+    }
+
+    private static boolean canHoldUp(FaultSpan span) {
+        return !span.hits(Fault.Target.FORWARDER) && span.fault().getKind() != Fault.Kind.KILL;
     }
 
     @Override

@@ -41,9 +41,7 @@ final class FreshRule implements Rule {
             List<Report> usable = reports.measuredBetween(fromUs, step.acceptedUs() + SLACK_US).stream()
                     .filter(report -> report.sentUs() <= step.acceptedUs() + SLACK_US)
                     .toList();
-            // The net effect of several records bears only the last one's reason.
-            String flaw =
-                    usable.isEmpty() || site.table().version() == step.versionBefore() + 1 ? flaw(move, usable) : null;
+            String flaw = flaw(move, usable, reports.givesBandwidth());
             if (flaw != null) {
                 site.report(
                         FRESH,
@@ -55,56 +53,31 @@ final class FreshRule implements Rule {
     }
 
     private boolean needsMeasurement(Step.Move move) {
-        Reason reason = move.to().reason();
+        Place to = move.to();
         if (move.isDown()) {
-            return move.to().isForLink();
+            return to.isForLink();
         }
-        int lowestKbps =
-                site.catalog().menu(move.to().channel(), move.viewer().device()).lowestKbps();
-        // After a change of catalog, any rate may be the lowest, which needs no measurement.
-        return site.catalogHolds(move.to().sinceUs())
-                && move.isUp()
-                && move.to().kbps() > lowestKbps
-                && reason != Reason.REQUESTED
-                && reason != Reason.CATALOG;
+        return move.isUp()
+                && to.reason() != Reason.REQUESTED
+                && !site.mayBeLowestTier(to, move.viewer().device());
     }
 
-    private static @Nullable String flaw(Step.Move move, List<Report> usable) {
+    private static @Nullable String flaw(Step.Move move, List<Report> usable, boolean givesBandwidth) {
         if (usable.isEmpty()) {
             return "no report of the last 5 s had been sent";
         }
         if (move.isUp()) {
-            boolean carried = usable.stream()
-                    .anyMatch(report -> report.bandwidthKbps() == 0
-                            || report.bandwidthKbps() >= move.to().kbps());
-            return carried || heldLately(move)
-                    ? null
-                    : "no report of the last 5 s shows room for that: " + describe(usable);
+            boolean carried = !givesBandwidth
+                    || usable.stream()
+                            .anyMatch(report ->
+                                    report.bandwidthKbps() >= move.to().kbps());
+            return carried ? null : "no report of the last 5 s shows room for that: " + describe(usable);
         }
         boolean troubled = usable.stream()
                 .anyMatch(report -> report.lossPpm() > 0
                         || report.bandwidthKbps()
                                 < (long) AMPLE_HEADROOM * move.from().kbps());
-        return troubled || mayBeHeldDown(move)
-                ? null
-                : "every report of the last 5 s shows an ample, clean link: " + describe(usable);
-    }
-
-    /** A tier that the viewer has just been receiving is no measurement, but it is grounds for going back to it. */
-    private static boolean heldLately(Step.Move move) {
-        List<Place> places = move.viewer().delivered();
-        long sinceUs = move.to().sinceUs() - OLDEST_US;
-        for (int i = places.size() - 2; i >= 0 && places.get(i + 1).sinceUs() >= sinceUs; i--) {
-            if (places.get(i).kbps() >= move.to().kbps()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Hold-downs may depend on past moves. */
-    private static boolean mayBeHeldDown(Step.Move move) {
-        return move.viewer().delivered().stream().anyMatch(place -> !place.equals(move.to()) && place.isForLink());
+        return troubled ? null : "every report of the last 5 s shows an ample, clean link: " + describe(usable);
     }
 
     private static String describe(List<Report> reports) {

@@ -1,0 +1,88 @@
+package tv.tiercast.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.checker.Story.holds;
+import static tv.tiercast.checker.Story.twoViewers;
+import static tv.tiercast.protocol.ledger.Reason.CATALOG;
+import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.RecentReports;
+import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.protocol.config.NetworkConfig;
+
+/** Stories at the edges of {@code fresh}. In each test the first is allowed, and the last is not. */
+class FreshTest {
+    private static final int AMPLE = 90_000;
+
+    @Test
+    void aMoveNeedsGroundsInAReportThatWasSentAndIsFresh() {
+        assertThat(movedDown(4.9, 0, 1_000)).isEmpty();
+        assertThat(movedDown(5.2, 0, 1_000)).containsExactly("fresh");
+        assertThat(movedDown(1, 3_000, 1_000)).containsExactly("fresh");
+        assertThat(movedDown(1, 0, AMPLE)).containsExactly("fresh");
+    }
+
+    @Test
+    void aTierHeldAMomentAgoIsNoGroundForGoingBack() {
+        assertThat(moved(lowered().at(11), 4_500, 4_500)).isEmpty();
+        assertThat(moved(lowered().at(11), 4_500, AMPLE, 2_000, 2_000, 2_000, 2_000, 2_000))
+                .containsExactly("fresh");
+    }
+
+    @Test
+    void oneMoveForItsLinkDoesNotExcuseTheNext() {
+        assertThat(moved(lowered().at(12), 400, 1_000)).isEmpty();
+        assertThat(moved(lowered().at(12), 400, AMPLE)).containsExactly("fresh");
+    }
+
+    @Test
+    void anInstallOfSeveralRecordsNeedsGroundsToo() {
+        assertThat(moved(lowered().at(30).skips(2), 4_500, AMPLE)).isEmpty();
+        assertThat(moved(lowered().at(30).skips(2), 4_500, 2_000)).containsExactly("fresh");
+        assertThat(moved(twoViewers().at(30).skips(2), 400, AMPLE)).containsExactly("fresh");
+    }
+
+    @Test
+    void aDeadLinkIsNotTakenForOneThatCannotBeMeasured() {
+        assertThat(moved(lowered().at(30), 4_500, 0, 0)).isEmpty();
+        assertThat(moved(lowered().at(30), 4_500, 0, 2_000)).containsExactly("fresh");
+    }
+
+    @Test
+    void aNewCatalogExcusesOnlyAMoveToItsLowestTier() {
+        for (int kbps : new int[] {1_500, 4_500}) {
+            Story story = twoViewers().at(10).reported(1, 500).delivers(holds(1, 1, 400, OWN_LINK));
+            NetworkConfig.Builder network = story.header.getNetwork().toBuilder();
+            network.getChannelsBuilder(0).removeTiers(0);
+            story.at(20).run(RunEvent.newBuilder().setNetwork(network)).at(21);
+            assertThat(story.reported(1, 500)
+                            .delivers(holds(1, 1, kbps, CATALOG))
+                            .broken())
+                    .isEqualTo(kbps == 1_500 ? List.of() : List.of("fresh"));
+        }
+    }
+
+    /** Viewer 1 is moved down to 1,500 for its link, at 10 s. */
+    private static Story lowered() {
+        return twoViewers().at(10).reported(1, 2_000).delivers(holds(1, 1, 1_500, OWN_LINK));
+    }
+
+    private static List<String> moved(Story story, int toKbps, int... reportedKbps) {
+        return story.reported(1, reportedKbps)
+                .delivers(holds(1, 1, toKbps, OWN_LINK))
+                .broken();
+    }
+
+    private static List<String> movedDown(double reportAgeS, int delayMs, int bandwidthKbps) {
+        RecentReports.Builder reports = RecentReports.newBuilder().setNumber(3);
+        Story.addReport(reports, reportAgeS, delayMs, bandwidthKbps);
+        return twoViewers()
+                .at(10)
+                .site(SiteEvent.newBuilder().setViewer(1).setReports(reports))
+                .delivers(holds(1, 1, 400, OWN_LINK))
+                .broken();
+    }
+}
