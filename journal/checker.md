@@ -93,7 +93,7 @@ for a move up. Now only a trail of nothing but zeros is.
 Under the new rules 11 of 7,500 seeds failed (816, 960 and 1292 are the first), all from one planner defect that the excuse for changes of
 configuration had hidden. When `max_groups` is lowered and unmeasured viewers hold all of a channel's groups, a viewer with a weak link
 is made to share the lowest of them, even one that was on a tier that its link carried: from 400 to 2,500 kbit/s on a link of 80. No old
-measurement is used, but the move has no grounds and starves the viewer, so the rule stands.
+measurement is used, but the move has no grounds and starves the viewer, so the rule stood, and the planner now lowers the unmeasured instead.
 
 The hour of random faults on real processes (`7d3c04c`, 573 faults) passes under both the old rules and the new.
 

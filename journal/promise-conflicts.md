@@ -6,6 +6,7 @@ The design settles the large conflicts. These came up in the planner.
 |---|---|---|
 | `fresh` says an unmeasured viewer moves only for budget; `max_groups` may need its group for someone else. | The unmeasured viewer keeps its group, even against a higher priority. | `priority` speaks of budget, and there is no lack of budget here. |
 | All of a channel's groups are held by unmeasured viewers, and a weak link needs another. | The weak viewer shares the lowest of them. | It may not be parked for its link, and the others may not be moved. It starves until they report. |
+| The same, but sharing would raise a viewer from a tier that its link carries, as when `max_groups` is lowered. | The unmeasured are moved down, with reason `CONSOLIDATION`. | A move up needs room in a fresh report; a lower tier still plays. |
 | Unmeasured viewers hold so many groups that another viewer, or they themselves after `max_groups` is lowered, would be left with no tier to play. | The unmeasured are moved down, with reason `CONSOLIDATION`. | The only other place is the slate, which is for lack of budget. |
 | A parked viewer is unmeasured: "never moved up", yet it "resumes by itself". | It resumes on the lowest tier and stays there. | The lowest tier is always an option. |
 | Damping, against "nobody is parked while the lowest tiers fit". | The slate is never damped. | An uplink that flaps below the floor therefore has no bound on moves. |

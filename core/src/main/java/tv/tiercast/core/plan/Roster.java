@@ -107,11 +107,14 @@ final class Roster {
 
     /**
      * Unmeasured viewers may hold every group that the channel can have. They cannot be moved for another's weak link,
-     * and nobody is parked for one, so such a viewer makes do with the lowest of those groups.
+     * and nobody is parked for one, so such a viewer makes do with the lowest of those groups. But nobody is
+     * raised above its link for that: the unmeasured then come down instead.
      */
     private void shareWithUnmeasured() {
         int pinned = pinned();
-        if (Integer.bitCount(pinned) >= maxGroups && !census.allAcceptOneOf(pinned)) {
+        if (Integer.bitCount(pinned) >= maxGroups
+                && !census.allAcceptOneOf(pinned)
+                && seats.stream().noneMatch(seat -> wouldRise(seat, pinned))) {
             for (Seat seat : seats) {
                 Demand tolerant = seat.demand().toleratingOneOf(pinned);
                 census.remove(seat.demand());
@@ -119,5 +122,11 @@ final class Roster {
                 seat.classify(ladder, tolerant);
             }
         }
+    }
+
+    private boolean wouldRise(Seat seat, int pinned) {
+        return seat.heldKbps != Seat.ARRIVING
+                && (seat.demand().options() & pinned) == 0
+                && seat.heldKbps < kbps(seat.demand().toleratingOneOf(pinned).bestOf(pinned, Demand.PARKED));
     }
 }

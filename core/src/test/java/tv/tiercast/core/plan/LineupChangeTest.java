@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
@@ -79,6 +80,17 @@ class LineupChangeTest {
         change(network -> network.getPolicyBuilder().setMaxGroups(1));
 
         assertThat(List.of(site.kbps(2), site.kbps(3))).containsOnly(4500);
+    }
+
+    @Test
+    void fewerGroupsRaiseNobodyAboveItsLinkToSpareAnUnmeasuredViewer() {
+        site.submit(List.of(site.request(3, 1, "tv", STANDARD, LinkState.of(800, 0))));
+        site.report(1, LinkState.NONE);
+        site.run(1_000);
+
+        change(network -> network.getPolicyBuilder().setMaxGroups(1));
+
+        assertThat(List.of(site.kbps(1), site.kbps(3))).containsOnly(800);
     }
 
     private void assertMoves(Consumer<NetworkConfig.Builder> edit, long viewer, int kbps) {
