@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints a scenario that repeats the storm at full peak, failing a deciding controller at another moment each time.
 
-Each storm cuts 60 other sites to 30% of their need. The fault's offset from the cut sweeps from 10 ms
+Each storm cuts 60 other sites to a share of their need. The fault's offset from the cut sweeps from 10 ms
 before it to 28 ms after it.
 """
 
@@ -14,16 +14,19 @@ def main():
     parser.add_argument("--by", choices=["operator", "link", "both"], default="both", help="'both' takes turns")
     parser.add_argument("--storms", type=int, default=20)
     parser.add_argument("--every", type=float, default=10, help="seconds between storms")
+    parser.add_argument("--share", type=float, default=0.3, help="of need that is left; 0.03 moves every viewer")
+    parser.add_argument("--spread", type=float, default=0.4, help="of site sizes; 0.9 gives some over 5,000 viewers")
     parser.add_argument("--round-trip-ms", type=int, default=10, help="0 where the network has its own delay")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     print(f"name: {options.fault}-sweep\nseed: {options.seed}\nduration_s: {5 + options.storms * options.every:g}")
-    print(f"round_trip_ms: {options.round_trip_ms}\nsites: {{count: 3000, viewers: 667}}\nevents:")
+    print(f"round_trip_ms: {options.round_trip_ms}\nsites: {{count: 3000, viewers: 667, spread: {options.spread}}}\nevents:")
     for storm in range(options.storms):
         at = 5 + storm * options.every
         first = storm * 60 % 3000
         by = ["operator", "link"][storm % 2] if options.by == "both" else options.by
-        print(f"  - {{at_s: {at:g}, do: budget, sites: {first}-{first + 59}, to_share_of_need: 0.3, by: {by}, for_s: 3}}")
+        cut = f"sites: {first}-{first + 59}, to_share_of_need: {options.share}, by: {by}"
+        print(f"  - {{at_s: {at:g}, do: budget, {cut}, for_s: 3}}")
         if options.fault != "none":
             offset = -0.010 + 0.038 * storm / max(1, options.storms - 1)
             node = f"controller-{storm % 3}"  # each decides for a third of the sites
