@@ -10,6 +10,7 @@ import tv.tiercast.core.ledger.Priorities;
 /** The sums and distributions behind a summary. Each part of a history fills one, and they are added up. */
 final class Figures {
     final Waits tune = new Waits();
+    final Waits tuneUnprovoked = new Waits();
     final Waits refusal = new Waits();
     final Waits recovery = new Waits();
     final Waits generatorLag = new Waits();
@@ -89,6 +90,7 @@ final class Figures {
     /** Adds what a replay found. Tallies are added one by one instead. */
     void addReplayed(Figures other) {
         tune.add(other.tune);
+        tuneUnprovoked.add(other.tuneUnprovoked);
         refusal.add(other.refusal);
         recovery.add(other.recovery);
         other.cutsByDueUs.forEach((dueUs, cut) -> cutAt(dueUs).add(cut));

@@ -8,11 +8,13 @@ import tv.tiercast.protocol.viewer.Answer;
 
 /** Times one site's joins and channel changes, from when they were due. Leaves are not counted. */
 final class RequestMeter {
+    private final int site;
     private final RunFacts run;
     private final Figures figures;
     private final Long2ObjectOpenHashMap<RequestSent> open = new Long2ObjectOpenHashMap<>();
 
-    RequestMeter(RunFacts run, Figures figures) {
+    RequestMeter(int site, RunFacts run, Figures figures) {
+        this.site = site;
         this.run = run;
         this.figures = figures;
     }
@@ -45,7 +47,7 @@ final class RequestMeter {
         }
         if (admitted) {
             figures.admitted++;
-            figures.tune.record(nowUs - request.getDueUs());
+            recordTune(request, nowUs);
         } else {
             figures.refusedByRank[Priorities.rank(request.getPriority())]++;
             figures.refusal.record(nowUs - request.getDueUs());
@@ -58,6 +60,13 @@ final class RequestMeter {
 
     private void unsettled(RequestSent request, long endUs) {
         figures.pending++;
+        recordTune(request, endUs);
+    }
+
+    private void recordTune(RequestSent request, long endUs) {
         figures.tune.record(endUs - request.getDueUs());
+        if (run.failovers().unprovokedDuring(site, request.getDueUs(), endUs)) {
+            figures.tuneUnprovoked.record(endUs - request.getDueUs());
+        }
     }
 }

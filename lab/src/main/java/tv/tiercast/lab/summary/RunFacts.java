@@ -5,11 +5,13 @@ import tv.tiercast.checker.history.Window;
 import tv.tiercast.core.lineup.Lineup;
 
 /** What the replay of every site needs to know of the whole run. */
-record RunFacts(Window window, Outages outages, Lineup lineup) {
+record RunFacts(Window window, Outages outages, Failovers failovers, Lineup lineup) {
     static RunFacts of(History history) {
+        Outages outages = new Outages(history.faults());
         return new RunFacts(
                 history.window(),
-                new Outages(history.faults()),
+                outages,
+                new Failovers(history.runEvents(), history.window().getStartUs(), outages),
                 Lineup.of(history.header().getNetwork()));
     }
 

@@ -24,7 +24,7 @@ final class SiteReplay {
     SiteReplay(int site, RunFacts run, Figures figures) {
         this.run = run;
         this.figures = figures;
-        this.requests = new RequestMeter(run, figures);
+        this.requests = new RequestMeter(site, run, figures);
         this.fit = new FitMeter(site, run, figures, table);
         this.recovery = new RecoveryMeter(run, figures);
         figures.sites++;

@@ -115,19 +115,9 @@ public final class Summary {
 
     private void putCluster(List<RunEvent> events) {
         Usage usage = Usage.getDefaultInstance();
-        long afterFault = 0;
-        long unprovoked = 0;
         for (RunEvent event : events) {
             if (event.hasUsage()) {
                 usage = event.getUsage();
-            } else if (event.hasLeaderChange()
-                    && event.getAtUs() >= run.window().getStartUs()) {
-                int sites = event.getLeaderChange().getSitesCount();
-                if (run.outages().provoked(event.getLeaderChange(), event.getAtUs())) {
-                    afterFault += sites;
-                } else {
-                    unprovoked += sites;
-                }
             }
         }
         json.put("controller_cores", round(usage.getControllerCores(), 3));
@@ -136,7 +126,10 @@ public final class Summary {
         json.put("forwarder_cores", round(usage.getForwarderCores(), 3));
         json.put("audience_cores", round(usage.getAudienceCores(), 3));
         json.put("faults", run.outages().count());
-        json.putObject("failovers").put("after_fault", afterFault).put("unprovoked", unprovoked);
+        json.putObject("failovers")
+                .put("after_fault", run.failovers().afterFault())
+                .put("unprovoked", run.failovers().unprovoked());
+        putWaits(json, "tune_unprovoked_ms", figures.tuneUnprovoked, false);
     }
 
     private void putEachCut() {

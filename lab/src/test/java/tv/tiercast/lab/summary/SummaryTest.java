@@ -205,6 +205,25 @@ class SummaryTest {
     }
 
     @Test
+    void waitsAcrossAnUnprovokedFailoverAreGivenApart() {
+        history.fault(10_000, Fault.Kind.KILL, Fault.Target.CONTROLLER, "a", 0);
+        history.run(5_000, change("a", "b")).run(10_050, change("a", "b"));
+        JsonNode summary = history.request(1_000, 1, 2, 1_000)
+                .answer(1_400, 1, 2, ADMITTED, REQUESTED)
+                .request(4_900, 1, 3, 4_900)
+                .answer(4_970, 1, 3, ADMITTED, REQUESTED)
+                .request(5_010, 1, 4, 5_010)
+                .answer(5_210, 1, 4, ADMITTED, REQUESTED)
+                .request(10_000, 1, 5, 10_000)
+                .answer(10_300, 1, 5, ADMITTED, REQUESTED)
+                .json();
+
+        expect(summary, "/tune_ms/n", 4);
+        expect(summary, "/tune_unprovoked_ms/n", 1);
+        expect(summary, "/tune_unprovoked_ms/max", 70);
+    }
+
+    @Test
     void theTableLeadsWithBrokenPromises() {
         assertThat(history.summary().toTable().lines().skip(2).findFirst().orElseThrow())
                 .contains("BROKEN: budget 2");
