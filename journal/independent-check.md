@@ -10,16 +10,26 @@ viewers are well behaved in just the ways that the agent expects. `tools/outside
 
 | Choice | Why | What it costs |
 |---|---|---|
-| Python's standard library, own protobuf and SipHash | Nothing can be borrowed from the product, and it shows whether the manual is enough to write a client. | 2,080 viewers, not millions. |
+| Python's standard library, own protobuf and SipHash | Nothing can be borrowed from the product, and it shows whether the manual is enough to write a client. | 3,220 viewers, not millions. |
 | A catalog with measured scores | Goals follow from a table, so the judge needs no quality model. | Loss and `max_groups` go untested. |
 | Times of moves from the forwarder's clock, mapped by the least lag seen | A slow monitor cannot make a move look stale or a handoff long. | |
 | Each process of the tool records its own stalls; a time limit grows only by those | The machine's load average was 30 to 56. A fixed margin would be too small on one run and hide a fault on the next. | Full runs stalled for 0 to 29 s. A short run on two shared cores stalled for 50 s, so there the time limits say little. |
 | Proxies hold bytes in a partition, and deliver them after it | That is what TCP does, and it makes records arrive 6.5 s old. | |
 | Ports below the ephemeral range | No connection can take a killed node's port. | |
 
+Faster failover made its faults too coarse: they lasted seconds, and met a cut only by chance. Hence the ambushes.
+
+| Choice | Why |
+|---|---|
+| They follow the other faults | With only the leader failing, every cut must arrive, and no excuse is needed. |
+| Most cuts take 10 to 25% of a site's load | One site then gives many cuts that move viewers, without waiting for a recovery. |
+| Early faults are drawn more often | On loopback a cut takes about 6 ms. Drawn evenly from -10 to +30 ms, half the faults came after it. |
+| 0.3 to 0.9 s between them | False alarms in quick succession earn a leader patience, and it would no longer be deposed. |
+| The verdict counts what came about | A fault's measured time, a changed leader and a record's size, not what was meant. |
+
 ## What it found
 
-The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed.
+The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed, and fault 5 much later.
 
 | # | Promise | Fault | First seen | Outcome |
 |---|---|---|---|---|
@@ -27,6 +37,7 @@ The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed.
 | 2 | A retry gets the same answer | A new agent refused an old, admitted request as `AGENT_CHANGED`, which means "had no effect". | 3 of 4,232 retries | Fixed in 714bbf8, but for a join that the viewer has left again. The manual now states that limit. |
 | 3 | `priority` | While a recovery was held, a channel change or a new link state raised lower priorities, and higher ones waited. In one case 9 critical and 18 premium viewers waited 3 s more with 557 Mbit/s free. | 1 of 352 records that opened a group for a rise | Fixed in d5c8a7a. See the note below. |
 | 4 | A retry gets the same answer | A leave that an earlier agent had refused was answered `ADMITTED`, though the viewer had joined since and kept watching. | 1 of 9,375 retries | Fixed in 4b20634, but for a viewer that is not watching, which the manual states. |
+| 5 | `priority` | A budget rose twice, 3 s apart, so the first rise's late wave and the second's early wave fell due in one planning. The early wave held the late one back for 3 s more, although the site no longer counted as short. Channel changes and new link states then raised `basic` viewers while 12 to 15 `standard` ones waited, with about 400 Mbit/s free. | 3 records, in one of seven whole runs | Open on 5ecff1a. The planner alone shows the lost wave, for rises 2.9 to 3.3 s apart. |
 
 Faults 1 and 2 were first hit by chance. The tool now repeats old requests just when their times look right on a new
 clock. On the unfixed build that raised the counts to 11 and 23 stale moves up, and 25 and 17 changed answers, in two runs.
@@ -48,21 +59,29 @@ was wrong. And it asked for request ids that always rise, although site time fal
 - It wanted an agent that starts while cut off to refuse at once. That agent has 2 s to notice too; it took 0.8 s.
 - Its plan for sparing a lowered viewer paid for both the old tier and the new, and so could miss a fault. A doctored record
   showed it. The tighter plan found nothing more in the real records.
+- It wanted a viewer to have heard of a move that was made after the audience had been closed.
+- It wanted `pending` from a cut-off site even for the slower of two copies, which a newer declaration had rightly superseded.
+- One cut took 4.1 s. One copy had gone to the isolated leader, and the other down a connection to a controller that had since
+  restarted. The tool now dials again at once. Any client that sends two copies must retry the one that fails.
 
 ## Runs
 
-On 35adc6d, seeds 1, 2, 4, 7, 8 and 9 all passed, three at a time on a busy machine. Each took 141 to 155 s and judged
-131,000 to 144,000 cases, and 1 to 4 retries fell under the stated limit. Seed 1 judged, among others:
+Before the ambushes, seeds 1, 2, 4, 7, 8 and 9 passed on 35adc6d, each in 141 to 155 s with 131,000 to 144,000 cases.
+
+With them, seeds 102 to 104 ran on 01e3f5f and 105 to 107 on 5ecff1a, three at a time on 7 cores each, in 200 to 224 s. Seed 103
+showed fault 5. Seed 102 passed once its record was judged without the mistake about the slower copy, and the others passed. In each,
+2 to 12 retries fell under the stated limit. Together they had:
 
 | Cases | |
 |---|---|
-| 19,533 | requests timed |
-| 10,304 | deliveries held against the budget |
-| 7,702 | moves held against their reports, with 6,697 late reports as bait |
-| 5,189 | handoffs |
-| 3,544 | requests at cut-off sites |
-| 1,681 | lowerings, refusals, parkings and rises held against priorities |
-| 1,654 | ledgers read |
+| 2.9 million | judged |
+| 312 | ambushes, 139 of them on a link's cut and 96 just after another controller's restart |
+| 105 | leaders deposed by a brief pause |
+| 191 | records that moved over 1,100 viewers |
+| 347,421 | moves that the viewer had to hear of within 5 s |
 
-The build's run has 25 s of faults. It took 57 s with the unit tests, and 103 s when held to two shared cores. It plays
-only the first few cards of each deck, so it can miss faults like those above: run the whole tool before a release.
+An ambushed cut reached the forwarder in 19 ms at the median, and 74 ms at worst.
+
+The build's run has 25 s of faults, 2 of them ambushes. On two cores it took 73 s, and 77 s beside it without the ambushes; on a
+busier machine, 103 s. It plays only the first few cards of each deck, so it can miss faults like those above: run the whole tool
+before a release.

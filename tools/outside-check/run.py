@@ -48,6 +48,7 @@ def main():
         folder.mkdir(parents=True, exist_ok=True)
         print(f"Seed {options.seed}: {options.seconds} s of faults, recorded in {folder}", flush=True)
         multiprocessing.set_start_method("spawn")
+        sys.setswitchinterval(0.0005)  # faults are timed to the millisecond
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
         play(options.distribution.resolve(), folder, options.seed, options.seconds)
     verdict = judge(record.load(folder))

@@ -2,13 +2,21 @@
 
 import unittest
 
-from judge import budget, cut_off, durable, fresh, handoff, never_dropped, priority
+from judge import budget, cut_off, durable, failover, fresh, handoff, never_dropped, priority
 from judge.evidence import Evidence
 from judge.verdict import PROMISES, judge
 from network import ADMITTED, AGENT_CHANGED, AMPLE_KBPS, BUDGET, CUT_OFF, OWN_LINK, PENDING, RECOVERY, REFUSED
 
 HIGH, LOW, LATECOMER, FORGER = 1, 2, 3, 4  # viewers; the first two watch the channel of their own number
 PRIORITY_OF = {HIGH: 2, LOW: 4, LATECOMER: 4, FORGER: 4}
+TELLINGS = (
+    (10, LOW, 4, 400),
+    (20, HIGH, 5, 400),
+    (20, LOW, 5, 0),
+    (30, LOW, 6, 400),
+    (32, HIGH, 7, 5000),
+    (35, LOW, 8, 5000),
+)
 
 
 def event(kind, t, **fields):
@@ -54,6 +62,10 @@ def story():
         "low joins": delivery(2.1, 3, 600_000, row(LOW, 3, 5000)),
         "low admitted": answer(2.2, LOW, 12, ADMITTED),
         "cut": declared(10, 2, 5400, "in_force", 4),
+        "copy of the cut": declared(10.1, 2, 5400, "in_force", 4) | {"copies": 2},
+        "ambush": event("ambush", 9.9, kbps=5400, node="controller-0", by_link=False, warming=False),
+        "leader stumbles": fault("brief pause", "controller-0", 9.91, 9.95),
+        "successor": event("successor", 10.5, node="controller-1"),
         "low lowered": delivery(10, 4, 5400, row(LOW, 4, 400, BUDGET)),
         "late": declared(11, 1, 500_000, "superseded", 4, late=True),
         "counted": event("counters", 11, link="a1", at=11, bytes=0, groups=[(1, 5000, 2), (2, 400, 4)]),
@@ -74,6 +86,10 @@ def story():
         "bait": event("report", 37, viewer=HIGH, measured=31, kbps=300),
         "low narrows": event("report", 40, viewer=LOW, measured=40, kbps=1500),
         "low follows": delivery(43, 9, 20_000, last_rows[1]),
+        **{
+            f"{viewer} told of {number}": event("assigned", t, viewer=viewer, place=(number, viewer, kbps))
+            for t, viewer, number, kbps in TELLINGS
+        },
         "high told": event("assigned", 44, viewer=HIGH, place=(7, 1, 5000)),
         "low told": event("assigned", 44, viewer=LOW, place=(9, 2, 1000)),
         "cut off": fault("cut off", "agent-a", 50, 70),
@@ -115,6 +131,7 @@ DOCTORED = [
     (durable.forwarder_keeps_its_table, change("disk lost", what="kill")),
     (durable.bad_disks_are_mended, change("mended", t=62, at=62)),
     (durable.everyone_is_told_in_the_end, drop("low told")),
+    (durable.moved_viewers_are_told, change(f"{LOW} told of 4", t=15.1)),
     (durable.declarations_are_kept, change("ledger", budget={"declarations": [{"sequence": 6}]})),
     (budget.ledger_fits, change("declared while cut off", kbps=5999)),
     (budget.deliveries_fit, change("low lowered", rows=[row(LOW, 4, 400, BUDGET, [5000])])),
@@ -160,6 +177,9 @@ DOCTORED = [
     (cut_off.nothing_is_admitted, change("refused while cut off", outcome=ADMITTED)),
     (cut_off.requests_are_refused_once_noticed, change("refused while cut off", outcome=PENDING)),
     (cut_off.budgets_are_answered_pending, change("declared while cut off", state="in_force")),
+    (cut_off.budgets_are_answered_pending, change("declared while cut off", state="superseded")),
+    (failover.cuts_outlast_their_leader, change("ambush", t=4.9)),
+    (failover.copies_of_a_declaration_agree, change("copy of the cut", state="superseded")),
 ]
 EVERY_CHECK = [check for promise in PROMISES for check in promise.CHECKS]
 
@@ -200,6 +220,12 @@ class ChecksTest(unittest.TestCase):
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused))
         self.assertFalse(complaints(never_dropped.retries_get_the_same_answer, *refused, left))
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused, left, *known))
+
+    def test_a_whole_run_needs_a_fault_that_met_its_cut(self):
+        whole, thin = add(event("run", 0, whole=True)), "too thin: no leaders deposed by a brief pause"
+        self.assertNotIn(thin, judge(doctored(whole)).problems)
+        self.assertIn(thin, judge(doctored(whole, change("leader stumbles", since=9.94))).problems)
+        self.assertIn(thin, judge(doctored(whole, change("successor", node="controller-0"))).problems)
 
     def test_a_run_that_tested_too_little_fails(self):
         problems = judge(doctored(change("cut off", fired=False), add(event("trouble", 1, what="stuck")))).problems

@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import socket
 import ssl
 import threading
 
@@ -24,13 +25,15 @@ class Api:
             port = self._ports[controller]
             links[controller] = http.client.HTTPSConnection("127.0.0.1", port, timeout=5, context=self._tls)
         link = links[controller]
+        reused = link.sock is not None
         try:
             link.request("POST" if body else "GET", path, body and json.dumps(body).encode(), self._headers)
             response = link.getresponse()
             text = response.read()
-        except (OSError, http.client.HTTPException):
+        except (OSError, http.client.HTTPException) as error:
             link.close()
-            return None
+            outlived = reused and not isinstance(error, socket.timeout)  # the controller has restarted since
+            return self.call(controller, path, body) if outlived else None
         return json.loads(text) if response.status == 200 else None
 
     def controllers_ready(self):
@@ -39,6 +42,11 @@ class Api:
     def agent_of(self, site):
         ledger = self.call(random.choice(CONTROLLERS), f"/v1/sites/{site}/ledger")
         return ledger and ledger["owner"]["viewer_address"]
+
+    def leader_of(self, site):
+        answer = self.call(random.choice(CONTROLLERS), "/v1/leaders")
+        leader = answer["leaders"][site % len(answer["leaders"])] if answer else -1
+        return CONTROLLERS[leader] if leader >= 0 else None
 
     def sites_served(self):
         sites = self.call(CONTROLLERS[0], "/v1/sites")

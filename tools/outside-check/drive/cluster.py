@@ -24,11 +24,13 @@ class Stuck(Exception):
 
 
 def wait_until(what, condition):
+    """Returns what the condition gave."""
     deadline = now() + PATIENCE_S
-    while not condition():
+    while not (found := condition()):
         if now() > deadline:
             raise Stuck(f"waited {PATIENCE_S} s for {what}")
         time.sleep(0.1)
+    return found
 
 
 def free_ports():

@@ -28,18 +28,18 @@ class Faults:
 
     def copy_disks(self):
         for name in CONTROLLERS + [f"forwarder-{half}" for half in network.SITES_OF]:
-            with self._paused(name, "copy"):
+            with self.paused(name, "copy"):
                 self._cluster.copy_disk(name)
 
     def play_controllers(self, until, whole_deck):
         draw = random.Random(f"{self._seed} controllers")
         kills = [lambda c, _, disk=disk: self._restart([c], disk) for disk in DISKS]
         others = [
-            lambda c, _: self._hold(self._paused(c), draw.uniform(1, 4)),
-            lambda c, peers: self._hold(self._blocked("isolate", c, both_ways(c, peers + AGENTS)), 3),
-            lambda c, peers: self._hold(self._blocked("isolate from peers", c, both_ways(c, peers)), 3),
-            lambda c, _: self._hold(self._blocked("isolate from sites", c, both_ways(c, AGENTS)), 3),
-            lambda c, peers: self._hold(self._blocked("mute", c, [(c, other) for other in peers + AGENTS]), 3),
+            lambda c, _: self._hold(self.paused(c), draw.uniform(1, 4)),
+            lambda c, peers: self._hold(self.blocked("isolate", c, both_ways(c, peers + AGENTS)), 3),
+            lambda c, peers: self._hold(self.blocked("isolate from peers", c, both_ways(c, peers)), 3),
+            lambda c, _: self._hold(self.blocked("isolate from sites", c, both_ways(c, AGENTS)), 3),
+            lambda c, peers: self._hold(self.blocked("mute", c, [(c, other) for other in peers + AGENTS]), 3),
             lambda *_: self._restart(CONTROLLERS, "kept"),
         ]
         draw.shuffle(kills)
@@ -59,11 +59,11 @@ class Faults:
         ]
         others = [
             lambda: self._restart([agent], "kept"),
-            lambda: self._hold(self._paused(agent), STALE_S),
+            lambda: self._hold(self.paused(agent), STALE_S),
             lambda: self._replace_agent(half),
-            lambda: self._hold(self._paused(forwarder), STALE_S),
-            lambda: self._hold(self._blocked("deafen", agent, [(c, agent) for c in CONTROLLERS]), STALE_S),
-            lambda: self._hold(self._blocked("part from agent", forwarder, [(agent, forwarder)]), STALE_S),
+            lambda: self._hold(self.paused(forwarder), STALE_S),
+            lambda: self._hold(self.blocked("deafen", agent, [(c, agent) for c in CONTROLLERS]), STALE_S),
+            lambda: self._hold(self.blocked("part from agent", forwarder, [(agent, forwarder)]), STALE_S),
             *(lambda disk=disk: self._restart([forwarder], disk) for disk in DISKS),
         ]
         shared = random.Random(f"{self._seed} sites")  # the same shuffle in both halves, which take turns to draw
@@ -77,7 +77,7 @@ class Faults:
 
     def _cut_off(self, half, meanwhile):
         agent = f"agent-{half}"
-        with self._blocked("cut off", agent, both_ways(agent, CONTROLLERS)):
+        with self.blocked("cut off", agent, both_ways(agent, CONTROLLERS)):
             time.sleep(3)
             meanwhile()
             wait_until(f"forwarder-{half} to be mended while cut off", self._monitors[half].up_to_date)
@@ -96,18 +96,22 @@ class Faults:
         self._cluster.kill(former)
 
     def _restart(self, names, disk):
+        self._hold(self.killed(names, disk), 0.5)
+
+    @contextlib.contextmanager
+    def killed(self, names, disk):
         since = now()
         fired = [self._cluster.kill(name) for name in names]
         for name in names:
             self._cluster.swap_disk(name, disk)
-        time.sleep(0.5)
+        yield
         self._cluster.start(names)
         for name, killed in zip(names, fired):
             what = "kill all" if len(names) > 1 else "kill" if disk == "kept" else f"kill, {disk} disk"
             self._recorder.add("fault", what=what, node=name, since=since, fired=killed)
 
     @contextlib.contextmanager
-    def _paused(self, name, what="pause"):
+    def paused(self, name, what="pause"):
         since = now()
         fired = self._cluster.pause(name)
         yield
@@ -115,7 +119,7 @@ class Faults:
         self._recorder.add("fault", what=what, node=name, since=since, fired=fired)
 
     @contextlib.contextmanager
-    def _blocked(self, what, name, directions):
+    def blocked(self, what, name, directions):
         self._cluster.proxies.block(directions)
         since = now()
         yield

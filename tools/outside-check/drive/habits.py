@@ -16,16 +16,17 @@ POPULARITY = list(itertools.accumulate(1 / channel**0.8 for channel in network.C
 NARROW_KBPS = (600, 1500, 3400)
 
 
-def people(seed):
+def people(seed, with_large_site):
     draw = random.Random(f"{seed} people")
     for site in network.SITES:
         swinging = 60 if site in network.SWINGING_SITES else 0
-        for n in range(network.VIEWERS_PER_SITE):
+        large = with_large_site and site == network.LARGE_SITE
+        for n in range(network.LARGE_SITE_VIEWERS if large else network.VIEWERS_PER_SITE):
             habit = draw.choices(("steady", "tardy", "swinging"), (35, 5, swinging))[0] if n else "forger"
             priority = draw.choices(list(network.PRIORITIES), (5, 15, 40, 40))[0] if n else 4
             device = draw.choice(list(network.SCORES))
             yield {
-                "viewer": 1000 * (site + 1) + n,
+                "viewer": (100_000 if large else 1000) * (site + 1) + n,
                 "site": site,
                 "habit": habit,
                 "priority": priority,

@@ -3,6 +3,7 @@
 It also plays the link monitor of some sites.
 """
 
+import queue
 import random
 import socket
 import ssl
@@ -22,7 +23,8 @@ class Monitor:
         self._links_vary = False
         self._random = random.Random(f"{seed} links {half}")
         self._capacity = {site: network.UPLINK_KBPS for site in network.METERED_SITES if network.half_of(site) == half}
-        self._next_change = 0
+        self._next_change, self._ordered = 0, queue.SimpleQueue()
+        self.budgets = {}
         self._half, self._port, self._recorder = half, cluster.forwarder_port[half], recorder
         keys = cluster.keys / "monitor"
         self._tls = ssl.create_default_context(cafile=keys / "ca.pem")
@@ -38,6 +40,11 @@ class Monitor:
     def vary_links(self, vary):
         self._links_vary, self._next_change = vary, 0
 
+    def read(self, site, kbps, just_before=lambda: None):
+        """Reports this capacity from the next beat on, if the site has a link monitor."""
+        if site in self._capacity:
+            self._ordered.put((site, kbps, just_before))
+
     def watch_until(self, stop):
         while not stop.is_set():
             try:
@@ -52,6 +59,7 @@ class Monitor:
         watches = (number(1, site) + nested(4, number(1, 1)) for site in self._highest)
         link.sendall(_frame(GREETING) + _frame(b"".join(nested(1, watch) for watch in watches)))
         link.settimeout(0.1)
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         data, greeted, spoke, least_lag, told = b"", False, 0, float("inf"), {}
         while not stop.is_set():
             if now() - spoke > 0.1:
@@ -77,9 +85,13 @@ class Monitor:
 
     def _new_readings(self, link, told):
         if now() > self._next_change:
-            self._next_change = now() + self._random.uniform(5, 11)
+            self._next_change = now() + self._random.uniform(5, 11) if self._links_vary else float("inf")
             for site in self._capacity:
                 self._capacity[site] = self._random.choice(CAPACITIES_KBPS) if self._links_vary else network.UPLINK_KBPS
+        if not self._ordered.empty():
+            site, kbps, just_before = self._ordered.get()
+            self._capacity[site] = kbps
+            just_before()
         for site, kbps in self._capacity.items():
             if told.get(site) != kbps:
                 told[site] = kbps
@@ -97,7 +109,7 @@ class Monitor:
             self._recorder.add(
                 "delivery", site=site, link=link, at=delivery[1] / 1e6, saving=delivery[6] / 1e6, **fields
             )
-            self._version[site] = delivery[2]
+            self._version[site], self.budgets[site] = delivery[2], delivery[3]
             self._highest[site] = max(self._highest[site], delivery[2])
         elif counters := event.child(6):
             groups = [(g[1], g[2], g[4]) for g in map(Message, counters.all(4))]

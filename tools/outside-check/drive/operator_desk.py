@@ -2,6 +2,7 @@
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import network
 from drive.cluster import CONTROLLERS, wait_until
@@ -17,20 +18,21 @@ class Desk:
         self._site, self._api, self._recorder = site, api, recorder
         self._random = random.Random(f"{seed} desk {site}")
         self._sequence = 0
+        self._lines = {controller: ThreadPoolExecutor(1) for controller in CONTROLLERS}
 
     def declare_until(self, stop):
         deck = []
         while not stop.is_set():
             deck = deck or self._random.sample(BUDGETS_KBPS, len(BUDGETS_KBPS))
             kbps = deck.pop()
-            self.declare(kbps and kbps + self._random.randrange(1000))
+            self.declare(kbps and kbps + self._random.randrange(1000), copies=1 + self._sequence // 2 % 2)
             if self._random.random() < 0.5:
                 self._send(self._sequence - 1, self._random.choice((5_000, 500_000)), late=True)
             stop.wait(self._random.uniform(1.5, 5) + (6 if kbps is None else 0))
 
-    def declare(self, kbps):
+    def declare(self, kbps, copies=1):
         self._sequence += 2
-        wait_until("a declaration to be taken", lambda: self._send(self._sequence, kbps) in ("in_force", "pending"))
+        wait_until("a declaration to be taken", lambda: self._send(self._sequence, kbps, copies=copies))
 
     def read_until(self, stop):
         while not stop.is_set():
@@ -46,14 +48,19 @@ class Desk:
             self._recorder.add("ledger", site=self._site, sent=sent, final=final, **fields)
         return ledger
 
-    def _send(self, sequence, kbps, late=False):
+    def _send(self, sequence, kbps, late=False, copies=1):
+        """Asks that many controllers at once, and returns whether one took it. The others answer when they can."""
         figure = {"withdraw": True} if kbps is None else {"kbps": kbps}
         body = {"source": "outside", "sequence": sequence, "budgets": [{"site": self._site, **figure}]}
-        sent = now()
-        answer = self._api.call(random.choice(CONTROLLERS), "/v1/budgets", body)
+        call = {"sent": now(), "sequence": sequence, "kbps": kbps or network.UPLINK_KBPS, "late": late}
+        asked = [
+            self._lines[controller].submit(self._ask, controller, body, copies=copies, **call)
+            for controller in random.sample(CONTROLLERS, copies)
+        ]
+        return any(answered.result() in ("in_force", "pending") for answered in as_completed(asked))
+
+    def _ask(self, controller, body, **call):
+        answer = self._api.call(controller, "/v1/budgets", body)
         outcome = answer["sites"][0] if answer else {"state": "unknown", "version": 0}
-        fields = {"sequence": sequence, "kbps": kbps or network.UPLINK_KBPS, "late": late}
-        self._recorder.add(
-            "declared", site=self._site, sent=sent, state=outcome["state"], version=outcome["version"], **fields
-        )
+        self._recorder.add("declared", site=self._site, state=outcome["state"], version=outcome["version"], **call)
         return outcome["state"]

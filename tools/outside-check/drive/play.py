@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import network
 from drive import habits
+from drive.ambush import Ambushes
 from drive.api import Api
 from drive.audience import Audience
 from drive.cluster import CONTROLLERS, Cluster, Stuck, wait_until
@@ -15,13 +16,15 @@ from drive.operator_desk import Desk
 from record import Recorder, now
 
 WHOLE_DECK_S = 80
+SHORT_AMBUSH_S = 2  # of a shorter run's seconds
 
 
 def play(distribution, folder, seed, seconds):
-    run = _Run(Cluster(distribution, folder), Recorder(folder, "operator"), seed)
+    run = _Run(Cluster(distribution, folder), Recorder(folder, "operator"), seed, seconds >= WHOLE_DECK_S)
     try:
         run.begin()
-        run.break_things(seconds)
+        run.break_things(seconds if run.whole else seconds - SHORT_AMBUSH_S)
+        run.ambush()
         run.settle()
     except Stuck as stuck:
         run.recorder.add("trouble", what=str(stuck))
@@ -30,17 +33,18 @@ def play(distribution, folder, seed, seconds):
 
 
 class _Run:
-    def __init__(self, cluster, recorder, seed):
-        self.cluster, self.recorder, self.seed = cluster, recorder, seed
+    def __init__(self, cluster, recorder, seed, whole):
+        self.cluster, self.recorder, self.seed, self.whole = cluster, recorder, seed, whole
         self.calm, self.over = threading.Event(), threading.Event()
-        self.api = self.audience = None
+        self.api = self.audience = self.faults = None
         self.monitors, self.desks = {}, []
 
     def begin(self):
+        self.recorder.add("run", whole=self.whole)
         self.cluster.create()
         self.api = Api(self.cluster)
         wait_until("the cluster to serve", lambda: self.api.controllers_ready() and self.api.sites_served())
-        people = list(habits.people(self.seed))
+        people = list(habits.people(self.seed, self.whole))
         for person in people:
             self.recorder.add("person", **person)
         with ThreadPoolExecutor(12) as pool:
@@ -53,7 +57,7 @@ class _Run:
         wait_until("the audience to join", lambda: self.audience.watching() > 0.85 * len(people))
 
     def break_things(self, seconds):
-        faults = Faults(self.cluster, self.api, self.monitors, self.audience, self.recorder, self.seed)
+        faults = self.faults = Faults(self.cluster, self.api, self.monitors, self.audience, self.recorder, self.seed)
         faults.copy_disks()
         self.desks = [Desk(site, self.api, self.recorder, self.seed) for site in network.SITES]
         declaring = [self._spawn(desk.declare_until, self.calm) for desk in self.desks]
@@ -61,7 +65,7 @@ class _Run:
             self._spawn(desk.read_until, self.over)
         for monitor in self.monitors.values():
             monitor.vary_links(True)
-        terms = (now() + seconds, seconds >= WHOLE_DECK_S)
+        terms = (now() + seconds, self.whole)
         decks = [self._spawn(faults.play_sites, half, *terms) for half in network.SITES_OF]
         for thread in [self._spawn(faults.play_controllers, *terms), *decks]:
             thread.join()
@@ -69,13 +73,16 @@ class _Run:
         for thread in declaring:
             thread.join()
 
+    def ambush(self):
+        self._restore_budgets()
+        ambushes = Ambushes(self.faults, self.api, self.desks, self.monitors, self.recorder, self.seed)
+        if self.whole:
+            ambushes.play_all()
+        else:
+            ambushes.play_briefly(now() + SHORT_AMBUSH_S)
+
     def settle(self):
-        for name in self.cluster.stopped():
-            raise Stuck(f"{name} stopped by itself: see its log")
-        for monitor in self.monitors.values():
-            monitor.vary_links(False)
-        for desk in self.desks:
-            desk.declare(None)
+        self._restore_budgets()
         wait_until("every request to be settled", lambda: self.audience.calm_down() == 0)
         wait_until("every site to be served", self.api.sites_served)
         for desk in self.desks:
@@ -91,6 +98,14 @@ class _Run:
             self.audience.close()
         self.recorder.close()
         self.cluster.close()
+
+    def _restore_budgets(self):
+        for name in self.cluster.stopped():
+            raise Stuck(f"{name} stopped by itself: see its log")
+        for monitor in self.monitors.values():
+            monitor.vary_links(False)
+        for desk in self.desks:
+            desk.declare(None)
 
     def _fetch_ticket(self, person):
         priority = network.PRIORITIES[person["priority"]]

@@ -28,8 +28,8 @@ def declarations_bind_the_site(e):
             if d["state"] in ("in_force", "pending"):
                 end = min((n["sent"] for n in calls if n["sequence"] > d["sequence"]), default=math.inf)
                 bound = [s for s in e.during(site, d["sent"], end) if s.version >= d["version"]]
-                if d["state"] == "in_force":
-                    bound += e.during(site, d["t"], max(d["t"], end))
+                if d["state"] == "in_force" and d["t"] < end:  # the slower of two copies may be answered later
+                    bound += e.during(site, d["t"], end)
                     bound = [s for s in bound if s.current and not _unwatched(e, s, d["t"])]
                 over = [s for s in bound if max(s.load, s.budget) > d["kbps"]]
                 if bound:

@@ -64,7 +64,7 @@ def budgets_are_answered_pending(e):
         for d in e.all("declared"):
             if d["site"] == site and not d["late"] and start < d["sent"] and d["t"] < end:
                 yield unless(
-                    d["state"] in ("pending", "unknown"),
+                    d["state"] in ("pending", "unknown") or (d["state"] == "superseded" and e.outdated(d)),
                     lambda: f"{d['t']:.3f} site {site} was cut off, yet {d['state']}",
                 )
 

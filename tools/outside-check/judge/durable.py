@@ -5,7 +5,7 @@ import math
 
 from judge.evidence import unless
 
-MEND_S = 5  # docs/promises.md
+MEND_S = TELL_S = 5  # docs/promises.md
 
 
 def numbers_mean_one_place(e):
@@ -78,6 +78,19 @@ def everyone_is_told_in_the_end(e):
                 )
 
 
+def moved_viewers_are_told(e):
+    """Not within 20 s of a fault of the agent or the forwarder, which a viewer may need to find its agent again."""
+    audience_left = max((report["t"] for report in e.all("report")), default=0)
+    for state, viewer, _, new in e.moves():
+        faults = e.faults("agent", state.site, "") + e.faults("forwarder", state.site, "")
+        if not any(f["since"] - TELL_S < state.t < f["t"] + 20 for f in faults):
+            told = next((a["t"] for a in e.heard[viewer] if a["place"][0] >= new.number), audience_left)
+            yield unless(
+                told - state.t <= TELL_S or told - state.t <= TELL_S + e.stalled(state.t, told),
+                lambda: f"{state}: viewer {viewer} heard of {new} after {told - state.t:.1f} s",
+            )
+
+
 def declarations_are_kept(e):
     declared = e.by("site", "declared")
     for ledger in e.all("ledger"):
@@ -97,5 +110,6 @@ CHECKS = {
     forwarder_keeps_its_table: 0,
     bad_disks_are_mended: 0,
     everyone_is_told_in_the_end: 1000,
+    moved_viewers_are_told: 0,
     declarations_are_kept: 30,
 }

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import dataclasses
+import functools
 import math
 
 import network
@@ -115,6 +116,14 @@ class Evidence:
                     if not any(r.sent <= state.t <= r.settled + 0.01 for r in self.requests_of[viewer]):
                         yield state, viewer, old, new
 
+    def outdated(self, declared):
+        """Whether a newer declaration had been sent when this one was answered, as befalls the slower of two copies."""
+        return any(
+            d["site"] == declared["site"] and d["sequence"] > declared["sequence"] and d["sent"] < declared["t"]
+            for d in self.all("declared")
+        )
+
+    @functools.cache
     def faults(self, role, site, *whats):
         """Faults of a site's agent or forwarder whose names start with one of `whats`."""
         node = f"{role}-{network.half_of(site)}"

@@ -2,10 +2,10 @@
 
 import collections
 
-from judge import budget, cut_off, durable, fresh, handoff, never_dropped, priority
+from judge import budget, cut_off, durable, failover, fresh, handoff, never_dropped, priority
 from judge.evidence import Evidence
 
-PROMISES = (durable, budget, handoff, never_dropped, priority, fresh, cut_off)
+PROMISES = (durable, budget, handoff, never_dropped, priority, fresh, cut_off, failover)
 EXAMPLES = 3
 
 
@@ -43,6 +43,10 @@ def _judge_the_run(evidence, verdict):
     for role in ("controller", "agent", "forwarder"):
         counts = [f"{what} ({count})" for (of, what), count in sorted(fired.items()) if of == role]
         verdict.lines.append(f"Faults of {role}s: {'; '.join(counts) or 'none'}")
+    for case, count in failover.hard_cases(evidence).items():
+        verdict.lines.append(f"{case.capitalize()}: {count}")
+        if not count and any(run["whole"] for run in evidence.all("run")):
+            verdict.problems.append(f"too thin: no {case}")
     sent = ", ".join(f"{len(evidence.all(kind))} {kind}s" for kind in ("report", "request", "answer"))
     stalled_s = evidence.stalled(0, float("inf"))
     verdict.lines.append(f"{len(evidence.people)} viewers, {sent}. The tool itself stalled for {stalled_s:.1f} s.")
