@@ -37,7 +37,7 @@ The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed, 
 | 2 | A retry gets the same answer | A new agent refused an old, admitted request as `AGENT_CHANGED`, which means "had no effect". | 3 of 4,232 retries | Fixed in 714bbf8, but for a join that the viewer has left again. The manual now states that limit. |
 | 3 | `priority` | While a recovery was held, a channel change or a new link state raised lower priorities, and higher ones waited. In one case 9 critical and 18 premium viewers waited 3 s more with 557 Mbit/s free. | 1 of 352 records that opened a group for a rise | Fixed in d5c8a7a. See the note below. |
 | 4 | A retry gets the same answer | A leave that an earlier agent had refused was answered `ADMITTED`, though the viewer had joined since and kept watching. | 1 of 9,375 retries | Fixed in 4b20634, but for a viewer that is not watching, which the manual states. |
-| 5 | `priority` | A budget rose twice, 3 s apart, so the first rise's late wave and the second's early wave fell due in one planning. The early wave held the late one back for 3 s more, although the site no longer counted as short. Channel changes and new link states then raised `basic` viewers while 12 to 15 `standard` ones waited, with about 400 Mbit/s free. | 3 records, in one of seven whole runs | Open on 5ecff1a. The planner alone shows the lost wave, for rises 2.9 to 3.3 s apart. |
+| 5 | `priority` | A budget rose twice, 3 s apart, so the first rise's late wave and the second's early wave fell due in one planning. The early wave held the late one back for 3 s more, although the site no longer counted as short. Channel changes and new link states then raised `basic` viewers while 12 to 15 `standard` ones waited, with about 400 Mbit/s free. | 3 records, in one of seven whole runs | The late wave is now handled after the early one. `UplinkDampingTest` has the lost wave, for rises 2.9 to 3.3 s apart. |
 
 Faults 1 and 2 were first hit by chance. The tool now repeats old requests just when their times look right on a new
 clock. On the unfixed build that raised the counts to 11 and 23 stale moves up, and 25 and 17 changed answers, in two runs.

@@ -52,15 +52,17 @@ final class UplinkDamper {
         lateKbps = trusting ? budgetKbps : Math.min(lateKbps, budgetKbps);
         offeredKbps = Math.min(offeredKbps, budgetKbps);
 
-        boolean wave = nowMs >= lateWaveMs;
-        if (wave) {
-            lateKbps = earlyKbps;
-            lateWaveMs = NEVER;
-        }
+        boolean wave = false;
         if (nowMs >= earlyWaveMs && isWorthwhile()) {
             earlyKbps = offeredKbps;
             lateWaveMs = Math.min(lateWaveMs, nowMs + WAVE_GAP_MS);
             recovered |= scarce;
+            wave = true;
+        }
+        // After the early wave, which would otherwise hold this one back when both are due at once.
+        if (nowMs >= lateWaveMs) {
+            lateKbps = earlyKbps;
+            lateWaveMs = NEVER;
             wave = true;
         }
         if (nowMs >= earlyWaveMs || budgetKbps == earlyKbps) {

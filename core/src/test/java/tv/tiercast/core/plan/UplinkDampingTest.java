@@ -30,6 +30,25 @@ class UplinkDampingTest {
     private final Map<Long, Integer> held = new HashMap<>();
     private double atGoalBefore;
 
+    /** At a gap of about 3 s, the second rise's early wave falls due together with the first one's late wave. */
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 2_800, 2_900, 3_000, 3_100, 3_300, 4_000})
+    void aSecondRiseDoesNotPutOffTheLateWaveOfAnAmpleFirstOne(int gapMs) {
+        TestSite site = new Crowd(LINEUP, 4).site(4, 260);
+        long needKbps = site.needKbps();
+        double before = new Judge(LINEUP, site.audience()).atGoalShare(site.ledger::kbps);
+        site.budget(needKbps / 4);
+        site.run(10_000);
+        site.budget(2 * needKbps);
+        site.run(gapMs);
+        site.budget(3 * needKbps);
+        // The first rise's hold of 2 s, this site's 1.9 s, the 3 s between waves, and a second to spare.
+        site.run(7_900 - Math.min(gapMs, 3_000));
+
+        assertThat(new Judge(LINEUP, site.audience()).atGoalShare(site.ledger::kbps))
+                .isGreaterThanOrEqualTo(before);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void aDipCostsOneMoveDownAndAtMostTwoUp(int seed) {
