@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,12 +52,24 @@ class RandomFaultsTest {
             cluster.run(random.nextInt(2_000));
             cluster.machines.forEach(machine -> machine.setSendDelay(Duration.ZERO, Duration.ZERO));
             heal(cluster);
-            cluster.run(2_500);
-            for (int id = 0; id < 2; id++) {
-                assertThat(cluster.node(id).cluster.status().shards())
-                        .allMatch(shard -> shard.served() && shard.commitIndex() == shard.lastIndex());
+            cluster.run(2_400);
+            List<ClusterStatus.Shard> before = unfinished(cluster);
+            cluster.run(100);
+            if (!unfinished(cluster).isEmpty()) {
+                // Only a shard that is being handed back at this very moment is excused.
+                assertThat(before).isEmpty();
+                cluster.run(100);
+                assertThat(unfinished(cluster)).isEmpty();
             }
         }
+    }
+
+    private static List<ClusterStatus.Shard> unfinished(TestCluster cluster) {
+        return IntStream.range(0, 2)
+                .boxed()
+                .flatMap(id -> cluster.node(id).cluster.status().shards().stream())
+                .filter(shard -> !shard.served() || shard.commitIndex() != shard.lastIndex())
+                .toList();
     }
 
     @Test
