@@ -180,6 +180,24 @@ class RequestsTest {
     }
 
     @Test
+    void aLargeMoveIsToldWithoutWaitingForTheLanesTicks() {
+        List<Player> viewers =
+                IntStream.rangeClosed(1, 1_200).mapToObj(rig::player).toList();
+        viewers.forEach(viewer -> viewer.ask(5));
+        rig.run(2_000);
+        // Half a tick out of step, so that no tick can serve both.
+        for (int kbps : List.of(400, 800)) {
+            SiteRecord.Builder all = SiteRecord.newBuilder();
+            viewers.forEach(viewer ->
+                    all.mergeFrom(rig.controllers.moveOf(viewer.id, kbps).build()));
+            rig.controllers.commit(all);
+            rig.run(9);
+            assertThat(viewers).allMatch(viewer -> viewer.assignment.getKbps() == kbps);
+            rig.run(96);
+        }
+    }
+
+    @Test
     void aPausedAgentDoesNotTakeItselfForCutOff() {
         Player viewer = rig.watching(1, 5);
         rig.agent.pause();

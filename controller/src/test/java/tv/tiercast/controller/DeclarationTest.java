@@ -96,6 +96,19 @@ class DeclarationTest {
         assertThat(cluster.operator(follower).counters()).containsEntry("records_rejected_total", 0L);
     }
 
+    @Test
+    void followersStopPuttingOffALargeCutOnceItsLeaderIsGone() {
+        TestAgent large = cluster.audience(2, 600);
+        cluster.world.network().partition(large.machine, cluster.controllers.get(leader));
+        var unused = cluster.send(follower, 2, declaration(1, CUT_KBPS));
+        cluster.run(10);
+        // No successor can be elected meanwhile, which would send the record as its own.
+        cluster.controllers.forEach(machine -> machine.disk().setSyncTime(Duration.ofSeconds(1)));
+        cluster.controllers.get(leader).kill();
+        cluster.run(10);
+        assertThat(large.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+    }
+
     /** Simulated time. With nothing urgent, the leader's silence alone takes 25 to 30 ms. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
