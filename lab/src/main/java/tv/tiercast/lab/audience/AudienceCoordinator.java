@@ -15,6 +15,7 @@ import tv.tiercast.lab.audience.wire.FromShare;
 import tv.tiercast.lab.audience.wire.Pong;
 import tv.tiercast.lab.audience.wire.Progress;
 import tv.tiercast.lab.audience.wire.ToShare;
+import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -34,6 +35,7 @@ public final class AudienceCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(AudienceCoordinator.class);
 
     private final Loop loop;
+    private final int fingerprint;
     private final int expected;
     private final Listener listener;
     private final ChunkFiles files;
@@ -69,8 +71,15 @@ public final class AudienceCoordinator {
 
     /** @param store takes the history of shares that have no disk in common with the runner */
     public AudienceCoordinator(
-            Platform platform, Loop loop, Address listen, int shares, HistoryStore store, Listener listener) {
+            Platform platform,
+            Loop loop,
+            Address listen,
+            Scenario scenario,
+            int shares,
+            HistoryStore store,
+            Listener listener) {
         this.loop = loop;
+        this.fingerprint = scenario.fingerprint();
         this.expected = shares;
         this.listener = listener;
         this.files = new ChunkFiles(store, platform.newLoop("history"));
@@ -109,6 +118,8 @@ public final class AudienceCoordinator {
     private void admit(Link link, Enter enter) {
         if (enter.getVersion() != VERSION) {
             turnAway(link, "it speaks version " + enter.getVersion() + ", not " + VERSION);
+        } else if (enter.getScenario() != fingerprint) {
+            turnAway(link, enter.getName() + " plays another scenario, seed or number of sites");
         } else if (shares.size() == expected) {
             turnAway(link, "all " + expected + " shares are here already");
         } else if (shares.values().stream().anyMatch(share -> share.name.equals(enter.getName()))) {

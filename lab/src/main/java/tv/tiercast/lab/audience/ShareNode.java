@@ -160,6 +160,7 @@ public final class ShareNode {
                 send(FromShare.newBuilder()
                         .setEnter(Enter.newBuilder()
                                 .setVersion(AudienceCoordinator.VERSION)
+                                .setScenario(settings.scenario().fingerprint())
                                 .setName(settings.name())));
                 ping();
             }

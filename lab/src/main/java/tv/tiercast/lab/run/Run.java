@@ -100,7 +100,7 @@ public final class Run implements AutoCloseable {
         bed.startNodes(network);
         HistoryStore store = HistoryStore.inRunFolder(plan.folder().path());
         AudienceCoordinator coordinator = new AudienceCoordinator(
-                bed.platform, loop, bed.runnerAddress, bed.shares().size(), store, audience);
+                bed.platform, loop, bed.runnerAddress, scenario, bed.shares().size(), store, audience);
         try (OperatorClient observer = new OperatorClient(bed.profile());
                 OperatorClient operator = new OperatorClient(bed.wiredProfile());
                 HistoryWriter<RunEvent> history = HistoryWriter.forRun(store)) {

@@ -87,6 +87,11 @@ public record Scenario(
                 .toList();
     }
 
+    /** The same on every machine that has read the same seed, fleet and events. Links are left out: their paths differ. */
+    public int fingerprint() {
+        return List.of(seed, durationS, sites, channels, events()).toString().hashCode();
+    }
+
     public SiteSet allSites() {
         return SiteSet.ALL.clip(sites.count);
     }

@@ -111,7 +111,8 @@ public final class Simulation {
             SimSeat seat = new SimSeat(world, fleet, plot.shards());
             Conductor conductor =
                     new Conductor(scenario, network, plot.shards(), new SimStage(world, fleet, plot), seat, log);
-            AudienceCoordinator coordinator = new AudienceCoordinator(runner, loop, RUNNER, 1, store, audience);
+            AudienceCoordinator coordinator =
+                    new AudienceCoordinator(runner, loop, RUNNER, scenario, 1, store, audience);
             await("the new cluster is ready", () -> fleet.ailments().isEmpty());
             new ShareNode(
                     monitor("audience"),

@@ -50,7 +50,7 @@ final class ToyRun implements AudienceCoordinator.Listener {
         scenario = Scenario.parse(yaml);
         Platform runner = runnerMachine.boot();
         loop = runner.newLoop("runner");
-        coordinator = new AudienceCoordinator(runner, loop, RUNNER, 1, store, this);
+        coordinator = new AudienceCoordinator(runner, loop, RUNNER, scenario, 1, store, this);
         SiteRoute route = new SiteRoute(SiteSet.ALL, ToySite.AGENT, ToySite.FORWARDER);
         share = shareMachine.start(platform ->
                 new ShareNode(platform, new ShareSettings("a", scenario, List.of(route), MASTER, RUNNER, 2), null));
