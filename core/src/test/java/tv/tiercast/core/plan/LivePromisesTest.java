@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.ledger.Budgets;
@@ -17,6 +18,7 @@ import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -31,6 +33,22 @@ class LivePromisesTest {
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 60));
+    }
+
+    @Test
+    void whatACutLeavesOverRaisesNoLowerPriorityPastAHigherOne() {
+        TestSite site = new TestSite(Lineup.of(BuiltIn.network(4)), 100_000);
+        int weak = LinkState.of(800, 0);
+        site.submit(List.of(
+                site.request(1, 1, "tv", Priority.PREMIUM, LinkState.of(18_000, 0)),
+                site.request(2, 1, "phone", Priority.BASIC, weak),
+                site.request(3, 2, "phone", Priority.STANDARD, weak)));
+        site.budget(5_400);
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(4_500, 400, 400);
+
+        site.budget(4_500);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(2_500, 400, 400);
     }
 
     @ParameterizedTest
