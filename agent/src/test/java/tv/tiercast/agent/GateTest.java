@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.simulator.SimNetwork;
 
 class GateTest {
     private final Rig rig = new Rig();
@@ -93,6 +94,22 @@ class GateTest {
         rig.run(100);
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 1_500);
         assertThat(viewer.assignment.getKbps()).isEqualTo(1_500);
+    }
+
+    @Test
+    void aMoveHeldForTheLinkStaysHeldWhileTheSiteIsCutOff() {
+        rig.setCapacity(3_000);
+        rig.run(10);
+        rig.controllers.move(1, 4_500, 0);
+        rig.run(100);
+        SimNetwork.Partition cut = rig.cutOff();
+        rig.run(2_000);
+        rig.setCapacity(100_000);
+        rig.run(500);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+
+        cut.heal();
+        rig.await("the move", 1_000, () -> viewer.assignment.getKbps() == 4_500);
     }
 
     @Test
