@@ -111,6 +111,32 @@ class SuccessionTest {
         assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(300 + 10 + 50 + 20);
     }
 
+    /** The other survivor takes the late one for dead, says that it cannot stand, and then stands after all. */
+    @Test
+    void aSplitVoteIsSettledWithoutWaiting() {
+        TestCluster cluster = TestCluster.started(16, 3, 1);
+        int splitVotes = 0;
+        for (int hiccupAtMs = 0; hiccupAtMs < 20; hiccupAtMs++) {
+            cluster.awaitSettled(0);
+            cluster.run(10_000);
+            cluster.takeLongestGapMs();
+            Replica next = cluster.node(1).chains.get(0).replica;
+            long term = next.term();
+            next.watchLeaderClosely();
+            cluster.machine(0).pause();
+            cluster.run(hiccupAtMs);
+            cluster.machine(2).setSendDelay(Duration.ofMillis(20), Duration.ZERO);
+            cluster.run(20);
+            cluster.machine(2).setSendDelay(Duration.ZERO, Duration.ZERO);
+            cluster.run(500);
+
+            assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(80);
+            splitVotes += next.term() > term + 1 ? 1 : 0;
+            cluster.machine(0).resume();
+        }
+        assertThat(splitVotes).isPositive();
+    }
+
     @Test
     void theNextInLineYieldsToALongerLog() {
         TestCluster cluster = TestCluster.started(3, 3, 1);

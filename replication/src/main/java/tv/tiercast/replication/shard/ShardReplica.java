@@ -250,6 +250,9 @@ public final class ShardReplica implements Replica {
     }
 
     private void onVoteRequest(int from, PeerMessage message) {
+        if (message.getTerm() == raft.term() && raft.hasVotedFor(shard.self())) {
+            succession.onRival(from);
+        }
         Position candidate = message.getVoteRequest();
         if (succession.mayVoteFor(candidate)) {
             raft.receive(from, message);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.raft.Positions;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -61,6 +62,16 @@ final class Succession {
         }
     }
 
+    /**
+     * Reports can change on their way, so two replicas may each take itself for the winner. If no majority is left without the
+     * rival, there is nothing to wait for, and fresh reports settle it.
+     */
+    void onRival(int rival) {
+        if (!isMajorityUp(voter -> voter != rival)) {
+            quietTerm = -1;
+        }
+    }
+
     void onLeaderAlive(int leader) {
         lastLeader = leader;
         winnableSinceMs = NEVER;
@@ -106,7 +117,7 @@ final class Succession {
         Vacancy vacancy = Vacancy.newBuilder()
                 .setLast(last)
                 .setDemanded(demanded)
-                .setCanStand(canStand() && hearsMajority())
+                .setCanStand(canStand() && isMajorityUp(voter -> true))
                 .setWarmingUp(shard.warmingUp.getAsBoolean())
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
@@ -119,9 +130,9 @@ final class Succession {
         }
     }
 
-    private boolean hearsMajority() {
+    private boolean isMajorityUp(Predicate<Integer> among) {
         List<Integer> voters = shard.raft.members().getVotersList();
-        return voters.stream().filter(shard.host::isUp).count() > voters.size() / 2;
+        return voters.stream().filter(among).filter(shard.host::isUp).count() > voters.size() / 2;
     }
 
     private boolean isWinnable(List<Integer> voters) {
