@@ -2,7 +2,7 @@
 """Prints a scenario that repeats the storm at full peak, failing a deciding controller at another moment each time.
 
 Each storm cuts 60 other sites to a share of their need. The fault's offset from the cut sweeps from 10 ms
-before it to 28 ms after it.
+before it to 8 ms after it, by when a healthy leader has about finished.
 """
 
 import argparse
@@ -14,6 +14,7 @@ def main():
     parser.add_argument("--by", choices=["operator", "link", "both"], default="both", help="'both' takes turns")
     parser.add_argument("--storms", type=int, default=20)
     parser.add_argument("--every", type=float, default=10, help="seconds between storms")
+    parser.add_argument("--latest-ms", type=float, default=8, help="the last fault's offset from its cut")
     parser.add_argument("--share", type=float, default=0.3, help="of need that is left; 0.03 moves every viewer")
     parser.add_argument("--spread", type=float, default=0.4, help="of site sizes; 0.9 gives some over 5,000 viewers")
     parser.add_argument("--round-trip-ms", type=int, default=10, help="0 where the network has its own delay")
@@ -28,7 +29,7 @@ def main():
         cut = f"sites: {first}-{first + 59}, to_share_of_need: {options.share}, by: {by}"
         print(f"  - {{at_s: {at:g}, do: budget, {cut}, for_s: 3}}")
         if options.fault != "none":
-            offset = -0.010 + 0.038 * storm / max(1, options.storms - 1)
+            offset = (-10 + (10 + options.latest_ms) * storm / max(1, options.storms - 1)) / 1000
             node = f"controller-{storm % 3}"  # each decides for a third of the sites
             print(f"  - {{at_s: {at + offset:.4f}, do: {options.fault}, node: {node}, for_s: 1}}")
 
