@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.call.ClusterOperator;
 import tv.tiercast.controller.call.Vitals;
 import tv.tiercast.controller.link.SitePort;
+import tv.tiercast.controller.link.WriteLog;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.Fleet;
@@ -51,8 +52,18 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
         this.operator = operator;
         ClusterClock clock = new ClusterClock(platform::wallMs, cluster.loop()::nowMs);
         this.node = new NodeContext(
-                cluster.id(), () -> requireNonNull(fleet), this::send, clock, platform::wallMs, new Counters());
-        this.port = new SitePort(platform, node, shards);
+                cluster.id(),
+                () -> requireNonNull(fleet),
+                this::send,
+                clock,
+                platform::wallMs,
+                new Counters(),
+                cluster::isQuiet);
+        this.port = new SitePort(
+                platform,
+                node,
+                shards,
+                new WriteLog(platform, settings.cluster().folder().resolve("sites")));
     }
 
     @Nullable

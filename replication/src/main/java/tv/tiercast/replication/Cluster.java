@@ -78,5 +78,8 @@ public interface Cluster {
     /** Forgets a controller that holds no shard. */
     CompletableFuture<Directory> remove(int id);
 
+    /** Whether a peer has been silent for 10 to 15 ms. That is often a false alarm. */
+    boolean isQuiet(int id);
+
     ClusterStatus status();
 }

@@ -57,6 +57,10 @@ public final class Backlog {
         return ledger;
     }
 
+    public SiteSnapshot newestSnapshot() {
+        return (steps.isEmpty() ? installed : newest()).snapshot();
+    }
+
     List<Step> steps() {
         return steps;
     }

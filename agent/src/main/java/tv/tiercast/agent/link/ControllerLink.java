@@ -25,6 +25,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     long topologyVersion = UNKNOWN;
     long configVersion = UNKNOWN;
     private long connections;
+    private long awaitedSinceMs = Long.MAX_VALUE;
 
     ControllerLink(Address address, SiteClock clock, Controllers controllers) {
         super(Identity.Role.CONTROLLER, clock);
@@ -44,6 +45,24 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return link != null && link.queuedBytes() < CONGESTED_BYTES;
     }
 
+    public int id() {
+        return id;
+    }
+
+    /** Notes that the controller owes an answer. */
+    public void await(long nowMs) {
+        awaitedSinceMs = Math.min(awaitedSinceMs, nowMs);
+    }
+
+    /** Since when it has owed an answer and said nothing at all; {@link Long#MAX_VALUE} if it owes none. */
+    public long awaitedSinceMs() {
+        return awaitedSinceMs;
+    }
+
+    boolean holds(int shard) {
+        return shards.containsKey(shard);
+    }
+
     ShardPresence presence(int shard) {
         return shards.get(shard);
     }
@@ -55,6 +74,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     @Override
     void read(byte[] bytes) throws InvalidProtocolBufferException {
+        awaitedSinceMs = Long.MAX_VALUE;
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
         if (frame.hasPresence()) {
             id = frame.getPresence().getController();

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.link;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ public final class Controllers {
     void review() {
         boolean changed = false;
         for (Shard shard : shards) {
-            changed |= shard.review();
+            changed |= shard.review(clock.nowMs());
         }
         if (changed) {
             listener.onRoutesChanged();
@@ -110,6 +111,8 @@ public final class Controllers {
             shards.get(shard)
                     .setReplicas(wanted.entrySet().stream()
                             .filter(entry -> entry.getKey().getShardsList().contains(shard))
+                            .sorted(Comparator.comparingInt(entry -> entry.getKey()
+                                    .getRanks(entry.getKey().getShardsList().indexOf(shard))))
                             .map(Map.Entry::getValue)
                             .toList());
         }

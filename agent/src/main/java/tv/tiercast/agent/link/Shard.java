@@ -2,12 +2,13 @@ package tv.tiercast.agent.link;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.site.ShardPresence;
 
-/** How a lane reaches one shard: its replicas, the way to its leader, and whether it is served at all. */
+/** How a lane reaches one shard: its replicas, the one that plans, and whether it is served at all. */
 public final class Shard {
     /** The promise is to notice within 2 s. */
     private static final long CUT_OFF_AFTER_MS = 1_500;
@@ -15,12 +16,18 @@ public final class Shard {
     /** A controller speaks every 100 ms. Silence is measured against the others, so our own pause blames nobody. */
     private static final long UNHEARD_AFTER_MS = 250;
 
-    private static final long FIRST_HEDGE_MS = 50;
+    private static final long FIRST_HEDGE_MS = 20;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
 
-    /** The way to the leader. Any change to it may have lost messages in either direction. */
-    public record Route(ControllerLink link, boolean relay, long connection, long term, int leader) {}
+    /** A replica that has been away plans again only this long after its return, and one shard after another. */
+    private static final long HAND_BACK_MS = 3_000;
 
+    private static final long HAND_BACK_STEP_MS = 100;
+
+    /** The way to the planner. Any change to it may have lost messages in either direction. */
+    public record Route(ControllerLink link, long connection) {}
+
+    private final Map<ControllerLink, Long> awayAtMs = new HashMap<>();
     private final int number;
     private List<ControllerLink> replicas = List.of();
     private List<ControllerLink> relays = List.of();
@@ -42,21 +49,21 @@ public final class Shard {
         return route;
     }
 
-    /** A replica other than the leader, a different one for each attempt; null if none is in reach. */
+    /** A replica other than the planner, a different one for each attempt; null if none is in reach. */
     public @Nullable ControllerLink relay(int attempt) {
         return relays.isEmpty() ? null : relays.get(Math.floorMod(attempt, relays.size()));
     }
 
-    /** False for a leader that others know to have been deposed. */
-    public boolean isLedThrough(ControllerLink link) {
-        return route != null && (route.relay() || route.link().equals(link));
+    /** Whether the replica is connected and has opened this shard. */
+    public boolean isOpenAt(ControllerLink replica) {
+        return replica.holds(number);
     }
 
     public boolean cutOff(long nowMs) {
         return nowMs - servedMs > CUT_OFF_AFTER_MS;
     }
 
-    /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
+    /** How long to wait for the planner before asking another replica. It grows on a slow path or a busy cluster. */
     public long hedgeAfterMs() {
         return Math.min(LONGEST_FIRST_HEDGE_MS, Math.max(FIRST_HEDGE_MS, (long) (2 * usualWaitMs)));
     }
@@ -80,23 +87,19 @@ public final class Shard {
     }
 
     /** Chooses the route again, and returns whether it changed. */
-    boolean review() {
+    boolean review(long nowMs) {
         List<ControllerLink> heard = heardReplicas();
-        ShardPresence newest = ShardPresence.getDefaultInstance();
-        for (ControllerLink link : heard) {
-            ShardPresence said = link.presence(number);
-            if (said.getTerm() > newest.getTerm() || (said.getTerm() == newest.getTerm() && !newest.hasLeader())) {
-                newest = said;
+        for (ControllerLink link : replicas) {
+            boolean starting = link.connection() <= 1 && !isOpenAt(link);
+            if (!heard.contains(link) && !starting) {
+                awayAtMs.put(link, nowMs);
             }
         }
-        int leader = newest.hasLeader() ? newest.getLeader() : ControllerLink.UNKNOWN;
-        ControllerLink direct =
-                heard.stream().filter(link -> link.id == leader).findFirst().orElse(null);
-        heard.remove(direct);
-        heard.sort(Comparator.comparing(link -> !link.presence(number).getServed()));
+        awayAtMs.values().removeIf(atMs -> nowMs - atMs > HAND_BACK_MS + number % 24 * HAND_BACK_STEP_MS);
+        heard.sort(Comparator.comparing(awayAtMs::containsKey));
+        ControllerLink link = heard.isEmpty() ? null : heard.remove(0);
         relays = heard;
-        ControllerLink link = direct != null ? direct : relay(0);
-        Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);
+        Route next = link == null ? null : new Route(link, link.connection());
         if (Objects.equals(next, route)) {
             return false;
         }
@@ -108,7 +111,7 @@ public final class Shard {
         List<ControllerLink> heard = new ArrayList<>(replicas.size());
         long latestMs = 0;
         for (ControllerLink link : replicas) {
-            if (link.link() != null && link.id != ControllerLink.UNKNOWN) {
+            if (link.link() != null && isOpenAt(link)) {
                 heard.add(link);
                 latestMs = Math.max(latestMs, link.heardMs());
             }

@@ -11,8 +11,8 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
 
 /**
- * Carries one site's questions to its shard's leader until they are answered. It sends them all again at once when the
- * route changes, and through another replica when an answer is late.
+ * Carries one site's questions to its planner until a record is taken for them. It sends them all again when the
+ * planner changes, and to another replica when an answer is late.
  */
 final class Courier {
     private static final long LONGEST_HEDGE_MS = 1_000;
@@ -21,6 +21,7 @@ final class Courier {
     private final int site;
     private final Claim claim;
     private final Backlog backlog;
+    private final Sequencer sequencer;
     private final Gate gate;
     private final Audience audience;
     private final Digests digests;
@@ -28,24 +29,28 @@ final class Courier {
     private long sentSeq;
     private long sentMendId;
     private long mendSinceMs = NEVER;
-    private long overCapacitySinceMs = NEVER;
+    private long cutLateFromMs = NEVER;
+    private long hedgedSeq;
     private long hedgedMs;
     private int hedges;
-    private boolean catchUpDue;
+
     private boolean installedDue;
 
-    Courier(int site, Claim claim, Backlog backlog, Gate gate, Audience audience, Digests digests) {
+    Courier(
+            int site,
+            Claim claim,
+            Backlog backlog,
+            Sequencer sequencer,
+            Gate gate,
+            Audience audience,
+            Digests digests) {
+        this.sequencer = sequencer;
         this.site = site;
         this.claim = claim;
         this.backlog = backlog;
         this.gate = gate;
         this.audience = audience;
         this.digests = digests;
-    }
-
-    /** We have missed records. */
-    void catchUp() {
-        catchUpDue = true;
     }
 
     /** A budget is in force, which an operator may be waiting to hear from any replica. */
@@ -59,24 +64,30 @@ final class Courier {
         digests.restart();
     }
 
-    FromSite.Builder header(long nowMs) {
-        return FromSite.newBuilder()
+    FromSite.Builder header(Shard shard, long nowMs) {
+        FromSite.Builder header = FromSite.newBuilder()
                 .setSite(site)
                 .setClockId(claim.clockId())
                 .setNowMs(nowMs)
                 .setHaveVersion(backlog.version())
                 .setInstalledVersion(backlog.installed().version());
+        Shard.Route way = shard.route();
+        ControllerLink backup = shard.relay(0);
+        if (way != null) {
+            header.setPlanner(way.link().id());
+        }
+        return backup == null ? header : header.setBackup(backup.id());
     }
 
-    /** Claims the site, or asks for its keys. Every other attempt goes through a relay. Returns whether it went. */
+    /** Claims the site, or asks for its keys. Every other attempt goes to another replica. Returns whether it went. */
     boolean attach(Shard shard, Attach attach, int attempt, long nowMs) {
         Shard.Route way = shard.route();
         if (way == null) {
             return false;
         }
-        ControllerLink relay = attempt % 2 == 1 ? shard.relay(attempt / 2) : null;
-        FromSite.Builder message = header(nowMs).setAttach(attach).setRelay(relay != null || way.relay());
-        (relay != null ? relay : way.link()).send(message.build());
+        ControllerLink other = attempt % 2 == 1 ? shard.relay(attempt / 2) : null;
+        (other != null ? other : way.link())
+                .send(header(shard, nowMs).setAttach(attach).build());
         return true;
     }
 
@@ -92,79 +103,78 @@ final class Courier {
         Mend mend = gate.mend();
         boolean newMend = mend != null && mend.getId() != sentMendId;
         mendSinceMs = mend == null ? NEVER : newMend ? nowMs : mendSinceMs;
-        boolean overCapacity = digests.capacityKbps() < backlog.budgetKbps();
-        boolean newlyOver = overCapacity && overCapacitySinceMs == NEVER;
-        overCapacitySinceMs = overCapacity ? Math.min(nowMs, overCapacitySinceMs) : NEVER;
-        boolean late = !rerouted && isLate(shard, nowMs);
-
-        // A cut takes both ways from the start: it is rare, and it is what viewers wait for.
-        ControllerLink relay = late || newlyOver ? shard.relay(hedges - 1) : null;
+        boolean overCapacity = digests.capacityKbps() < sequencer.budgetKbps();
+        // Every replica has the new capacity, and the backup acts on it unasked, so a cut is given twice the time.
+        cutLateFromMs = overCapacity ? Math.min(nowMs + shard.hedgeAfterMs(), cutLateFromMs) : NEVER;
+        boolean late = !rerouted && isLate(shard, way.link(), nowMs);
         if (newMend) {
             digests.survey();
-        } else if (overCapacity && (late || rerouted)) {
+        } else if (overCapacity && rerouted) {
             digests.repeat();
         }
-        sendDigest(shard, way.relay() ? way.link() : null, relay, forwarderDown, nowMs);
-        if (late && relay != null) {
-            ask(relay, true, true, nowMs);
+        installedDue |= rerouted; // every replica hears who plans now
+        sendDigest(shard, forwarderDown, nowMs);
+        ControllerLink other = late ? shard.relay(hedges - 1) : null;
+        boolean news = rerouted || newMend || audience.lastSeq() != sentSeq;
+        boolean again = rerouted || (late && (other == null || hedges > 1));
+        if (other != null) {
+            other.send(questions(shard, true, nowMs).setStandIn(true).build());
         }
-        ask(way.link(), way.relay(), rerouted || (late && (relay == null || hedges > 1)), nowMs);
+        if (news || again) {
+            way.link().send(questions(shard, again, nowMs).build());
+            sentSeq = audience.lastSeq();
+            sentMendId = mend == null ? sentMendId : mend.getId();
+        }
     }
 
-    private void sendDigest(
-            Shard shard,
-            @Nullable ControllerLink usualRelay,
-            @Nullable ControllerLink relay,
-            boolean forwarderDown,
-            long nowMs) {
+    private void sendDigest(Shard shard, boolean forwarderDown, long nowMs) {
         if (digests.due()) {
             digests.send(
                     shard,
                     gate.blind(),
                     forwarderDown,
                     nowMs,
-                    (replica, digest) -> replica.send(header(nowMs)
-                            .setDigest(digest)
-                            .setRelay(replica.equals(usualRelay) || replica.equals(relay))
-                            .build()));
+                    (replica, digest) ->
+                            replica.send(header(shard, nowMs).setDigest(digest).build()));
         } else if (installedDue) {
-            FromSite report = header(nowMs).build();
+            FromSite report = header(shard, nowMs).build();
             shard.replicas().forEach(replica -> replica.send(report));
         }
         installedDue = false;
     }
 
-    /** Sends the new questions, or with {@code again} all that are unanswered. */
-    private void ask(ControllerLink link, boolean relay, boolean again, long nowMs) {
+    /** The new questions, or with {@code all} every one that is unanswered. */
+    private FromSite.Builder questions(Shard shard, boolean all, long nowMs) {
         Mend mend = gate.mend();
-        boolean withMend = mend != null && (again || mend.getId() != sentMendId);
-        if (!again && !withMend && !catchUpDue && audience.lastSeq() == sentSeq) {
-            return;
-        }
-        FromSite.Builder message = header(nowMs)
-                .setRelay(relay)
-                .setCatchUp(again || catchUpDue)
-                .addAllRequests(audience.requestsAfter(again ? backlog.throughSeq() : sentSeq, nowMs));
-        if (mend != null && withMend) {
-            message.setMend(mend);
-            sentMendId = mend.getId();
-        }
-        link.send(message.build());
-        sentSeq = audience.lastSeq();
-        catchUpDue = false;
+        FromSite.Builder message = header(shard, nowMs)
+                .addAllRequests(audience.requestsAfter(all ? sequencer.throughSeq() : sentSeq, nowMs));
+        return mend != null && (all || mend.getId() != sentMendId) ? message.setMend(mend) : message;
     }
 
-    /** Whether to hedge now. The wait doubles for as long as the same question stays unanswered. */
-    private boolean isLate(Shard shard, long nowMs) {
-        long askedMs = Math.min(audience.sentMsAfter(backlog.throughSeq()), Math.min(mendSinceMs, overCapacitySinceMs));
-        if (askedMs >= hedgedMs) {
+    /**
+     * Whether to hedge now: at once if the planner has left the lane's writes unconfirmed for too long. The wait doubles
+     * for as long as the same question stays unanswered.
+     */
+    private boolean isLate(Shard shard, ControllerLink planner, long nowMs) {
+        long requestMs = audience.sentMsAfter(sequencer.throughSeq());
+        long askedMs = Math.min(requestMs, Math.min(mendSinceMs, cutLateFromMs));
+        if (askedMs == NEVER) {
+            hedges = 0;
+            return false;
+        }
+        if (askedMs > hedgedMs) {
             hedges = 0;
         }
+        boolean silent = nowMs - planner.awaitedSinceMs() >= shard.hedgeAfterMs();
+        boolean unhedged = hedges == 0 || (requestMs != NEVER && audience.lastSeq() != hedgedSeq);
         long waitMs = Math.min(LONGEST_HEDGE_MS, shard.hedgeAfterMs() << Math.min(hedges, 5));
-        if (askedMs == NEVER || nowMs - Math.max(askedMs, hedgedMs) < waitMs) {
+        if (silent && unhedged) {
+            hedges = 0;
+        } else if (nowMs - Math.max(askedMs, hedgedMs) < waitMs) {
             return false;
         }
         hedgedMs = nowMs;
+        hedgedSeq = audience.lastSeq();
         hedges++;
         return true;
     }

@@ -20,6 +20,7 @@ import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Proposal;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.viewer.Redirect;
 
@@ -39,10 +40,11 @@ public final class Site implements Standing {
     private final Installer installer;
     private final Audience audience;
     private final Digests digests;
+    private final Sequencer sequencer;
     private final Courier courier;
     private long viewerClockId;
     private boolean tableSeen;
-    private @Nullable ControllerLink adopter;
+
     private boolean turnCame;
     private boolean caughtUp;
     private boolean awake;
@@ -62,7 +64,8 @@ public final class Site implements Standing {
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
         audience = new Audience(keyring, lane.ladders(), this);
         digests = new Digests(audience, backlog);
-        courier = new Courier(id, claim, backlog, gate, audience, digests);
+        sequencer = new Sequencer(backlog, phase);
+        courier = new Courier(id, claim, backlog, sequencer, gate, audience, digests);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         surveyAtMs = lane.clock().nowMs() + (long) (phase * Digests.PERIOD_MS);
     }
@@ -80,10 +83,17 @@ public final class Site implements Standing {
         if (message.hasKeys()) {
             keyring.onKeys(message.getKeys());
         }
-        if (message.hasSnapshot()) {
-            gate.receive(message.getSnapshot());
+        if (message.hasProposal()) {
+            take(from, message.getProposal(), nowMs);
         }
-        receive(message.getRecordsList(), nowMs);
+        if (message.getStoredVersion() != 0) {
+            long before = backlog.version();
+            sequencer.onStored(
+                    shard(), from, message.getStoredVersion(), record -> gate.receive(record, claim.clockId()));
+            if (backlog.version() == before) {
+                return;
+            }
+        }
         observe(backlog.owner());
         if (message.hasFencedBy()) {
             observe(message.getFencedBy());
@@ -91,10 +101,8 @@ public final class Site implements Standing {
         if (message.getWantFullDigest()) {
             digests.resendAllTo(from);
         }
-        if (message.getWantSnapshot() && adopter == null && shard().isLedThrough(from)) {
-            // The forwarder may know more than we do, if another agent has replaced us unnoticed.
-            adopter = from;
-            installer.readTable(claim.epoch());
+        if (message.getWantSnapshot()) {
+            sequencer.onRefused(from, nowMs);
         }
         wake();
     }
@@ -127,6 +135,7 @@ public final class Site implements Standing {
     public void advance(long nowMs) {
         Shard shard = shard();
         boolean forwarderDown = lane.forwarder().down(nowMs);
+        sequencer.write(shard, () -> courier.header(shard, nowMs), nowMs);
         installer.advance(claim.epoch(), keyring.note(), digests.capacityKbps(), nowMs);
         if (!caughtUp && claim.owned() && backlog.installed().owner().getEpoch() == claim.epoch()) {
             caughtUp = true;
@@ -195,15 +204,12 @@ public final class Site implements Standing {
         }
     }
 
-    private void receive(List<SiteRecord> records, long nowMs) {
-        long answeredSeq = backlog.throughSeq();
-        for (SiteRecord record : records) {
-            if (gate.receive(record, claim.clockId()) == Gate.Receipt.GAP) {
-                courier.catchUp();
-                break;
-            }
-        }
-        if (backlog.throughSeq() > answeredSeq && audience.lastSeq() > answeredSeq) {
+    private void take(ControllerLink from, Proposal proposal, long nowMs) {
+        long answeredSeq = sequencer.throughSeq();
+        sequencer.offer(proposal, claim.clockId());
+        Shard.Route route = shard().route();
+        boolean fromPlanner = route != null && route.link().equals(from);
+        if (fromPlanner && sequencer.throughSeq() > answeredSeq && audience.lastSeq() > answeredSeq) {
             shard().answeredAfter(Math.max(0, nowMs - audience.sentMsAfter(answeredSeq)));
         }
     }
@@ -215,12 +221,6 @@ public final class Site implements Standing {
         keyring.onNote(table.getNote());
         digests.onCapacity(table.getCapacity());
         installer.onTable(table, claim.mendingEpoch(), keyring.note());
-        if (adopter != null && installer.inStep()) {
-            adopter.send(courier.header(lane.clock().nowMs())
-                    .setAdopt(backlog.newest().snapshot())
-                    .build());
-            adopter = null;
-        }
     }
 
     private void onInstalled(List<SiteRecord> records, boolean whole) {

@@ -43,7 +43,9 @@ public final class StatusCalls {
                 .setController(backend.id())
                 .addAllLeaders(Collections.nCopies(backend.directory().shardCount(), Replica.NOBODY));
         for (ClusterStatus.Shard shard : backend.cluster().status().shards()) {
-            leaders.setLeaders(shard.shard(), shard.served() ? shard.leader() : Replica.NOBODY);
+            // Sites ask the preferred replica to plan while it answers, whoever leads the Raft group.
+            int preferred = backend.directory().placement(shard.shard()).preferredLeader();
+            leaders.setLeaders(shard.shard(), shard.served() ? preferred : Replica.NOBODY);
         }
         return leaders.build();
     }

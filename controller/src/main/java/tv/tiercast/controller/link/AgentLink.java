@@ -47,13 +47,13 @@ public final class AgentLink {
         return link.peer().is(Identity.Role.AGENT, site);
     }
 
-    /** Whether a message is more than routine digests and requests. Call it once for each, on the link's loop. */
+    /** Whether a message is more than routine digests and writes. Call it once for each, on the link's loop. */
     boolean isUrgent(FromSite message) {
         Digest digest = message.getDigest();
         long kbps = digest.hasLinkCapacityKbps() ? digest.getLinkCapacityKbps() : -1;
         boolean newCapacity = message.hasDigest() && capacityKbps.put(message.getSite(), kbps) != kbps;
-        boolean routine = message.hasDigest() || message.getRequestsCount() > 0;
-        return newCapacity || !routine || message.hasMend() || message.getRelay() || message.getCatchUp();
+        boolean routine = message.hasDigest() || WriteLog.isWrite(message);
+        return newCapacity || !routine;
     }
 
     void drop(String cause) {

@@ -34,8 +34,9 @@ final class Announcements {
                     .setId(member.id())
                     .setSiteAddress(member.siteAddress().toString());
             for (int shard = 0; shard < directory.shardCount(); shard++) {
-                if (directory.shards().get(shard).replicas().contains(member.id())) {
-                    controller.addShards(shard);
+                int rank = directory.shards().get(shard).replicas().indexOf(member.id());
+                if (rank >= 0) {
+                    controller.addShards(shard).addRanks(rank);
                 }
             }
         }

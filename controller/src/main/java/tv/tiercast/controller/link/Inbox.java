@@ -58,12 +58,17 @@ public final class Inbox {
     /** Any thread may call it. Messages that are not urgent wait for the next {@link Beat} if others came in this one. */
     public void offer(AgentLink link, List<FromSite> offered, boolean urgent) {
         long waiting = backlog.get();
+        List<FromSite> kept = offered;
         if (waiting >= SHED_ALL_WEIGHT) {
-            counters.add(Counter.MESSAGES_SHED, offered.size());
-            return;
+            // A write has been confirmed, and will not come again.
+            kept = offered.stream().filter(WriteLog::isWrite).toList();
+            counters.add(Counter.MESSAGES_SHED, offered.size() - kept.size());
+            if (kept.isEmpty()) {
+                return;
+            }
         }
         boolean withStates = waiting < SHED_STATES_WEIGHT;
-        List<FromSite> messages = withStates ? offered : thin(offered, waiting >= SHED_REQUESTS_WEIGHT);
+        List<FromSite> messages = withStates ? kept : thin(kept, waiting >= SHED_REQUESTS_WEIGHT);
         Parcel parcel = new Parcel(link, messages, withStates, weigh(messages));
         backlog.addAndGet(parcel.weight);
         parcels.add(parcel);
@@ -127,7 +132,7 @@ public final class Inbox {
             weight += 1
                     + message.getRequestsCount()
                     + (message.getDigest().getViewerCount() + message.getMend().getViewerCount()) / STATES_PER_WEIGHT
-                    + message.getAdopt().getViewerCount();
+                    + message.getAdopt().getViewerCount() / STATES_PER_WEIGHT;
         }
         return weight;
     }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,13 +31,17 @@ final class LinkLane implements LinkHandler {
     private final NodeContext node;
     private final Map<Integer, ? extends HostedShard> shards;
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
+    private final WriteLog log;
+    private final Outbox confirmations = new Outbox();
+    private boolean confirming;
     private final Outbox outbox = new Outbox();
     private final AtomicBoolean announcing = new AtomicBoolean();
     private volatile int linkCount;
     private long announcedDirectory;
     private long announcedConfig;
 
-    LinkLane(Loop loop, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
+    LinkLane(Loop loop, NodeContext node, Map<Integer, ? extends HostedShard> shards, WriteLog log) {
+        this.log = log;
         this.loop = loop;
         this.node = node;
         this.shards = shards;
@@ -100,11 +106,23 @@ final class LinkLane implements LinkHandler {
     private void route(AgentLink agent, List<FromSite> messages) {
         Fleet fleet = node.fleet();
         Int2ObjectMap<List<FromSite>> byShard = new Int2ObjectArrayMap<>();
-        boolean urgent = false;
+        IntSet urgent = new IntArraySet();
+        List<ToSite.Builder> stored = new ArrayList<>();
         for (FromSite message : messages) {
             int site = message.getSite();
             if (agent.mayServe(site)) {
-                urgent |= agent.isUrgent(message);
+                if (WriteLog.isWrite(message)) {
+                    ToSite.Builder answer = ToSite.newBuilder().setSite(site);
+                    long version = log.append(message);
+                    if (version == WriteLog.REFUSED) {
+                        outbox.add(agent, answer.setWantSnapshot(true));
+                        continue;
+                    }
+                    stored.add(answer.setStoredVersion(version));
+                }
+                if (agent.isUrgent(message)) {
+                    urgent.add(fleet.shardOf(site));
+                }
                 byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
                         .add(message);
             } else {
@@ -115,10 +133,25 @@ final class LinkLane implements LinkHandler {
         for (Int2ObjectMap.Entry<List<FromSite>> batch : byShard.int2ObjectEntrySet()) {
             HostedShard shard = shards.get(batch.getIntKey());
             if (shard != null) {
-                shard.inbox().offer(agent, batch.getValue(), urgent);
+                shard.inbox().offer(agent, batch.getValue(), urgent.contains(batch.getIntKey()));
             }
         }
+        if (!stored.isEmpty()) {
+            log.afterSync(loop, () -> confirm(agent, stored));
+        }
         outbox.flush();
+    }
+
+    /** All that one sync made durable goes to an agent in one frame. */
+    private void confirm(AgentLink agent, List<ToSite.Builder> stored) {
+        stored.forEach(answer -> confirmations.add(agent, answer));
+        if (!confirming) {
+            confirming = true;
+            loop.execute(() -> {
+                confirming = false;
+                confirmations.flush();
+            });
+        }
     }
 
     private void tick() {

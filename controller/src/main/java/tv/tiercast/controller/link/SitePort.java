@@ -21,10 +21,10 @@ public final class SitePort implements LinkHandler {
     private final AtomicInteger accepted = new AtomicInteger();
 
     /** Starts the lanes; {@code shards} is read from all of them. */
-    public SitePort(Platform platform, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
+    public SitePort(Platform platform, NodeContext node, Map<Integer, ? extends HostedShard> shards, WriteLog log) {
         this.network = platform.network();
         for (int i = 0; i < Math.max(1, Math.min(MAX_LANES, platform.cores() / 2)); i++) {
-            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, shards));
+            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, shards, log));
         }
     }
 

@@ -4,7 +4,10 @@ import java.util.Locale;
 
 /** What a controller counts. */
 public enum Counter {
-    ENTRIES_PROPOSED,
+    /** Records planned in place of a late planner. */
+    RECORDS_STOOD_IN,
+    /** Records planned that their site did not take. */
+    RECORDS_NOT_TAKEN,
     RECORDS_PLANNED,
     RECORDS_APPLIED,
     /** Committed records that failed the ledger's own check. Any is a bug. */

@@ -1,11 +1,18 @@
 package tv.tiercast.controller.node;
 
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** What the parts of one controller share. Any thread may use any of it. */
 public record NodeContext(
-        int id, Supplier<Fleet> fleets, Peers peers, ClusterClock clock, LongSupplier wallMs, Counters counters) {
+        int id,
+        Supplier<Fleet> fleets,
+        Peers peers,
+        ClusterClock clock,
+        LongSupplier wallMs,
+        Counters counters,
+        IntPredicate isQuiet) {
 
     public Fleet fleet() {
         return fleets.get();

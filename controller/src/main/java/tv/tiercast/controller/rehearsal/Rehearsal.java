@@ -1,23 +1,25 @@
 package tv.tiercast.controller.rehearsal;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.shard.Shard;
-import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.site.Specimen;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Proposal;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
@@ -27,6 +29,8 @@ import tv.tiercast.runtime.SiteSet;
 public final class Rehearsal implements Shard.Watcher {
     private static final double[] SHARES_OF_LOAD = {0.3, 0.6, 0.3, 0.1, 0.3};
     private static final long STEP_MS = 50;
+    private static final long FIRST_STEP_MS = 800;
+    private static final long ROUND_TRIP_MS = 10;
 
     private final Specimen specimen;
     private final Ledger original;
@@ -34,6 +38,8 @@ public final class Rehearsal implements Shard.Watcher {
     private final LoneReplica replica;
     private final AgentLink link = new AgentLink(new Nowhere(), counters);
     private final Shard shard;
+    private int planner;
+    private boolean overtaken;
     private long digestSeq;
     private long requestSeq;
 
@@ -48,10 +54,16 @@ public final class Rehearsal implements Shard.Watcher {
         this.specimen = specimen;
         this.original = Ledger.fromSnapshot(specimen.ledger().toSnapshot());
         this.requestSeq = original.throughSeq();
-        this.replica = new LoneReplica(specimen.fleet().shardOf(original.site()), this::apply);
+        this.replica = new LoneReplica(specimen.fleet().shardOf(original.site()), (entry, index) -> {});
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node = new NodeContext(
-                0, specimen::fleet, (to, number, message) -> overTheWire(message), clock, replica::nowMs, counters);
+                0,
+                specimen::fleet,
+                (to, number, message) -> overTheWire(message),
+                clock,
+                replica::nowMs,
+                counters,
+                peer -> true);
         this.shard = new Shard(replica, node, (view, query) -> query, this);
     }
 
@@ -64,12 +76,18 @@ public final class Rehearsal implements Shard.Watcher {
     private void play(int round) {
         long kbps = (long) (SHARES_OF_LOAD[round % SHARES_OF_LOAD.length] * original.loadKbps());
         boolean byLink = round % 4 == 3;
-        shard.restore(List.of(specimen.chunk()));
+        // In one round of three the cut is a backup's first plan, and in one of seven another's record is taken.
+        planner = round % 3 == 0 ? 1 : 0;
+        overtaken = round % 7 == 0;
+        hear(header().setAdopt(specimen.ledger().toSnapshot()));
         hear(message(specimen.links().toBuilder()));
         shard.onRoleChange();
-        // Otherwise the cut is the new leader's first plan, as after a failover.
-        if (round % 3 != 0) {
-            replica.runFor(STEP_MS);
+        if (planner == 0) {
+            replica.runFor(FIRST_STEP_MS);
+            if (round % 2 == 0) {
+                hear(header().addRequests(channelChange(round + 1)));
+                replica.runFor(1); // so that the cut is planned on top of an open proposal
+            }
         }
         Digest.Builder digest = Digest.newBuilder();
         if (byLink) {
@@ -86,12 +104,17 @@ public final class Rehearsal implements Shard.Watcher {
     }
 
     private FromSite.Builder message(Digest.Builder digest) {
+        return header().setDigest(digest.setSeq(++digestSeq).setSurveyedVersion(original.version()));
+    }
+
+    private FromSite.Builder header() {
         return FromSite.newBuilder()
                 .setSite(original.site())
                 .setClockId(original.owner().getClockId())
                 .setNowMs(replica.nowMs())
                 .setHaveVersion(original.version())
-                .setDigest(digest.setSeq(++digestSeq).setSurveyedVersion(original.version()));
+                .setPlanner(planner)
+                .setBackup(1 - planner);
     }
 
     private SiteRequest.Builder channelChange(int round) {
@@ -121,10 +144,21 @@ public final class Rehearsal implements Shard.Watcher {
                 0, overTheWire(PeerMessage.newBuilder().setDeclare(declare).build()));
     }
 
-    private void apply(ByteString entry, long index) {
-        // A leader does not decode its own entries, but followers do.
-        Formats.steps(entry);
-        shard.apply(index, entry);
+    private void writeBack(byte[] frame) {
+        try {
+            for (ToSite message : ControllerFrame.parseFrom(frame).getMessagesList()) {
+                if (message.hasProposal()) {
+                    Proposal.Builder write = message.getProposal().toBuilder();
+                    if (overtaken && write.getFollows() != 0) {
+                        continue;
+                    }
+                    write.setId(overtaken ? 0 : write.getId());
+                    replica.schedule(ROUND_TRIP_MS, TimeUnit.MILLISECONDS, () -> hear(header().addWrites(write)));
+                }
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     @SuppressWarnings("unchecked") // a message's parser makes messages of its own type
@@ -138,7 +172,9 @@ public final class Rehearsal implements Shard.Watcher {
 
     private final class Nowhere implements Link {
         @Override
-        public void send(byte[] frame) {}
+        public void send(byte[] frame) {
+            writeBack(frame);
+        }
 
         @Override
         public long queuedBytes() {

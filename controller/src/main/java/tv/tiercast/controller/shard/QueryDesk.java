@@ -1,7 +1,6 @@
 package tv.tiercast.controller.shard;
 
 import com.google.protobuf.UnsafeByteOperations;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.wire.PeerMessage;
@@ -9,9 +8,8 @@ import tv.tiercast.controller.wire.ShardQuery;
 import tv.tiercast.controller.wire.ShardQueryAnswer;
 import tv.tiercast.replication.Cluster;
 
-/** Answers queries about one shard. An answer that is not marked stale holds all that was committed before it. */
+/** Answers queries about one shard. An answer is one replica's view, which may trail the sites' by a few records. */
 final class QueryDesk {
-    private static final int MAX_WAITING = 256;
 
     private final QueryHandler handler;
     private final ShardView view;
@@ -23,11 +21,11 @@ final class QueryDesk {
         this.post = post;
     }
 
-    void onQuery(int caller, ShardQuery query, @Nullable Leadership leadership) {
+    void onQuery(int caller, ShardQuery query) {
         if (query.getAllowStale()) {
             answer(caller, query, true);
-        } else if (leadership != null && leadership.awaitingProof() < MAX_WAITING) {
-            leadership.afterProof(() -> answer(caller, query, false));
+        } else if (post.isLeading()) {
+            answer(caller, query, false);
         }
     }
 

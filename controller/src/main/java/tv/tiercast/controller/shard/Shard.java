@@ -7,22 +7,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.Inbox;
+import tv.tiercast.controller.link.WriteLog;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.QueryHandler;
-import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.site.Site;
 import tv.tiercast.controller.site.Specimen;
-import tv.tiercast.controller.site.Step;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
-import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.ToSite;
@@ -49,9 +46,9 @@ public final class Shard implements ShardMachine, HostedShard {
     private final ShardSites sites;
     private final QueryDesk queries;
     private final Inbox inbox;
-    private final PutOffEntries putOff;
+    private final Planning planning;
     private final Loop.Timer ticker;
-    private @Nullable Leadership leadership;
+
     private volatile ShardPresence presence;
     private volatile ShardGauges gauges = ShardGauges.EMPTY;
     private boolean removed;
@@ -64,7 +61,7 @@ public final class Shard implements ShardMachine, HostedShard {
         this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(handler, sites, post);
         this.inbox = new Inbox(replica.loop(), this::onAgentMessages, node.counters());
-        this.putOff = new PutOffEntries(replica.loop(), this::applyAsFollower);
+        this.planning = new Planning(replica.loop(), node, post, inbox);
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
         this.ticker = replica.loop().every(TICK_MS, MILLISECONDS, this::tick);
     }
@@ -89,30 +86,17 @@ public final class Shard implements ShardMachine, HostedShard {
         replica.loop().execute(() -> receiver.accept(sites.withViewers(number).map(Specimen::of)));
     }
 
+    /** The shard's Raft group holds no state: sites order their own records. */
     @Override
-    public void apply(long index, ByteString entry) {
-        if (leadership != null && isCurrent(leadership)) {
-            applySteps(index, leadership.nextToApply());
-            leadership.onApplied();
-            endTurn();
-        } else {
-            putOff.add(index, entry);
-        }
-    }
+    public void apply(long index, ByteString entry) {}
 
     @Override
     public List<Supplier<ByteString>> capture() {
-        putOff.applyAll();
-        return sites.capture();
+        return List.of();
     }
 
     @Override
-    public void restore(List<ByteString> chunks) {
-        post.beginTurn();
-        stopLeading();
-        putOff.clear();
-        sites.restore(chunks);
-    }
+    public void restore(List<ByteString> chunks) {}
 
     @Override
     public void onRoleChange() {
@@ -122,25 +106,17 @@ public final class Shard implements ShardMachine, HostedShard {
                 .setServed(replica.served());
         presence = (replica.leader() == Replica.NOBODY ? next : next.setLeader(replica.leader())).build();
         watcher.onPresenceChanged();
-        if (leadership != null && !isCurrent(leadership)) {
-            stopLeading();
-        }
-        // A successor catches up while it is being elected, and a leader never plans on an old ledger.
-        putOff.applyAll();
-        if (leadership == null && replica.ready()) {
-            leadership = new Leadership(replica, node, post, inbox);
-            post.setLeading(true);
+        if (replica.ready() && !post.isLeading()) {
             node.counters().count(Counter.LEADERSHIPS_GAINED);
-            tick();
         }
+        post.setLeading(replica.ready());
     }
 
     @Override
     public void onRemoved() {
         removed = true;
         ticker.cancel();
-        putOff.clear();
-        stopLeading();
+        post.setLeading(false);
         watcher.onRemoved(replica.shard());
     }
 
@@ -148,38 +124,10 @@ public final class Shard implements ShardMachine, HostedShard {
         post.beginTurn();
         switch (message.getKindCase()) {
             case DECLARE -> onDeclare(from, message.getDeclare());
-            case QUERY -> queries.onQuery(from, message.getQuery(), leadership);
-            case PASSED_ON -> onSiteMessage(new Site.Origin(null, from), message.getPassedOn(), true);
-            case PASS_BACK -> {
-                Site site = sites.find(message.getPassBack().getSite());
-                if (site != null) {
-                    site.onPassBack(message.getPassBack());
-                }
-            }
+            case QUERY -> queries.onQuery(from, message.getQuery());
             default -> LOG.warn("Controller {} sent a message of an unknown kind", from);
         }
         endTurn();
-    }
-
-    private void applyAsFollower(ByteString entry, long index) {
-        applySteps(index, Formats.steps(entry));
-        endTurn();
-    }
-
-    private void applySteps(long index, List<Step> steps) {
-        post.beginTurn();
-        for (Step step : steps) {
-            Site site = sites.findOrCreate(step.encoded().getSite());
-            try {
-                site.apply(index, step);
-            } catch (RejectedRecordException e) {
-                LOG.error("A committed record was rejected, as it is on every replica: {}", e.getMessage());
-                node.counters().count(Counter.RECORDS_REJECTED);
-                if (leadership != null) {
-                    leadership.onRejected(site);
-                }
-            }
-        }
     }
 
     private void onAgentMessages(AgentLink link, List<FromSite> messages, boolean withStates) {
@@ -187,9 +135,13 @@ public final class Shard implements ShardMachine, HostedShard {
             return;
         }
         post.beginTurn();
-        Site.Origin origin = new Site.Origin(link, Replica.NOBODY);
         for (FromSite message : messages) {
-            if (!onSiteMessage(origin, message, withStates)) {
+            Site site =
+                    WriteLog.isWrite(message) ? sites.findOrCreate(message.getSite()) : sites.find(message.getSite());
+            if (site != null) {
+                site.onMessage(link, message, withStates);
+                planning.consider(site);
+            } else {
                 String error = "site " + message.getSite() + " is not in the cluster's configuration";
                 post.outbox()
                         .add(
@@ -200,61 +152,30 @@ public final class Shard implements ShardMachine, HostedShard {
         endTurn();
     }
 
-    private boolean onSiteMessage(Site.Origin origin, FromSite message, boolean withStates) {
-        Site site = sites.find(message.getSite());
-        if (site != null) {
-            site.onMessage(origin, message, withStates);
-            consider(site);
-        }
-        return site != null;
-    }
-
     private void onDeclare(int caller, Declare declare) {
         for (Declare.Item item : declare.getItemsList()) {
             // The caller has checked the site, so if it is unknown here a repeat will find it.
             Site site = sites.find(item.getDeclaration().getSite());
             if (site != null) {
                 site.onDeclaration(caller, declare.getCall(), item);
-                consider(site);
+                planning.consider(site);
             }
         }
     }
 
     private void tick() {
         post.beginTurn();
-        if (leadership != null) {
-            leadership.readClock();
-        }
+        planning.readClock();
         for (Site site : sites.all()) {
             site.tick();
-            consider(site);
+            planning.consider(site);
         }
-        gauges = ShardGauges.of(leadership != null, sites.all());
+        gauges = ShardGauges.of(post.isLeading(), sites.all());
         endTurn();
-    }
-
-    private void consider(Site site) {
-        if (leadership != null) {
-            leadership.consider(site);
-        }
     }
 
     private void endTurn() {
         post.endTurn();
-        if (leadership != null) {
-            leadership.schedule();
-        }
-    }
-
-    private boolean isCurrent(Leadership held) {
-        return replica.ready() && replica.term() == held.term();
-    }
-
-    private void stopLeading() {
-        if (leadership != null) {
-            leadership.end();
-            leadership = null;
-            post.setLeading(false);
-        }
+        planning.schedule();
     }
 }

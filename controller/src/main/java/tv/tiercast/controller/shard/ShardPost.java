@@ -3,7 +3,6 @@ package tv.tiercast.controller.shard;
 import java.util.Map;
 import java.util.TreeMap;
 import tv.tiercast.controller.link.Outbox;
-import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.site.SiteHost;
 import tv.tiercast.controller.wire.DeclareAnswers;
@@ -19,10 +18,13 @@ final class ShardPost implements SiteHost {
     private final Map<Integer, DeclareAnswers.Builder> answers = new TreeMap<>();
     private long nowMs;
     private boolean leading;
+    private long lastProposalId;
 
     ShardPost(Replica replica, NodeContext node) {
         this.replica = replica;
         this.node = node;
+        // Apart from those of other controllers, and of this one's earlier lives.
+        this.lastProposalId = (long) node.id() << 56 | (node.wallMs().getAsLong() & 0xffff_ffffL) << 24;
         beginTurn();
     }
 
@@ -67,17 +69,8 @@ final class ShardPost implements SiteHost {
     }
 
     @Override
-    public void tell(int controller, PeerMessage.Builder message) {
-        node.peers().send(controller, replica.shard(), message.build());
-    }
-
-    @Override
-    public void tellLeader(PeerMessage.Builder message) {
-        int leader = replica.leader();
-        if (leader != Replica.NOBODY && leader != node.id()) {
-            node.counters().count(Counter.MESSAGES_PASSED_ON);
-            tell(leader, message);
-        }
+    public long newProposalId() {
+        return ++lastProposalId;
     }
 
     @Override

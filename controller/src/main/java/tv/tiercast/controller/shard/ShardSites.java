@@ -1,16 +1,13 @@
 package tv.tiercast.controller.shard;
 
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.operator.ShardView;
-import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.site.Site;
 import tv.tiercast.controller.site.SiteHost;
 import tv.tiercast.controller.site.SiteLog;
@@ -61,23 +58,6 @@ final class ShardSites implements ShardView {
                 .filter(site -> site.ledger().size() > 0 && site.ledger().size() <= MAX_COPIED_VIEWERS)
                 .toList();
         return found.isEmpty() ? Optional.empty() : Optional.of(found.get(number % found.size()));
-    }
-
-    List<Supplier<ByteString>> capture() {
-        return sites.values().stream()
-                .map(Site::log)
-                .filter(log -> log.ledger().version() > 0)
-                .<Supplier<ByteString>>map(log -> log::encode)
-                .toList();
-    }
-
-    void restore(List<ByteString> chunks) {
-        sites.clear();
-        configVersion = -1;
-        for (ByteString chunk : chunks) {
-            Site site = new Site(new SiteLog(Formats.image(chunk)), host);
-            sites.put(site.id(), site);
-        }
     }
 
     @Override

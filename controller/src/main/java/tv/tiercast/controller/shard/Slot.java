@@ -1,19 +1,15 @@
 package tv.tiercast.controller.shard;
 
 import tv.tiercast.controller.site.Site;
-import tv.tiercast.controller.site.SiteLead;
 import tv.tiercast.controller.site.Urgency;
 
-/** A site's place in its leader's schedule. */
+/** A site's place in a shard's schedule. */
 final class Slot {
     final Site site;
-    final SiteLead lead;
     Urgency queuedAs = Urgency.NONE;
     long queuedAtMs;
-    boolean inFlight;
 
-    Slot(Site site, SiteLead lead) {
+    Slot(Site site) {
         this.site = site;
-        this.lead = lead;
     }
 }

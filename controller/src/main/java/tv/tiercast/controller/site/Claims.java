@@ -2,14 +2,12 @@ package tv.tiercast.controller.site;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
-import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 
-/** Agents that want to own a site, and a site's own ledger when it is newer than the cluster's. */
+/** Agents that want to own a site. */
 final class Claims {
     static final long STANDBY_SILENCE_MS = 3000;
 
@@ -19,13 +17,11 @@ final class Claims {
     private static final long MAX_EPOCH = 1L << 53;
     private static final int MAX_ADDRESS_CHARS = 300;
 
-    record Claim(Site.Origin origin, FromSite message, long atMs, boolean grantable) {}
+    record Claim(AgentLink origin, FromSite message, long atMs, boolean grantable) {}
 
     private final SiteLog log;
     private final SiteHost host;
     private @Nullable Claim claim;
-    private @Nullable SiteSnapshot offered;
-    private long nextAskMs = Long.MIN_VALUE;
 
     Claims(SiteLog log, SiteHost host) {
         this.log = log;
@@ -33,7 +29,7 @@ final class Claims {
     }
 
     /** Takes a message from an agent that does not own the site. */
-    void onStranger(Site.Origin origin, FromSite message, long ownerSilentMs) {
+    void onStranger(AgentLink origin, FromSite message, long ownerSilentMs) {
         boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
         Attach attach = message.getAttach();
         if (wantsIt
@@ -50,40 +46,19 @@ final class Claims {
         if (log.isOwned() && !(wantsIt && vacant)) {
             reply(origin, ToSite.newBuilder().setFencedBy(log.ledger().owner()));
         }
-        if (origin.link() != null && message.getRelay()) {
-            host.tellLeader(PeerMessage.newBuilder().setPassedOn(message));
-        }
-    }
-
-    /**
-     * Asks for, and takes, the ledger of a site that holds records unknown here. A leader that has merely been
-     * deposed asks too, but can commit nothing.
-     */
-    void checkForLostState(Site.Origin origin, FromSite message) {
-        if (!isAhead(message) || !host.isLeading() || (origin.link() == null && !message.hasAdopt())) {
-            return;
-        }
-        if (message.hasAdopt() && message.getAdopt().getSite() == log.ledger().site()) {
-            offered = message.getAdopt();
-        } else if (host.nowMs() >= nextAskMs) {
-            nextAskMs = host.nowMs() + HOLD_MS / 2;
-            reply(origin, ToSite.newBuilder().setWantSnapshot(true));
-        }
     }
 
     boolean hasWork() {
         if (claim != null && host.nowMs() - claim.atMs > HOLD_MS) {
             claim = null;
         }
-        return offered != null || (claim != null && claim.grantable);
+        return claim != null && claim.grantable;
     }
 
-    /** The site's own ledger, if it is still newer than ours. It is handed out once. */
+    /** The link of the agent whose claim would be granted. */
     @Nullable
-    SiteSnapshot takeOffered() {
-        SiteSnapshot snapshot = offered;
-        offered = null;
-        return snapshot != null && isAhead(snapshot.getVersion()) ? snapshot : null;
+    AgentLink claimant() {
+        return claim != null && claim.grantable ? claim.origin : null;
     }
 
     /** The owner that the waiting claim would make. */
@@ -109,11 +84,7 @@ final class Claims {
     }
 
     private void hold(Claim next) {
-        boolean copyOfDirect =
-                claim != null && next.origin.link() == null && claim.message.getClockId() == next.message.getClockId();
-        if (claim != null && copyOfDirect) {
-            claim = new Claim(claim.origin, next.message, next.atMs, next.grantable);
-        } else if (claim == null || next.grantable || !claim.grantable) {
+        if (claim == null || next.grantable || !claim.grantable) {
             claim = next;
         }
     }
@@ -127,11 +98,8 @@ final class Claims {
         return siteVersion > (log.isOwned() ? log.ledger().version() : 0);
     }
 
-    private void reply(Site.Origin origin, ToSite.Builder message) {
+    private void reply(AgentLink link, ToSite.Builder message) {
         message.setSite(log.ledger().site());
-        AgentLink link = origin.link();
-        if (link != null) {
-            host.outbox().add(link, message);
-        }
+        host.outbox().add(link, message);
     }
 }

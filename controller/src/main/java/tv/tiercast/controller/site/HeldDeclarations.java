@@ -119,7 +119,8 @@ final class HeldDeclarations {
         boolean hopeless = !contact.isConnected(host.nowMs())
                 || contact.forwarderDown()
                 || host.nowMs() - one.committedAtMs >= CONFIRM_MS;
-        return host.isLeading() && hopeless ? outcome(State.PENDING) : null;
+        // A record that this replica has is committed only once the site says so.
+        return host.isLeading() && hopeless && contact.haveVersion() >= one.version ? outcome(State.PENDING) : null;
     }
 
     /** A call that was hedged to two controllers has its expiry worked out twice, so that is not compared. */

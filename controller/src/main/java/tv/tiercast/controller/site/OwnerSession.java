@@ -1,16 +1,18 @@
 package tv.tiercast.controller.site;
 
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
-import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.replication.Replica;
 
 /** One replica's dealings with one owner of a site. None of it is replicated. */
 final class OwnerSession {
+    /** A message that has been this long on its way, as after a pause, is no reason to plan. */
+    private static final long STALE_MS = 300;
+
     final SiteContact contact = new SiteContact();
     final Measurements measurements = new Measurements();
     final RequestQueue requests;
@@ -21,33 +23,38 @@ final class OwnerSession {
     private final long startedAtMs;
     private @Nullable Mend mend;
 
+    /** Whom the site last named. */
+    int planner = Replica.NOBODY;
+
+    int backup = Replica.NOBODY;
+    long plannerSinceMs;
+    boolean stale;
+
     OwnerSession(SiteLog log, SiteHost host) {
         this.log = log;
         this.host = host;
         this.requests = new RequestQueue(log.ledger().throughSeq());
-        this.feed = new SiteFeed(log, contact, host);
+        this.feed = new SiteFeed(log.ledger().site(), host);
         this.startedAtMs = host.nowMs();
     }
 
-    void onMessage(Site.Origin origin, FromSite message, boolean withStates) {
+    void onMessage(AgentLink link, FromSite message, boolean withStates) {
         contact.onMessage(message, host.nowMs());
-        log.forgetRecordsThrough(contact.installedVersion());
-        AgentLink link = origin.link();
-        if (link != null) {
-            feed.bind(link);
-        } else {
-            feed.onRelayedBy(origin.passedOnBy());
+        feed.bind(link);
+        stale = contact.siteNowMs(host.nowMs()) - message.getNowMs() > STALE_MS;
+        int named = message.hasPlanner() ? message.getPlanner() : Replica.NOBODY;
+        plannerSinceMs = named == planner ? plannerSinceMs : host.nowMs();
+        planner = named;
+        backup = message.hasBackup() ? message.getBackup() : Replica.NOBODY;
+        if (message.hasDigest()) {
+            takeDigest(message, withStates);
         }
-        boolean newCapacity = message.hasDigest() && takeDigest(message, withStates, link != null);
         requests.addAll(message.getRequestsList());
         if (message.hasMend() && (mend == null || message.getMend().getId() > mend.getId())) {
             mend = message.getMend();
         }
-        if (link != null) {
-            reply(message);
-            if (message.getRelay() || newCapacity || message.getRequestsCount() > 0 || message.hasMend()) {
-                passOn(message, withStates);
-            }
+        if (message.hasAttach() || planner == host.node().id()) {
+            feed.pushKeys(message.hasAttach());
         }
     }
 
@@ -69,41 +76,11 @@ final class OwnerSession {
         return Math.min(contact.silentMs(host.nowMs()), host.nowMs() - startedAtMs);
     }
 
-    /** Tells whether the digest holds a link capacity that is not yet in the ledger. */
-    private boolean takeDigest(FromSite message, boolean withStates, boolean direct) {
+    private void takeDigest(FromSite message, boolean withStates) {
         host.node().counters().count(Counter.DIGESTS_RECEIVED);
-        // A digest that was passed on for its capacity alone may have overtaken the one before it.
-        if (withStates
-                && !measurements.accept(message.getClockId(), message.getDigest())
-                && (direct || message.getRelay())) {
+        if (withStates && !measurements.accept(message.getClockId(), message.getDigest())) {
             feed.askForFullDigest();
         }
-        boolean news = contact.onDigest(message.getDigest());
-        OptionalLong capacityKbps = contact.capacityKbps();
-        return news && capacityKbps != null && !capacityKbps.equals(log.capacityKbps());
-    }
-
-    private void reply(FromSite message) {
-        if (message.getRelay()) {
-            feed.startRelaying();
-        }
-        if (message.hasAttach()) {
-            feed.resendKeys();
-        }
-        if (message.getCatchUp()) {
-            feed.resendRecords();
-        }
-        if (message.hasAttach() || message.getCatchUp() || feed.isSource()) {
-            feed.push();
-        }
-    }
-
-    private void passOn(FromSite message, boolean withStates) {
-        if (!host.isLeading()) {
-            // A digest without its states would pass for one in which nothing changed.
-            FromSite whole =
-                    withStates ? message : message.toBuilder().clearDigest().build();
-            host.tellLeader(PeerMessage.newBuilder().setPassedOn(whole));
-        }
+        contact.onDigest(message.getDigest());
     }
 }

@@ -34,8 +34,8 @@ final class RequestQueue {
         throughSeq = seq;
     }
 
-    boolean hasNext() {
-        return bySeq.containsKey(throughSeq + 1);
+    boolean hasAfter(long seq) {
+        return bySeq.containsKey(seq + 1);
     }
 
     int size() {
@@ -43,10 +43,10 @@ final class RequestQueue {
     }
 
     /** The requests that can be settled next, in order and without a gap. They stay in the queue. */
-    List<SiteRequest> next(int most) {
+    List<SiteRequest> after(long seq, int most) {
         List<SiteRequest> next = new ArrayList<>(Math.min(most, bySeq.size()));
         while (next.size() < most) {
-            SiteRequest request = bySeq.get(throughSeq + 1 + next.size());
+            SiteRequest request = bySeq.get(seq + 1 + next.size());
             if (request == null) {
                 break;
             }

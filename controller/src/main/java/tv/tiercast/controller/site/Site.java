@@ -1,8 +1,10 @@
 package tv.tiercast.controller.site;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LoadSample;
@@ -10,16 +12,25 @@ import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.site.Proposal;
 
 /**
- * One site on one replica. Leader and followers keep the same things, the work that waits included, so
- * that any of them can take over at once. Only the leader makes records: see {@link SiteLead}.
+ * One site on one replica. Every replica keeps the same things, so that any of them can plan at once. The ledger follows
+ * the site's writes, the newest of which may not be committed yet.
  */
 public final class Site implements SiteView {
+    private static final Logger LOG = LoggerFactory.getLogger(Site.class);
+
+    /** Nobody waits for another planner's large record to be applied here, while viewers do wait for our own cuts. */
+    private static final int LARGE_BYTES = 2 << 10;
+
+    private static final long STAND_IN_MS = 100;
+
     final SiteLog log;
     final SiteHost host;
     final HeldDeclarations declarations = new HeldDeclarations();
@@ -29,6 +40,9 @@ public final class Site implements SiteView {
     OwnerSession session;
 
     private final LoadSeries series = new LoadSeries();
+    private final ArrayDeque<Proposal> putOff = new ArrayDeque<>(2);
+    private final SiteLead lead;
+    private long standInUntilMs = Long.MIN_VALUE;
     private long nextSampleMs;
 
     public Site(SiteLog log, SiteHost host) {
@@ -37,6 +51,7 @@ public final class Site implements SiteView {
         this.claims = new Claims(log, host);
         this.session = new OwnerSession(log, host);
         this.nextSampleMs = host.nowMs() + log.ledger().site() * 37L % LoadSeries.PERIOD_MS;
+        this.lead = new SiteLead(this);
     }
 
     public int id() {
@@ -48,19 +63,62 @@ public final class Site implements SiteView {
     }
 
     /** Takes a message from an agent, which may or may not be the owner. */
-    public void onMessage(Origin origin, FromSite message, boolean withStates) {
-        claims.checkForLostState(origin, message);
+    public void onMessage(AgentLink link, FromSite message, boolean withStates) {
+        if (message.hasAdopt()) {
+            adopt(message.getAdopt());
+        }
+        for (Proposal write : message.getWritesList()) {
+            if (putOff.isEmpty() && (write.getRecord().size() < LARGE_BYTES || lead.awaits(write))) {
+                apply(write);
+            } else {
+                putOff.add(write);
+            }
+        }
         if (log.isOwner(message.getClockId())) {
-            session.onMessage(origin, message, withStates);
+            session.onMessage(link, message, withStates);
             declarations.settle(log, session.contact, host);
+            if (message.getStandIn()) {
+                standIn();
+            }
         } else {
-            claims.onStranger(origin, message, session.silentMs());
+            claims.onStranger(link, message, session.silentMs());
         }
     }
 
-    /** Takes a question that the leader has for the owner. */
-    public void onPassBack(ToSite message) {
-        session.feed.send(message);
+    public SiteLead lead() {
+        return lead;
+    }
+
+    /** Whether this replica is to plan now, as the site's planner or in its place. */
+    public boolean isOursToPlan() {
+        return claims.hasWork() || (!session.stale && (isPlanner() || host.nowMs() < standInUntilMs));
+    }
+
+    boolean isPlanner() {
+        return session.planner == host.node().id();
+    }
+
+    public boolean isBackup() {
+        return session.backup == host.node().id();
+    }
+
+    public boolean isPlannerQuiet() {
+        return host.node().isQuiet().test(session.planner);
+    }
+
+    /** For a short while, this replica plans the site's cuts and requests too. */
+    public void standIn() {
+        standInUntilMs = host.nowMs() + STAND_IN_MS;
+    }
+
+    public boolean hasPutOff() {
+        return !putOff.isEmpty();
+    }
+
+    public void applyPutOff() {
+        while (!putOff.isEmpty()) {
+            apply(putOff.remove());
+        }
     }
 
     public void onDeclaration(int caller, long call, Declare.Item item) {
@@ -68,48 +126,54 @@ public final class Site implements SiteView {
         declarations.settle(log, session.contact, host);
     }
 
-    /** Throws what {@link Ledger#apply} throws, with no effect. */
-    public void apply(long index, Step step) {
-        OptionalLong capacityBefore = log.capacityKbps();
-        if (!log.apply(index, step)) {
+    private void adopt(SiteSnapshot snapshot) {
+        applyPutOff();
+        if (snapshot.getVersion() > ledger().version()) {
+            boolean sameOwner = log.isOwner(snapshot.getOwner().getClockId());
+            log.adopt(snapshot);
+            lead.onOvertaken();
+            host.node().counters().count(Counter.SITES_ADOPTED);
+            if (!sameOwner) {
+                changeOwner();
+            }
+            session.requests.settleThrough(ledger().throughSeq());
+        }
+    }
+
+    private void apply(Proposal write) {
+        if (write.getVersion() <= ledger().version()) {
             return;
         }
-        SiteRecord record = step.record();
+        SiteRecord record = lead.onWritten(write);
+        try {
+            record = record != null ? record : SiteRecord.parseFrom(write.getRecord());
+            log.apply(record);
+        } catch (InvalidProtocolBufferException | RejectedRecordException e) {
+            LOG.error("Site {} wrote a record that cannot be applied: {}", id(), e.getMessage());
+            host.node().counters().count(Counter.RECORDS_REJECTED);
+            lead.startAfresh();
+            return;
+        }
         count(record);
-        if (record.hasOwner() || step.encoded().hasAdopted()) {
+        if (record.hasOwner()) {
             changeOwner();
         }
         session.requests.settleThrough(ledger().throughSeq());
         if (record.hasBudget()) {
-            OptionalLong capacity = log.capacityKbps();
-            if (!host.isLeading() && !capacity.equals(capacityBefore)) {
-                session.contact.onCapacityCommitted(capacity, record.getVersion());
-            }
             series.sample(record.getWallMs(), ledger(), session.contact.sentKbps());
             declarations.settle(log, session.contact, host);
         }
-        // Followers send budgets too, in case the leader is gone or cannot reach the site.
-        if (record.hasBudget() || session.feed.isSource()) {
-            session.feed.push();
-        }
     }
 
-    /** Called several times a second, and when this replica starts to lead. */
+    /** Called several times a second. */
     public void tick() {
         declarations.settle(log, session.contact, host);
-        if (session.feed.isSource()) {
-            session.feed.push();
-        }
+        lead.tick();
         if (host.nowMs() >= nextSampleMs) {
             nextSampleMs += ((host.nowMs() - nextSampleMs) / LoadSeries.PERIOD_MS + 1) * LoadSeries.PERIOD_MS;
             long sentKbps = isConnected() ? session.contact.sentKbps() : 0;
             series.sample(host.node().wallMs().getAsLong(), ledger(), sentKbps);
         }
-    }
-
-    /** Whether a follower has lately passed on a message from the site. */
-    public boolean isRelayed() {
-        return session.feed.isRelayed();
     }
 
     public int waitingRequests() {
@@ -173,7 +237,4 @@ public final class Site implements SiteView {
             host.node().counters().add(Counter.REFUSALS_APPLIED, record.getRefusalsCount());
         }
     }
-
-    /** Where an agent's message came from: its own link, or else the replica that passed it on. */
-    public record Origin(@Nullable AgentLink link, int passedOnBy) {}
 }

@@ -23,7 +23,7 @@ final class SiteContact {
 
     private long digestSeq;
     private @Nullable OptionalLong capacityKbps;
-    private long doubtedBelowVersion;
+
     private boolean forwarderDown;
     private long sentBytes;
     private long sentKbps;
@@ -63,18 +63,10 @@ final class SiteContact {
         return true;
     }
 
-    /**
-     * Another leader has committed a link capacity. If ours differs it may be the older one, so it is set
-     * aside until the site speaks again with that record in hand.
-     */
-    void onCapacityCommitted(OptionalLong committedKbps, long version) {
-        doubtedBelowVersion = committedKbps.equals(capacityKbps) ? 0 : version;
-    }
-
-    /** Null if unknown; empty if the site has no link monitor. */
+    /** Null if unknown; empty if the site has no link monitor. Digests and writes share a link, so it is never older than the ledger. */
     @Nullable
     OptionalLong capacityKbps() {
-        return haveVersion >= doubtedBelowVersion ? capacityKbps : null;
+        return capacityKbps;
     }
 
     long siteNowMs(long nowMs) {

@@ -3,7 +3,6 @@ package tv.tiercast.controller.site;
 import tv.tiercast.controller.link.Outbox;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.wire.DeclareAnswers;
-import tv.tiercast.controller.wire.PeerMessage;
 
 /** What a site needs of the shard that holds it. */
 public interface SiteHost {
@@ -12,17 +11,14 @@ public interface SiteHost {
     /** Read once for each turn of the loop. */
     long nowMs();
 
-    /** Whether this replica leads and has applied all that came before. */
+    /** Whether this replica leads the Raft group, which orders no records and only says who speaks for the shard. */
     boolean isLeading();
 
     /** Flushed at the end of the turn. */
     Outbox outbox();
 
-    /** Sends a message to another replica of this shard. */
-    void tell(int controller, PeerMessage.Builder message);
-
-    /** Does nothing if this replica leads, or knows of no leader. */
-    void tellLeader(PeerMessage.Builder message);
+    /** Never 0, and never the same twice. */
+    long newProposalId();
 
     /** Sent at the end of the turn. */
     void answer(int controller, DeclareAnswers.Item answer);

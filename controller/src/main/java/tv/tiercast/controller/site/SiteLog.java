@@ -1,25 +1,20 @@
 package tv.tiercast.controller.site;
 
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.controller.wire.SiteImage;
-import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** The replicated part of a site: its ledger, and what follows from the records applied to it. */
 public final class SiteLog {
     private static final int FORMER_CLOCKS = 16;
 
-    private final RecordTail tail = new RecordTail();
     private final ViewerHistory history = new ViewerHistory();
     private final LongArrayList formerClockIds = new LongArrayList();
     private Ledger ledger;
-    private long logIndex;
+
     private long budgetVersion;
     private long mendId;
 
@@ -27,58 +22,24 @@ public final class SiteLog {
         ledger = new Ledger(site);
     }
 
-    public SiteLog(SiteImage image) {
-        ledger = Ledger.fromSnapshot(image.getLedger());
-        logIndex = image.getLogIndex();
-        budgetVersion = image.getBudgetVersion();
-        mendId = image.getMendId();
-        formerClockIds.addAll(image.getFormerClockIdsList());
-        image.getTailList().forEach(tail::add);
-        history.load(image);
+    /** Takes the site's own ledger in place of an older one. */
+    void adopt(SiteSnapshot snapshot) {
+        ledger = Ledger.fromSnapshot(snapshot);
+        budgetVersion = ledger.version();
     }
 
-    /** Returns false if a snapshot already held the step. Throws what {@link Ledger#apply} throws. */
-    boolean apply(long index, Step decoded) {
-        if (index <= logIndex) {
-            return false;
-        }
-        logIndex = index;
-        SiteStep step = decoded.encoded();
-        SiteRecord record = decoded.record();
-        Ledger target = step.hasAdopted() ? Ledger.fromSnapshot(step.getAdopted()) : ledger;
-        long clockIdBefore = target.owner().getClockId();
-        target.apply(record);
-        ledger = target;
-        if (step.hasAdopted()) {
-            tail.keepNewest(0);
-        }
+    /** Throws what {@link Ledger#apply} throws. */
+    void apply(SiteRecord record) {
+        long clockIdBefore = ledger.owner().getClockId();
+        ledger.apply(record);
         if (record.hasOwner()) {
             retire(clockIdBefore);
         }
-        if (record.hasBudget() || step.hasAdopted()) {
+        if (record.hasBudget()) {
             budgetVersion = record.getVersion();
         }
         mendId = Math.max(mendId, record.getMendId());
-        tail.add(step.getRecord());
         history.add(record, ledger.size());
-        return true;
-    }
-
-    void forgetRecordsThrough(long version) {
-        tail.keepNewest(ledger.version() - version);
-    }
-
-    public ByteString encode() {
-        SiteImage.Builder image = SiteImage.newBuilder()
-                .setFormat(Formats.VERSION)
-                .setLogIndex(logIndex)
-                .setLedger(ledger.snapshot())
-                .setBudgetVersion(budgetVersion)
-                .setMendId(mendId)
-                .addAllFormerClockIds(formerClockIds)
-                .addAllTail(tail.toSave());
-        history.save(image);
-        return image.build().toByteString();
     }
 
     public Ledger ledger() {
@@ -88,11 +49,6 @@ public final class SiteLog {
     /** The version from which the ledger has had its present budget. */
     long budgetVersion() {
         return budgetVersion;
-    }
-
-    /** The link monitor's reading, as committed. */
-    OptionalLong capacityKbps() {
-        return ledger.budget().hasLinkKbps() ? OptionalLong.of(ledger.budget().getLinkKbps()) : OptionalLong.empty();
     }
 
     /** The owner's newest mend that has been answered. */
@@ -111,12 +67,6 @@ public final class SiteLog {
     /** A clock never owns a site twice: its requests would be numbered, and carried out, again. */
     boolean wasOwner(long clockId) {
         return formerClockIds.contains(clockId);
-    }
-
-    /** Null if they are no longer kept. */
-    @Nullable
-    List<ByteString> recordsAfter(long version) {
-        return tail.newest(ledger.version() - version);
     }
 
     List<ViewerEvent> story(long viewer) {

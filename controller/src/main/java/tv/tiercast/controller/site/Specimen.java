@@ -1,8 +1,6 @@
 package tv.tiercast.controller.site;
 
-import com.google.protobuf.ByteString;
 import tv.tiercast.controller.node.Fleet;
-import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerImage;
 import tv.tiercast.protocol.site.Digest;
@@ -17,14 +15,5 @@ public record Specimen(Fleet fleet, LedgerImage ledger, Digest links) {
             links.addViewer(ledger.viewer(slot)).addLink(site.measurements().link(ledger.viewer(slot)));
         }
         return new Specimen(site.host.node().fleet().only(site.id()), ledger.capture(), links.build());
-    }
-
-    /** The ledger, as a chunk of a shard's snapshot. */
-    public ByteString chunk() {
-        return SiteImage.newBuilder()
-                .setFormat(Formats.VERSION)
-                .setLedger(ledger.toSnapshot())
-                .build()
-                .toByteString();
     }
 }

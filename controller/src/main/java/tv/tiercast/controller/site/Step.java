@@ -1,16 +1,7 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Proposal;
 
-/** A site's part of a log entry, and its record decoded. A leader keeps those that it made, and decodes none. */
-public record Step(SiteStep encoded, SiteRecord record) {
-    static Step of(SiteRecord record) {
-        return new Step(
-                SiteStep.newBuilder()
-                        .setSite(record.getSite())
-                        .setRecord(record.toByteString())
-                        .build(),
-                record);
-    }
-}
+/** A proposal and its record decoded. A planner keeps those that it made, and decodes none of them. */
+record Step(Proposal proposal, SiteRecord record) {}

@@ -3,7 +3,6 @@ package tv.tiercast.controller.site;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -15,7 +14,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 final class ViewerHistory {
     private static final int ROWS_PER_VIEWER = 4;
     private static final int MIN_ROWS = 1024;
-    private static final int SAVED_ROWS = 256;
+
     private static final int MAX_STORY = 64;
 
     private static final int REASON_SHIFT = 16;
@@ -59,24 +58,6 @@ final class ViewerHistory {
             }
         });
         return story.subList(Math.max(0, story.size() - MAX_STORY), story.size());
-    }
-
-    /** Only the newest rows go into snapshots, which would otherwise be mostly history. */
-    void save(SiteImage.Builder image) {
-        rows.forNewest(
-                SAVED_ROWS,
-                (a, b, c, d) -> image.addHistory(a).addHistory(b).addHistory(c).addHistory(d));
-    }
-
-    void load(SiteImage image) {
-        for (int at = 0; at + RowRing.WIDTH <= image.getHistoryCount(); at += RowRing.WIDTH) {
-            rows.add(
-                    MIN_ROWS,
-                    image.getHistory(at),
-                    image.getHistory(at + 1),
-                    image.getHistory(at + 2),
-                    image.getHistory(at + 3));
-        }
     }
 
     private static long what(SiteRecord record, long flags, int reason, int channel) {

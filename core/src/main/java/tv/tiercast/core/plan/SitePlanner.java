@@ -97,6 +97,11 @@ public final class SitePlanner {
         return Math.min(damper.nextWaveMs(), reviews.dueMs(ledger.version()));
     }
 
+    /** The ledger has gone on by a record that this planner did not make, however like its own. */
+    public void forgetLastPlan() {
+        expected = null;
+    }
+
     /** Site time starts anew with each agent, and so does all that is kept in it. */
     private ReviewClock clockFor(Ledger ledger, long siteNowMs) {
         if (reviews == null || clockId != ledger.owner().getClockId()) {

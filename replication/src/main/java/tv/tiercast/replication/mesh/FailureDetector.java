@@ -12,6 +12,7 @@ import java.util.TreeMap;
 final class FailureDetector {
     static final int TICK_MS = 5;
     private static final int SILENT_TICKS = 5;
+    private static final int QUIET_TICKS = 2;
 
     // A peer that keeps coming back from short silences is overloaded, not dead, and earns patience.
     private static final int FREE_FALSE_ALARMS = 2;
@@ -23,6 +24,7 @@ final class FailureDetector {
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final Runnable onChange;
     private long ticks;
+    private volatile List<Integer> lively = List.of();
 
     private static final class Peer {
         boolean up = true;
@@ -39,6 +41,11 @@ final class FailureDetector {
                 .filter(peer -> peer.getValue().up)
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Whether the peer has missed a pulse or two. Any thread may call it. */
+    boolean isQuiet(int id) {
+        return !lively.contains(id);
     }
 
     void onPulseOpened(int id) {
@@ -72,6 +79,10 @@ final class FailureDetector {
 
     void tick() {
         ticks++;
+        lively = peers.entrySet().stream()
+                .filter(peer -> ticks - peer.getValue().heardAtTick <= QUIET_TICKS)
+                .map(Map.Entry::getKey)
+                .toList();
         boolean changed = false;
         for (Peer peer : peers.values()) {
             if (ticks % FORGET_ONE_EVERY_TICKS == 0 && peer.falseAlarms > 0) {

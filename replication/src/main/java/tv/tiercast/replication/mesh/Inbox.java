@@ -38,6 +38,10 @@ final class Inbox implements LinkHandler {
         loop.every(NOTICE_MS, MILLISECONDS, this::announce);
     }
 
+    boolean isQuiet(int id) {
+        return detector.isQuiet(id);
+    }
+
     void announce() {
         byte[] notice = handler.notice(false).toByteArray();
         callers.keySet().forEach(link -> link.send(notice));

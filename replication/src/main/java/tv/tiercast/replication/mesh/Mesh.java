@@ -36,7 +36,7 @@ public final class Mesh {
     private final Map<Integer, List<Outbound>> peers = new ConcurrentSkipListMap<>();
     private final List<Outbound> seeds = new ArrayList<>();
     private Hello self;
-    private @Nullable Inbox inbox;
+    private volatile @Nullable Inbox inbox;
 
     public Mesh(Platform platform, int id, Map<Address, Address> routes, MeshHandler handler) {
         this.platform = platform;
@@ -96,6 +96,11 @@ public final class Mesh {
         if (links != null) {
             links.get(laneOf(message.getShard())).send(message.toByteArray());
         }
+    }
+
+    public boolean isQuiet(int id) {
+        Inbox known = inbox;
+        return known == null || known.isQuiet(id);
     }
 
     public long queuedBytes(int to, int shard) {

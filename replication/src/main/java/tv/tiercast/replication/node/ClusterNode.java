@@ -92,6 +92,11 @@ public final class ClusterNode implements Cluster {
     }
 
     @Override
+    public boolean isQuiet(int id) {
+        return mesh.isQuiet(id);
+    }
+
+    @Override
     public Loop loopOf(int shard) {
         return mesh.loopOf(shard);
     }
