@@ -43,11 +43,26 @@ That is 15 ms for 2,800 viewers, so what matters is to deal neighbouring sites o
 cost 2.3 to 3.6 µs to apply. We guessed at deoptimisation, and turning off the JIT's speculation (`PerMethodTrapLimit=0`)
 hardly changed it.
 
-A lane sends a whole site's assignments without looking at its port. Taking turns with reports would spare a neighbour's
-join a few milliseconds, and slow the viewers who are waiting to fit.
+At first a lane sent a whole site's assignments without looking at its port, so a site of 5,000 viewers held up its neighbours. It now
+takes turns. Full fleet, `failover_sweep.py --spread 0.9`, one run each:
+
+| Viewers told in one turn | p99 time-to-fit, ms | The largest site is told by, ms | Neighbours' joins meanwhile |
+|---|---|---|---|
+| All | 53 | 64 | 37 to 49 ms |
+| 128 (`7d59653`) | 68 | 85 | None late |
+| 512 (`a51796a`, kept) | 60 | 85 | None late |
+
+This is a real price: the large site's viewers wait about 20 ms longer, within their goal, so that the neighbours' joins stay within theirs. With 512, a usual
+site's moves still go in one turn.
 
 A digest that carries a new link capacity skips the survey, and goes through a relay as well as to the leader, without
 waiting to see whether the leader is alive.
+
+## Fewer frames
+
+A controller's profile had about 30% in wake-ups, and each frame from a lane wakes a thread on all three replicas. A lane's sites were
+surveyed at fifty moments in each period. At ten moments (`7d59653`), the replicas get two frames in five fewer. We did not measure that apart from the
+other changes of the time.
 
 ## Herds
 

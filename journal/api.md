@@ -38,7 +38,7 @@ The client has the same problem. The same call from a new JVM, three runs each:
 I had chosen `HttpsURLConnection` expecting it to start far faster. It does not; being warm is all that matters. It stayed
 because it is no slower later on.
 
-A healthy declaration takes longer than the 15 ms hedge, so it usually reaches all three controllers. The repeats are
+A declaration goes to [two controllers at once](time-to-fit.md#the-failover-stage-by-stage), and a slow one to all three. The repeats are
 harmless, but each controller would then write the audit entry, and every write of the settings carries the whole
 configuration (203 KB at 3,000 sites). So budget entries are written 2 s later, the controllers take turns, and one that
 finds the entry there writes nothing. The cost: a controller that dies in those 2 s leaves the entry only in its log.

@@ -19,3 +19,17 @@ Shenandoah was not chosen because some JDK builds lack it.
 
 ZGC has costs on JDK 17. RSS counts its heap three times. It gets no huge pages unless the kernel allows them for shared memory, so
 pre-touching 4 GB took 6 s. Without the soft limit it fills whatever heap it is given.
+
+## Again, on the full fleet
+
+One run each of storms with no fault, on the same separate machines.
+
+| | Time-to-fit p99, ms | |
+|---|---|---|
+| ZGC, JDK 17 (kept) | 40 | |
+| G1 | 44 | 3,250 unprovoked changes of a site's controller, though one machine was slower in that run |
+| Shenandoah, with huge pages | 55 | |
+| Generational ZGC, JDK 25 | 54 | Stalls of 600 ms, whose cause we did not find |
+
+I expected generations to win, since nearly all the garbage is young. The first column's differences are within the spread between runs, and the
+last decided.

@@ -32,3 +32,20 @@ site, because the JVM's own pre-touch takes seconds of a restart.
 The gain is not proven. The only comparison was 2 million real viewers on one 32-core machine, which could not carry them (generator lag p99
 320 to 590 ms). The first storm's median went from 189 and 189 ms (`c8ef6e7`; a third run timed out) to 169, 161 and 154 ms (`2fabc42`), and its p99 from
 339 and 351 to 309, 300 and 406.
+
+## A controller that has just returned
+
+In the kill series the slow storms were not the ones with the kill, but the next: the restarted controller had its shards back 3 s after
+catching up, and planned a third of that storm while its compiler was still at work. A follower is hidden by the other follower, and a leader
+by nobody. Full fleet, 10 kills, one run each:
+
+| The returned controller leads | p99, ms |
+|---|---|
+| 3 s after catching up | 118 |
+| Once its first 400 drills are over | 86 |
+| 10 s after that, and until then it loses ties in elections (`7498f57`, kept) | 74 |
+| The same, with the compiler's threads at the lowest priority | 88 |
+
+Single runs are weak evidence here: the first row's rule also gave 75 ms once, and 116 over 20 kills. What convinced us was
+which storms were slow. The price is that two controllers carry the peak for that much longer, which they can. I expected the last row to help, since the compiler
+competes with the shards for four cores. It seems only to have kept the code cold for longer.

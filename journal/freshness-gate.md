@@ -34,6 +34,8 @@ second try with measurements gives the better plan.
   the read, and the mend would describe holdings that nobody has.
 - A record over the link's capacity needs no mend: the reading is already on its way to the leader, and the refit follows.
   We first checked the load after every record, which is quadratic in a backlog; it is now checked once for the run.
+- A link that recovered during a cut-off let such a record through, and the table moved when `cut_off` says that it stands still
+  (simulation seed 10252, one of 40,000). While cut off, the gate now keeps the lowest reading (`574427c`).
 
 `GateTest` has a case for each of these. `FaultMixTest` commits moves that have already expired, among random faults, and
 checks that none is ever delivered.

@@ -38,5 +38,7 @@ partition, and it is harsher than dropping: requests and records arrive seconds 
   new run then failed with "not every fault fired". An id made from the flags or the scenario would be the same when a run is repeated, and
   a flag for it is one more thing to get wrong. So the runner draws an id, a host adopts one only before that run's start, and the runner
   starts only once every host has adopted its own.
+- **A host played an earlier run's scenario.** Its viewers joined the new run, and the summary looked like a real failure. The runner now
+  turns away a share whose scenario differs.
 - **Power loss takes a careless copy too.** A controller did not come back from one because the script that had copied its keys never
   synced them. The pause and partition that followed were therefore double failures; they cost time and broke no promise.

@@ -33,6 +33,7 @@ so the manual promises cover for a bad disk only once a shard has three voters.
 | After a repeated probe, the second acknowledgement tells MicroRaft nothing new, and it sends nothing until a heartbeat that we do not run. If the commit index could not move without that follower, nothing else prompted a send: a promotion with one member gone stayed uncommitted | The whole-cluster simulation (1 of 15,000 seeds) and, at the same time, a search of the code for slow paths in elections. `RandomFaultsTest` missed it in 5,000 seeds. I guessed that constant load hid it, but a variant with two idle survivors passed 200 seeds on the old code too. `RaftCoreTest` now forces the case | The leader sends after every acknowledgement if the follower lacks entries, and probes one that lacks entries and has not answered for 1 s |
 | A late acknowledgement moved the next index, and the rejection after it then asked for a needless snapshot | The test written for the row above | The rejection's hint alone decides |
 | `cluster gone` was confirmed once committed. The two survivors were then killed before saving the directory, and could not read it from their log without the gone member's answer | The whole-cluster simulation (1 of 15,000 seeds) | It is confirmed only once saved |
+| A learner alone held a new term's entries when that leader's disk was lost. It could not stand, and refused its vote to the one voter, whose log had already promoted it. The shard never elected again | `RandomFaultsTest`, seed 225, under a trial change of timing that was itself dropped | A leader sends a learner nothing until it has committed in its own term (`efd2ae8`) |
 | An operator on an isolated controller could declare both others gone, and end the cluster when it healed | Review | Refused if any shard would lose its majority |
 
 ## Can the test fail?
@@ -47,3 +48,6 @@ Three bugs were planted, one at a time, in a scratch copy, and seeds 0 to 199 ru
 
 The twelve seeds in the ordinary build would probably miss the last two, so the floor has a directed test as well. Run a thousand
 seeds after any change here.
+
+One failure in 8,000 seeds was the test's. It required two survivors to be serving at one chosen instant, and in seed 3790 that instant fell inside a
+planned hand-back. Such a shard must now be whole 100 ms before and 100 ms after (`50b7757`).

@@ -56,3 +56,12 @@ planning considers only the viewers that changed, and the next review could be 5
 that routine planning looks over a changed channel while the site still has viewers lowered for budget. The history does not show the
 planner's view, so that this was the cause in that run is an inference. A single `priority` violation in an overloaded run at `c8ef6e7`
 was never diagnosed, because its history was deleted.
+
+## Two more ways to raise the wrong viewer
+
+[The independent check](independent-check.md) found both, with budgets that change every few seconds. 40,000 simulated seeds had shown neither.
+
+- **Two waves due at once.** When one recovery's late wave and the next one's early wave fell due together, the early one ran second and put
+  the rest off for 3 s. Meanwhile routine work raised basic viewers past standard ones. The late wave now runs last (`70bff21`).
+- **What a fit leaves over.** A channel lowered for a standard viewer could move to a cheaper set of tiers that opened a better group for a
+  basic one, while a standard viewer elsewhere waited for that uplink. A fit now spends nothing on such a rise, and the next review offers it in order (`af7d87a`).

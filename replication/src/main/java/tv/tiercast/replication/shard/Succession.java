@@ -15,8 +15,8 @@ import tv.tiercast.storage.AppendLog;
 /**
  * Elections without a random wait. A replica that knows no living leader reports a vacancy, with its
  * last entry. Once a majority has, all of them see the same winner: the longest log, among equals one
- * that is not warming up, and then the first in the placement. Only that one stands, so votes do not split, and a replica that is alone
- * in its doubt never raises the term.
+ * that is not warming up, and then the first in the placement. Only that one stands, so votes seldom
+ * split, and a replica that is alone in its doubt never raises the term.
  */
 final class Succession {
     private static final long REPORT_LIFE_MS = 3 * Shard.TICK_MS;
