@@ -29,7 +29,7 @@ Faster failover made its faults too coarse: they lasted seconds, and met a cut o
 
 ## What it found
 
-The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed, and fault 5 much later.
+The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed, and faults 5 and 6 much later.
 
 | # | Promise | Fault | First seen | Outcome |
 |---|---|---|---|---|
@@ -38,12 +38,19 @@ The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed, 
 | 3 | `priority` | While a recovery was held, a channel change or a new link state raised lower priorities, and higher ones waited. In one case 9 critical and 18 premium viewers waited 3 s more with 557 Mbit/s free. | 1 of 352 records that opened a group for a rise | Fixed in d5c8a7a. See the note below. |
 | 4 | A retry gets the same answer | A leave that an earlier agent had refused was answered `ADMITTED`, though the viewer had joined since and kept watching. | 1 of 9,375 retries | Fixed in 4b20634, but for a viewer that is not watching, which the manual states. |
 | 5 | `priority` | A budget rose twice, 3 s apart, so the first rise's late wave and the second's early wave fell due in one planning. The early wave held the late one back for 3 s more, although the site no longer counted as short. Channel changes and new link states then raised `basic` viewers while 12 to 15 `standard` ones waited, with about 400 Mbit/s free. | 3 records, in one of seven whole runs | The late wave is now handled after the early one. `UplinkDampingTest` has the lost wave, for rises 2.9 to 3.3 s apart. |
+| 6 | `priority` | When a fit lowered a channel, the uplink left over opened a group there for a `basic` viewer, while a `standard` one on another channel waited for as little. | Seed 110 | Narrowed by af7d87a, but still there at 574427c. See the note below. |
 
 Faults 1 and 2 were first hit by chance. The tool now repeats old requests just when their times look right on a new
 clock. On the unfixed build that raised the counts to 11 and 23 stale moves up, and 25 and 17 changed answers, in two runs.
 
 Fault 3's fix is for the channel change. The rise on a new link state was seen in one run, together with fault 1, and in
 none of the 13 full runs after that was fixed. It has no fix of its own.
+
+Fault 6's fix compares a priority's summed shortfall on the channel. If the same fit lowers another viewer of that priority, the sum
+is no better than before, and the rise stays. Add a `basic` television to channel 1 in
+`LivePromisesTest.whatACutLeavesOverRaisesNoLowerPriorityPastAHigherOne`, and the cut again raises the `basic` phone to 800 kbit/s
+while the `standard` one stays at 400. On 200,000 random sites of 3 to 10 viewers, cuts that did this fell from 1,084 to 221. None of
+the five runs on 574427c met it.
 
 The fixes for 2 and 4 narrowed a promise: a request that the viewer has itself superseded may be answered differently by a
 new agent, which keeps no trace of viewers that have left. The check excuses only that case, and prints its count. It
@@ -63,6 +70,10 @@ was wrong. And it asked for request ids that always rise, although site time fal
 - It wanted `pending` from a cut-off site even for the slower of two copies, which a newer declaration had rightly superseded.
 - One cut took 4.1 s. One copy had gone to the isolated leader, and the other down a connection to a controller that had since
   restarted. The tool now dials again at once. Any client that sends two copies must retry the one that fails.
+- It took a group as opened for a rise, although its top priority had come down into it. A `critical` viewer's channel change closed a
+  2,500 kbit/s group elsewhere. A `premium` viewer there, too late with its reports to move up, landed in a new one of 1,000, and two
+  viewers at 400 rode along. Without that group it would have fallen to 400. Such a group is now excused, unless someone in it
+  outranks all who came down.
 
 ## Runs
 
@@ -81,6 +92,19 @@ showed fault 5. Seed 102 passed once its record was judged without the mistake a
 | 347,421 | moves that the viewer had to hear of within 5 s |
 
 An ambushed cut reached the forwarder in 19 ms at the median, and 74 ms at worst.
+
+Seeds 108, 109 and 111 passed shortly before af7d87a, and seed 110 showed fault 6. These then ran on 574427c, one at a time on 8 cores,
+in 195 to 239 s. Each had 52 ambushes among its controllers' faults.
+
+| Seed | Faults of controllers, agents, forwarders | Cases judged | Violations | Retries under the stated limit |
+|---|---|---|---|---|
+| 110 | 70, 10, 8 | 479,160 | 1 of `priority` as first judged: the tool's mistake about a group that is open anyway. 0 when the same record was judged without it | 9 |
+| 201 | 69, 10, 8 | 447,447 | 0 | 2 |
+| 202 | 70, 10, 9 | 492,766 | 0 | 1 |
+| 203 | 69, 10, 9 | 507,693 | 0 | 1 |
+| 204 | 68, 11, 9 | 471,290 | 0 | 1 |
+
+Seeds 201 to 204 passed before that mistake was mended. A run is no exact replay, so seed 110 says little about fault 6's fix.
 
 The build's run has 25 s of faults, 2 of them ambushes. On two cores it took 73 s, and 77 s beside it without the ambushes; on a
 busier machine, 103 s. It plays only the first few cards of each deck, so it can miss faults like those above: run the whole tool

@@ -221,6 +221,20 @@ class ChecksTest(unittest.TestCase):
         self.assertFalse(complaints(never_dropped.retries_get_the_same_answer, *refused, left))
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused, left, *known))
 
+    def test_a_rise_may_ride_a_group_only_if_its_top_priority_came_down_into_it(self):
+        def rise_beside_fall(rising, falling):
+            high_up = [LATECOMER, 6, LOW, 5000, [], falling, RECOVERY]
+            moves = [[LOW, 7, LOW, 1000, [], rising, RECOVERY], [LATECOMER, 7, LOW, 1000, [], falling, BUDGET]]
+            return complaints(
+                priority.freed_room_goes_to_higher_ones_first,
+                change("low resumes", rows=[row(LOW, 6, 400, RECOVERY), high_up]),
+                change("high raised", rows=moves),
+                drop("low raised"),
+            )
+
+        self.assertFalse(rise_beside_fall(rising=4, falling=3))
+        self.assertTrue(rise_beside_fall(rising=3, falling=4))
+
     def test_a_whole_run_needs_a_fault_that_met_its_cut(self):
         whole, thin = add(event("run", 0, whole=True)), "too thin: no leaders deposed by a brief pause"
         self.assertNotIn(thin, judge(doctored(whole)).problems)

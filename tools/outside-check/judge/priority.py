@@ -84,9 +84,14 @@ def parked_last_and_lowest_first(e):
 
 
 def freed_room_goes_to_higher_ones_first(e):
-    """When a record raises viewers into groups of lower priorities only, their rise is of no use to a higher one."""
-    raised = collections.defaultdict(list)
+    """When a record raises viewers into groups of lower priorities only, their rise is of no use to a higher one.
+
+    A group whose top priority came down into it is open anyway: without it, that viewer would have fallen further.
+    """
+    raised, fallen = collections.defaultdict(list), collections.defaultdict(set)
     for state, _, old, new in e.moves():
+        if new.kbps < old.kbps:
+            fallen[state.site, state.version].add((new.channel, new.kbps, new.priority))
         if new.kbps > max(old.kbps, LOWEST) and state.one_record and state.site not in network.SWINGING_SITES:
             raised[state.site, state.version].append((state, new))
     for rises in raised.values():
@@ -96,6 +101,7 @@ def freed_room_goes_to_higher_ones_first(e):
         opened = {new[1:3] for _, new in rises} - before
         if not opened:
             continue
+        opened = {group for group in opened if (*group, tops[group]) not in fallen[state.site, state.version]}
         passed_over = []
         for viewer, h in state.table.items():
             goal = network.GOAL_KBPS[e.people[viewer]["device"]]
