@@ -38,7 +38,7 @@ final class MenuSearch {
 
     Menu menuOf(Roster roster) {
         tabulate(roster);
-        int candidates = candidates(roster.ladder.size());
+        int candidates = candidates(roster.ladder.size()) & ~roster.barred();
         pinned = roster.pinned();
         size = 0;
         bar = NO_BAR;

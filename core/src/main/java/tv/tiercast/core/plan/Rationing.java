@@ -122,7 +122,6 @@ final class Rationing {
         long roomKbps = budgetKbps;
         List<Standing> wasteful = new ArrayList<>();
         for (int c = 0; c < menus.length; c++) {
-            items[c] = items[c] < limits[c] ? standings[c].withoutRises(items[c]) : items[c];
             roomKbps -= menus[c].kbps(items[c]);
             if (items[c] != limits[c] || standings[c].isBeatenBy(items[c], Levels.LAST)) {
                 sheet.carry(standings[c], items[c]);

@@ -123,7 +123,9 @@ final class Refit {
             // Amends would buy the best that the budget allows, ahead of higher priorities that are waiting.
             sheet.reopenForLowered(budgetKbps);
         }
-        rationing.makeAmends();
+        do {
+            rationing.makeAmends();
+        } while (EarlyRises.takeBack(sheet));
         if (damper.isBetweenWaves()) {
             SecondWave.holdBack(sheet, damper.capKbps(Levels.shortfall(0)));
         }

@@ -12,6 +12,7 @@ final class Roster {
 
     private final Precedents precedents;
     private int unpinned;
+    private int barred;
 
     Roster(Precedents precedents, Ladder ladder, List<Seat> seats) {
         this.precedents = precedents;
@@ -40,7 +41,7 @@ final class Roster {
     }
 
     Menu menu(MenuSearch search) {
-        return unpinned == 0 ? precedents.menu(this, search) : search.menuOf(this);
+        return (unpinned | barred) == 0 ? precedents.menu(this, search) : search.menuOf(this);
     }
 
     /** The tiers that unmeasured viewers hold. */
@@ -73,6 +74,15 @@ final class Roster {
     void unpin(int tiers) {
         unpinned |= tiers;
         seats.forEach(seat -> seat.unpinned |= (seat.demand().pinned & tiers) != 0);
+    }
+
+    /** The tiers that are left off its menus. */
+    int barred() {
+        return barred;
+    }
+
+    void bar(int tiers) {
+        barred |= tiers;
     }
 
     /** The tiers that lowered seats hold. */

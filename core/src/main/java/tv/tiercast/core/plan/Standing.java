@@ -63,28 +63,6 @@ final class Standing {
         return menu.stripped(level < cheaperServesBefore ? asGood - 1 : asGood, level);
     }
 
-    /**
-     * For an item that is worse than the open tiers at some level: the best that is no dearer, and spends nothing on making a
-     * later level better off than it is now. That uplink must be offered to the earlier levels first.
-     */
-    int withoutRises(int item) {
-        int lowered = firstDifference(item);
-        if (lowered <= Levels.LAST_PARKING || (menu.tiers(item) & ~openTiers) == 0) {
-            return item;
-        }
-        int best = item;
-        for (int level = lowered + 1; level < Levels.COUNT; level++) {
-            int enough = menu.stripped(best, level - 1);
-            while (enough < best && menu.penalty(enough, level) > penalty(level)) {
-                enough++;
-            }
-            while (menu.penalty(best, level) < menu.penalty(enough, level)) {
-                best--;
-            }
-        }
-        return best;
-    }
-
     int keptKbps(int level) {
         return menu.kbps(kept(level));
     }

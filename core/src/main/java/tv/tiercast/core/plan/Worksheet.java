@@ -73,6 +73,13 @@ final class Worksheet {
         arrange(roster(standing.channel), standing, standing.menu.tiers(item));
     }
 
+    /** Has a channel carry these tiers, and takes another off its menu for the rest of the record. */
+    void carryInstead(Roster roster, int tiers, int barredTier) {
+        draft.arrange(roster, tiers);
+        roster.bar(barredTier);
+        surveyAnew(roster);
+    }
+
     /** In the channels looked into, keeps within max_groups and moves everyone to its best open group. */
     void tidy() {
         for (Roster roster : rosters.values()) {

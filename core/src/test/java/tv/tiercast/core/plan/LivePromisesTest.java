@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -35,20 +36,41 @@ class LivePromisesTest {
         return LongStream.range(0, Long.getLong("seeds", 60));
     }
 
-    @Test
-    void whatACutLeavesOverRaisesNoLowerPriorityPastAHigherOne() {
+    /** A basic viewer that is lowered with the premium one must not hide the other's rise. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatACutLeavesOverRaisesNoLowerPriorityPastAHigherOne(boolean anotherBasicIsLowered) {
         TestSite site = new TestSite(Lineup.of(BuiltIn.network(4)), 100_000);
         int weak = LinkState.of(800, 0);
         site.submit(List.of(
                 site.request(1, 1, "tv", Priority.PREMIUM, LinkState.of(18_000, 0)),
                 site.request(2, 1, "phone", Priority.BASIC, weak),
                 site.request(3, 2, "phone", Priority.STANDARD, weak)));
+        if (anotherBasicIsLowered) {
+            site.submit(List.of(site.request(4, 1, "tv", Priority.BASIC, LinkState.of(18_000, 0))));
+        }
         site.budget(5_400);
         assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(4_500, 400, 400);
 
         site.budget(4_500);
 
         assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(2_500, 400, 400);
+    }
+
+    @Test
+    void theUplinkOfARiseThatIsTakenBackSparesSomeoneALowering() {
+        TestSite site = new TestSite(Lineup.of(BuiltIn.network(4)), 100_000);
+        site.submit(List.of(
+                site.request(1, 1, "tv", Priority.CRITICAL, LinkState.of(18_000, 0)),
+                site.request(2, 1, "phone", Priority.PREMIUM, LinkState.of(400, 0)),
+                site.request(3, 2, "tv", Priority.STANDARD, LinkState.of(1_500, 0))));
+        site.budget(6_400);
+        site.report(2, LinkState.of(800, 0));
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(4_500, 400, 1_500);
+
+        site.budget(4_400);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(2_500, 400, 1_500);
     }
 
     @ParameterizedTest
