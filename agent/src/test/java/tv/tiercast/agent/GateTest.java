@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.simulator.SimNetwork;
 
 class GateTest {
@@ -94,6 +95,25 @@ class GateTest {
         rig.run(100);
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 1_500);
         assertThat(viewer.assignment.getKbps()).isEqualTo(1_500);
+    }
+
+    @Test
+    void aHeldMoveThatExpiresLetsNoEarlierOneThroughWhileTheSiteIsCutOff() {
+        rig.setCapacity(3_000);
+        rig.run(10);
+        int from = rig.controllers.log.size();
+        rig.controllers.withholding = true;
+        rig.controllers.commit(rig.controllers.moveOf(1, 1_500));
+        rig.controllers.move(1, 4_500, 0);
+        rig.controllers.withholding = false;
+        rig.controllers.toOwner(ToSite.newBuilder().addAllRecords(rig.controllers.log.subList(from, from + 2)));
+        rig.run(100);
+        SimNetwork.Partition cut = rig.cutOff();
+        rig.run(6_000);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+
+        cut.heal();
+        rig.await("the earlier move", 3_000, () -> rig.ratesHeld.get(1L).contains(1_500));
     }
 
     @Test

@@ -42,6 +42,8 @@ public final class Installer {
         void onInstalled(List<SiteRecord> records, boolean whole);
     }
 
+    private record Versions(long after, long through) {}
+
     private final int site;
     private final Backlog backlog;
     private final Gate gate;
@@ -52,6 +54,7 @@ public final class Installer {
     private int tablesAwaited;
     private long retryAtMs = NEVER;
     private long sentVersion;
+    private Versions heldBack = new Versions(0, 0);
 
     public Installer(int site, Backlog backlog, Gate gate, Forwarder forwarder, Listener listener) {
         this.site = site;
@@ -154,7 +157,7 @@ public final class Installer {
      * @param epoch ours; 0 if we do not own the site
      * @param note what the next agent should find
      */
-    public void advance(long epoch, ByteString note, long capacityKbps, long nowMs) {
+    public void advance(long epoch, ByteString note, long capacityKbps, boolean cutOff, long nowMs) {
         backlog.fold(sentVersion);
         if (nowMs >= retryAtMs) {
             readTable(epoch);
@@ -166,9 +169,18 @@ public final class Installer {
             send(Install.newBuilder().setEpoch(epoch).setNote(note));
             savedNote = note;
         }
-        List<Step> release =
-                backlog.version() > sentVersion ? gate.release(sentVersion, nowMs, capacityKbps) : List.of();
-        if (!release.isEmpty()) {
+        if (backlog.version() <= sentVersion) {
+            return;
+        }
+        Versions waiting = new Versions(sentVersion, backlog.version());
+        // A cut-off site's table stands still, whatever becomes of the link or of the held steps' dates.
+        if (cutOff && waiting.equals(heldBack)) {
+            return;
+        }
+        List<Step> release = gate.release(sentVersion, nowMs, capacityKbps);
+        if (release.isEmpty()) {
+            heldBack = waiting;
+        } else {
             send(installOf(release).setEpoch(epoch));
             sentVersion = release.get(release.size() - 1).version;
         }

@@ -46,7 +46,6 @@ public final class Site implements Standing {
     private boolean turnCame;
     private boolean caughtUp;
     private boolean awake;
-    private long gateKbps = Long.MAX_VALUE;
     private long surveyAtMs;
     private long attachedMs;
     private int attaches;
@@ -128,9 +127,7 @@ public final class Site implements Standing {
     public void advance(long nowMs) {
         Shard shard = shard();
         boolean forwarderDown = lane.forwarder().down(nowMs);
-        // A cut-off site's table stands still, so a link that recovers meanwhile lets no held record through.
-        gateKbps = shard.cutOff(nowMs) ? Math.min(gateKbps, digests.capacityKbps()) : digests.capacityKbps();
-        installer.advance(claim.epoch(), keyring.note(), gateKbps, nowMs);
+        installer.advance(claim.epoch(), keyring.note(), digests.capacityKbps(), shard.cutOff(nowMs), nowMs);
         if (!caughtUp && claim.owned() && backlog.installed().owner().getEpoch() == claim.epoch()) {
             caughtUp = true;
             audience.onCaughtUp(backlog.installed());
