@@ -53,15 +53,32 @@ class RandomFaultsTest {
             cluster.machines.forEach(machine -> machine.setSendDelay(Duration.ZERO, Duration.ZERO));
             heal(cluster);
             cluster.run(2_400);
-            List<ClusterStatus.Shard> before = unfinished(cluster);
+            List<ClusterStatus.Shard> before = cluster.node(0).cluster.status().shards();
+            boolean wasWhole = unfinished(cluster).isEmpty();
             cluster.run(100);
-            if (!unfinished(cluster).isEmpty()) {
+            List<ClusterStatus.Shard> excused = unfinished(cluster);
+            if (!excused.isEmpty()) {
                 // Only a shard that is being handed back at this very moment is excused.
-                assertThat(before).isEmpty();
+                assertThat(wasWhole).isTrue();
                 cluster.run(100);
                 assertThat(unfinished(cluster)).isEmpty();
+                List<ClusterStatus.Shard> after =
+                        cluster.node(0).cluster.status().shards();
+                excused.forEach(shard -> assertHandedOver(find(before, shard.shard()), find(after, shard.shard())));
             }
         }
+    }
+
+    private static void assertHandedOver(ClusterStatus.Shard before, ClusterStatus.Shard after) {
+        assertThat(after.leader()).isNotEqualTo(before.leader());
+        assertThat(after.term()).isEqualTo(before.term() + 1);
+    }
+
+    private static ClusterStatus.Shard find(List<ClusterStatus.Shard> shards, int number) {
+        return shards.stream()
+                .filter(shard -> shard.shard() == number)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static List<ClusterStatus.Shard> unfinished(TestCluster cluster) {
