@@ -35,7 +35,9 @@ second try with measurements gives the better plan.
 - A record over the link's capacity needs no mend: the reading is already on its way to the leader, and the refit follows.
   We first checked the load after every record, which is quadratic in a backlog; it is now checked once for the run.
 - A link that recovered during a cut-off let such a record through, and the table moved when `cut_off` says that it stands still
-  (simulation seed 10252, one of 40,000). While cut off, the gate now keeps the lowest reading (`574427c`).
+  (simulation seed 10252, one of 40,000). The first fix kept the lowest reading (`574427c`). An independent review then found a second way: when the
+  last held record expired, those before it were judged without it, and passed. So the rule is now about the effect and not its causes:
+  what was held back is not judged again until the site is in touch.
 
 `GateTest` has a case for each of these. `FaultMixTest` commits moves that have already expired, among random faults, and
 checks that none is ever delivered.

@@ -50,4 +50,6 @@ The twelve seeds in the ordinary build would probably miss the last two, so the 
 seeds after any change here.
 
 One failure in 8,000 seeds was the test's. It required two survivors to be serving at one chosen instant, and in seed 3790 that instant fell inside a
-planned hand-back. Such a shard must now be whole 100 ms before and 100 ms after (`50b7757`).
+planned hand-back. My replacement (`50b7757`) excused any shard that was whole 100 ms before and after. An independent review showed that to be weaker:
+with a planted leader that resigns every 300 ms, the old test failed in 11 of 60 seeds and mine in none. The shard must now also have changed
+leader in exactly one term, which catches the same 11.

@@ -63,5 +63,21 @@ was never diagnosed, because its history was deleted.
 
 - **Two waves due at once.** When one recovery's late wave and the next one's early wave fell due together, the early one ran second and put
   the rest off for 3 s. Meanwhile routine work raised basic viewers past standard ones. The late wave now runs last (`70bff21`).
-- **What a fit leaves over.** A channel lowered for a standard viewer could move to a cheaper set of tiers that opened a better group for a
-  basic one, while a standard viewer elsewhere waited for that uplink. A fit now spends nothing on such a rise, and the next review offers it in order (`af7d87a`).
+- **What a fit leaves over.** A channel lowered for a premium viewer could move to a cheaper set of tiers that opened a better group for a
+  basic one, while a standard viewer elsewhere waited for that uplink.
+
+The second took four tries. An independent review fuzzed 200,000 sites of 3 to 10 viewers, where one viewer's move is not hidden by the crowd:
+2.2 million records of cuts, rises and channel changes.
+
+| Rule | Records that pass over a higher priority | That lower someone needlessly |
+|---|---|---|
+| None | 1,084 cuts, and some others | 0 |
+| A fit takes no set that improves a later priority's summed shortfall (`af7d87a`) | 221 cuts, and 20 others | 0 |
+| Offer that uplink to the earlier priorities, as a review would | 1,605 | 0 |
+| Close the groups that only raise lower priorities, viewer by viewer | 3 | 92 |
+| The same, then make amends again with those tiers off the menu (kept) | 3 | 0 |
+
+A sum hides a rise behind another viewer's fall. Offering failed because a review keeps everything for the first priority that is short, even
+when its next step does not fit, so the one in between still got nothing. Closing alone freed uplink that someone just lowered had a right to.
+The examples that we read of the last three are between two waves, where the budget covers everyone: a channel goes to its final plan at
+once, as described above, and the others follow within 3 s.
