@@ -28,6 +28,7 @@ public final class Wire {
         Channel server = new ServerBootstrap()
                 .group(loop.netty())
                 .channel(Transport.serverChannel())
+                .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
@@ -58,6 +59,7 @@ public final class Wire {
                 .group(caller.eventLoop())
                 .channel(Transport.socketChannel())
                 .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(target);

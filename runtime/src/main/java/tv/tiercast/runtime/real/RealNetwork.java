@@ -46,6 +46,7 @@ final class RealNetwork implements Network {
                 .group(acceptLoop.get().netty())
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .handler(new Acceptor(channel -> {
                     RealLoop loop = (RealLoop) loops.get();
                     String from = String.valueOf(channel.remoteAddress());
@@ -86,6 +87,7 @@ final class RealNetwork implements Network {
                 .group(loop.netty())
                 .channel(Transport.socketChannel())
                 .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(new ChannelInitializer<>() {
                     @Override

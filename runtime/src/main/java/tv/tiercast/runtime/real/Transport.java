@@ -18,6 +18,12 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 public final class Transport {
     static final boolean EPOLL = Epoll.isAvailable();
 
+    /**
+     * A link is nearly idle until a storm, so the kernel would never grow its window. A burst would then take several round
+     * trips, and with a large MTU a segment that outgrew the window would wait 200 ms for a probe.
+     */
+    public static final int LINK_RECEIVE_BYTES = 1 << 20;
+
     private Transport() {}
 
     public static IoHandlerFactory ioHandlers() {
