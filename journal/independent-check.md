@@ -38,7 +38,7 @@ The first full run showed faults 1 to 3. Fault 4 showed once fault 2 was fixed, 
 | 3 | `priority` | While a recovery was held, a channel change or a new link state raised lower priorities, and higher ones waited. In one case 9 critical and 18 premium viewers waited 3 s more with 557 Mbit/s free. | 1 of 352 records that opened a group for a rise | Fixed in d5c8a7a. See the note below. |
 | 4 | A retry gets the same answer | A leave that an earlier agent had refused was answered `ADMITTED`, though the viewer had joined since and kept watching. | 1 of 9,375 retries | Fixed in 4b20634, but for a viewer that is not watching, which the manual states. |
 | 5 | `priority` | A budget rose twice, 3 s apart, so the first rise's late wave and the second's early wave fell due in one planning. The early wave held the late one back for 3 s more, although the site no longer counted as short. Channel changes and new link states then raised `basic` viewers while 12 to 15 `standard` ones waited, with about 400 Mbit/s free. | 3 records, in one of seven whole runs | The late wave is now handled after the early one. `UplinkDampingTest` has the lost wave, for rises 2.9 to 3.3 s apart. |
-| 6 | `priority` | When a fit lowered a channel, the uplink left over opened a group there for a `basic` viewer, while a `standard` one on another channel waited for as little. | Seed 110 | Narrowed by af7d87a, but still there at 574427c. See the note below. |
+| 6 | `priority` | When a fit lowered a channel, the uplink left over opened a group there for a `basic` viewer, while a `standard` one on another channel waited for as little. | Seed 110 | Fixed in 4836f5a. See the note below. |
 
 Faults 1 and 2 were first hit by chance. The tool now repeats old requests just when their times look right on a new
 clock. On the unfixed build that raised the counts to 11 and 23 stale moves up, and 25 and 17 changed answers, in two runs.
@@ -46,11 +46,15 @@ clock. On the unfixed build that raised the counts to 11 and 23 stale moves up, 
 Fault 3's fix is for the channel change. The rise on a new link state was seen in one run, together with fault 1, and in
 none of the 13 full runs after that was fixed. It has no fix of its own.
 
-Fault 6's fix compares a priority's summed shortfall on the channel. If the same fit lowers another viewer of that priority, the sum
-is no better than before, and the rise stays. Add a `basic` television to channel 1 in
-`LivePromisesTest.whatACutLeavesOverRaisesNoLowerPriorityPastAHigherOne`, and the cut again raises the `basic` phone to 800 kbit/s
-while the `standard` one stays at 400. On 200,000 random sites of 3 to 10 viewers, cuts that did this fell from 1,084 to 221. None of
-the five runs on 574427c met it.
+Fault 6 took [four tries](uplink-damping.md#two-more-ways-to-raise-the-wrong-viewer). The check meets it too seldom to show that it is gone,
+so the evidence is from random sites of 3 to 10 viewers. With the fix, no cut passed over a higher priority in 920,000 such sites, of which
+720,000 also had unmeasured viewers, changing links and joins. At 574427c, 597 cuts did so in those 720,000. A few other records still do, mostly during a recovery.
+
+Those sites showed a fault that the check cannot reach, because its four tiers never exceed `max_groups`. It is in 574427c and 70feab2 alike.
+Where a channel's best set of tiers would move an unmeasured viewer, `MenuSearch.protectUnmeasured` leaves better sets off the menu, even the
+cheap ones that a cut needs. Let four unmeasured `basic` televisions hold 800 to 4,500 kbit/s, and a `standard` one's link fall to 400. A cut to
+700 then parks all five for half a second, although the lowest tier fits. With a `critical` viewer at 1,500 on another channel, a cut to 2,000 lowers
+that one for 4 s, although 1,900 would do.
 
 The fixes for 2 and 4 narrowed a promise: a request that the viewer has itself superseded may be answered differently by a
 new agent, which keeps no trace of viewers that have left. The check excuses only that case, and prints its count. It
@@ -105,6 +109,18 @@ in 195 to 239 s. Each had 52 ambushes among its controllers' faults.
 | 204 | 68, 11, 9 | 471,290 | 0 | 1 |
 
 Seeds 201 to 204 passed before that mistake was mended. A run is no exact replay, so seed 110 says little about fault 6's fix.
+
+These ran on 70feab2, one at a time on 8 cores, in 200 to 216 s, again with 52 ambushes each.
+
+| Seed | Faults of controllers, agents, forwarders | Cases judged | Violations | Retries under the stated limit |
+|---|---|---|---|---|
+| 301 | 68, 10, 9 | 473,477 | 0 | 3 |
+| 302 | 70, 10, 8 | 431,283 | 0 | 7 |
+| 303 | 70, 10, 8 | 498,699 | 0 | 3 |
+| 304 | 70, 11, 8 | 488,661 | 0 | 3 |
+| 305 | 68, 10, 9 | 470,507 | 0 | 1 |
+
+They also pass without the excuse for a group that is open anyway. It could apply to at most 123 of the 19,667 groups that rises opened in them.
 
 The build's run has 25 s of faults, 2 of them ambushes. On two cores it took 73 s, and 77 s beside it without the ambushes; on a
 busier machine, 103 s. It plays only the first few cards of each deck, so it can miss faults like those above: run the whole tool
