@@ -16,3 +16,16 @@ The design settles the large conflicts. These came up in the planner.
 | A record expires on its way, with admissions in it. | Moves are planned again; admissions stand, and are placed afresh. | They are durable already, and `never_dropped` covers them. |
 | A watched channel is withdrawn. | Its viewers are parked, with reason `CATALOG`. | A session ends only by leaving or expiry. |
 | A viewer joins with no measurement. | It gets its goal. | It may not be treated as having no bandwidth, and being placed is not being moved up. |
+
+## Protecting the unmeasured hid the sets that a cut needs
+
+To keep an unmeasured viewer's group against a higher priority, the menu's best item must be the best set that has that group. The first version
+simply left off every better set. But a *cheap* set can be better too: the lowest tier alone, where a weak link had been sharing a higher group. With it
+gone, a cut parked a whole channel although its lowest tier fitted, or lowered a critical viewer elsewhere. An [independent review](independent-check.md)
+found it by fuzzing small sites; it needs a channel at `max_groups` and unmeasured viewers in a cut, which 40,000 simulated seeds never combined.
+
+| 640,000 random sites of 3 to 10 viewers | Records that parked needlessly | That lowered needlessly for budget |
+|---|---|---|
+| Leave the better sets off | 473 | 44 |
+| Keep them, but count them as just worse than the best protected set | 0 | 2 |
+| The same, keeping their order among themselves (kept) | 0 | 0 |

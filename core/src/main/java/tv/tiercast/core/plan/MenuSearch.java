@@ -3,6 +3,7 @@ package tv.tiercast.core.plan;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * Builds channels' {@link Menu}s by trying sets of tiers from the top down. A lower tier joins a set only if it helps
@@ -10,7 +11,10 @@ import java.util.Arrays;
  */
 final class MenuSearch {
     private static final int LEVELS = Levels.COUNT;
+    private static final long TRACE_DIVISOR = 10_000;
     private static final long[] NO_BAR = {};
+    private static final long[] ONLY_PINNED =
+            LongStream.generate(() -> Long.MAX_VALUE).limit(LEVELS).toArray();
 
     private final long[] vector = new long[LEVELS];
 
@@ -33,7 +37,7 @@ final class MenuSearch {
     /** The least cost so far of a set that parks nobody. */
     private int floorKbps;
 
-    /** A set without all the {@link #pinned} tiers counts only if it is worse than this. */
+    /** A set without all the {@link #pinned} tiers must count as worse than this. */
     private long[] bar = NO_BAR;
 
     Menu menuOf(Roster roster) {
@@ -53,8 +57,7 @@ final class MenuSearch {
     private void protectUnmeasured(Roster roster, int candidates) {
         long[] best = lastPenalty();
         size = 0;
-        bar = new long[LEVELS];
-        Arrays.fill(bar, Long.MAX_VALUE);
+        bar = ONLY_PINNED;
         searchAll(roster, candidates);
         boolean parksNoMore = size > 0 && Levels.firstDifference(lastPenalty(), 0, best, 0) > Levels.LAST_PARKING;
         bar = parksNoMore ? lastPenalty() : NO_BAR;
@@ -148,9 +151,30 @@ final class MenuSearch {
                 vector[levelOfKind[kind]] += table[row + kind];
             }
         }
-        if (bar.length == 0 || (set & pinned) == pinned || Levels.compare(vector, 0, bar, 0) > 0) {
-            insert(set, setKbps);
-            floorKbps = parks ? floorKbps : Math.min(floorKbps, setKbps);
+        if ((set & pinned) != pinned && bar.length > 0 && Levels.compare(vector, 0, bar, 0) <= 0) {
+            if (bar == ONLY_PINNED) {
+                return;
+            }
+            sinkBelowBar(census, set);
+        }
+        insert(set, setKbps);
+        floorKbps = parks ? floorKbps : Math.min(floorKbps, setKbps);
+    }
+
+    /**
+     * The set gets no credit for what moving unmeasured viewers gains, but stays on offer for a cut that needs it. From their
+     * level on, a trace of its own penalty keeps such sets in order among themselves.
+     */
+    private void sinkBelowBar(Census census, int set) {
+        int firstMoved = LEVELS;
+        for (int kind = 0; kind < kinds; kind++) {
+            if ((census.demand(kind).pinned & pinned & ~set) != 0) {
+                firstMoved = Math.min(firstMoved, levelOfKind[kind]);
+            }
+        }
+        for (int level = 0; level < LEVELS; level++) {
+            long trace = level < firstMoved ? 0 : 1 + Math.min(vector[level], bar[level]) / TRACE_DIVISOR;
+            vector[level] = Math.max(vector[level], bar[level]) + trace;
         }
     }
 

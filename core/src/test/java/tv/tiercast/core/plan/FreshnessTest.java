@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
@@ -74,17 +79,35 @@ class FreshnessTest {
 
     @Test
     void unmeasuredViewersKeepTheirGroupsWhenAWeakLinkWantsAnother() {
-        int[] ceilings = {4500, 2500, 1500, 800};
-        for (int i = 0; i < ceilings.length; i++) {
-            site.submit(List.of(site.request(i + 1, 1, "tv", STANDARD, LinkState.of(ceilings[i], 0))));
-            site.report(i + 1, LinkState.NONE);
-        }
+        fillAChannelWithUnmeasured(STANDARD);
 
         SiteRecord record = site.submit(List.of(site.request(9, 1, "tv", STANDARD, LinkState.of(400, 0))));
 
         assertThat(record.getChangesList())
                 .extracting(Change::getViewer, Change::getKbps)
                 .containsExactly(tuple(9L, 800));
+    }
+
+    /** The lowest tier alone would serve the weak link better, which must not keep it off the menu. */
+    @ParameterizedTest
+    @CsvSource({"800, 400", "1900, 1500"})
+    void aCutStillLowersUnmeasuredViewersBeforeParkingOrLoweringOthers(long budgetKbps, int criticalKbps) {
+        fillAChannelWithUnmeasured(Priority.BASIC);
+        site.submit(List.of(site.request(5, 1, "tv", STANDARD, LinkState.of(400, 0))));
+        site.submit(List.of(site.request(6, 2, "tv", Priority.CRITICAL, LinkState.of(1500, 0))));
+
+        site.commit(Work.of(Budgets.of(budgetKbps)));
+
+        assertThat(LongStream.rangeClosed(1, 5).mapToObj(site::kbps)).containsOnly(400);
+        assertThat(site.kbps(6)).isEqualTo(criticalKbps);
+    }
+
+    private void fillAChannelWithUnmeasured(Priority priority) {
+        int[] ceilings = {4500, 2500, 1500, 800};
+        for (int i = 0; i < ceilings.length; i++) {
+            site.submit(List.of(site.request(i + 1, 1, "tv", priority, LinkState.of(ceilings[i], 0))));
+            site.report(i + 1, LinkState.NONE);
+        }
     }
 
     @Test
