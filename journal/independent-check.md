@@ -50,11 +50,23 @@ Fault 6 took [four tries](uplink-damping.md#two-more-ways-to-raise-the-wrong-vie
 so the evidence is from random sites of 3 to 10 viewers. With the fix, no cut passed over a higher priority in 920,000 such sites, of which
 720,000 also had unmeasured viewers, changing links and joins. At 574427c, 597 cuts did so in those 720,000. A few other records still do, mostly during a recovery.
 
-Those sites showed a fault that the check cannot reach, because its four tiers never exceed `max_groups`. It is in 574427c and 70feab2 alike.
-Where a channel's best set of tiers would move an unmeasured viewer, `MenuSearch.protectUnmeasured` leaves better sets off the menu, even the
-cheap ones that a cut needs. Let four unmeasured `basic` televisions hold 800 to 4,500 kbit/s, and a `standard` one's link fall to 400. A cut to
-700 then parks all five for half a second, although the lowest tier fits. With a `critical` viewer at 1,500 on another channel, a cut to 2,000 lowers
-that one for 4 s, although 1,900 would do.
+Those sites showed a fault that the check cannot reach, because its four tiers never exceed `max_groups`: protecting unmeasured viewers
+[hid the cheap sets that a cut needs](promise-conflicts.md#protecting-the-unmeasured-hid-the-sets-that-a-cut-needs). bc723b9 ends the needless parking, and nearly all the
+needless lowering. These counts are from 720,000 new sites of 5 to 13 viewers, most of them unmeasured and on one channel. None broke `budget` or `max_groups`.
+
+| | 70feab2 | bc723b9 |
+|---|---|---|
+| Records that parked although the lowest tiers fitted | 1,221 | 0 |
+| Viewers lowered for budget although their tier fitted | 460 | 6 |
+| Unmeasured viewers lowered although a set with all their groups fitted | 87 | 104 |
+
+The last two rows are open faults. Both examples are on the built-in ladder, and behave alike in both commits.
+
+- **`priority`.** A channel has `critical` televisions at 4,500 and 800 kbit/s, a `premium` one at 2,500, a `standard` phone at 1,500 and an unmeasured
+  `standard` tablet at 4,500. The first one's link falls to 400 as the budget is cut to 6,800. The phone is lowered to 800 for 5 s, although 5,200 would do.
+- **An unmeasured viewer loses its group to `max_groups`.** A channel has `critical` televisions at 400 and 800, a `premium` one at 1,500 and an unmeasured `basic`
+  one at 2,500. With a full budget of 9,700, a `critical` one at 4,500 changes to it. The unmeasured one falls to 1,500, although 8,200 would keep it; with 10,300 it is
+  kept. This was never seen in 210,000 sites with an ample budget. The fix's 17 further cases are all on random ladders.
 
 The fixes for 2 and 4 narrowed a promise: a request that the viewer has itself superseded may be answered differently by a
 new agent, which keeps no trace of viewers that have left. The check excuses only that case, and prints its count. It
@@ -121,6 +133,14 @@ These ran on 70feab2, one at a time on 8 cores, in 200 to 216 s, again with 52 a
 | 305 | 68, 10, 9 | 470,507 | 0 | 1 |
 
 They also pass without the excuse for a group that is open anyway. It could apply to at most 123 of the 19,667 groups that rises opened in them.
+
+These ran on bc723b9, one at a time on 8 cores, in 206 to 220 s, with 52 ambushes each.
+
+| Seed | Faults of controllers, agents, forwarders | Cases judged | Violations | Retries under the stated limit |
+|---|---|---|---|---|
+| 401 | 70, 12, 8 | 464,734 | 0 | 7 |
+| 402 | 71, 10, 8 | 474,022 | 0 | 6 |
+| 403 | 70, 10, 9 | 480,547 | 0 | 0 |
 
 The build's run has 25 s of faults, 2 of them ambushes. On two cores it took 73 s, and 77 s beside it without the ambushes; on a
 busier machine, 103 s. It plays only the first few cards of each deck, so it can miss faults like those above: run the whole tool
