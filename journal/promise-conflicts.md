@@ -29,3 +29,11 @@ found it by fuzzing small sites; it needs a channel at `max_groups` and unmeasur
 | Leave the better sets off | 473 | 44 |
 | Keep them, but count them as just worse than the best protected set | 0 | 2 |
 | The same, keeping their order among themselves (kept) | 0 | 0 |
+
+A second review, with most viewers unmeasured and on one channel, found 6 more needless lowerings in 600,000 sites. A cut had closed an unmeasured viewer's
+group, but the menu still kept a place for it, at the cost of a measured viewer of the same priority. Such a channel is now surveyed again without that group, and none are left.
+
+One case stays open. When the budget cannot afford a channel's best protected set, a cheaper protected set may fit and still lose to one that gives the
+unmeasured viewer's place under `max_groups` to its own priority or a higher one. That is 128 of 5.7 million lowerings of unmeasured viewers in those sites; the fix above added 38 of them.
+Always preferring the protected set would lower higher priorities under shortage where lowering a lower one makes room, which `priority` forbids. A
+narrower rule, that a place may not go to someone's *rise*, would remove some and was not built.

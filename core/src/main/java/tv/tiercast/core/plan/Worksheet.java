@@ -99,7 +99,7 @@ final class Worksheet {
             if (pinned != 0) {
                 Standing standing = Objects.requireNonNull(survey.get(roster.ladder.number()));
                 int closed = pinned & ~standing.openTiers;
-                if (closed != 0 && roster.lowersBefore(standing.shortLevel())) {
+                if (closed != 0 && roster.lowersThrough(standing.shortLevel())) {
                     roster.unpin(closed);
                     surveyAnew(roster);
                 }

@@ -102,6 +102,24 @@ class FreshnessTest {
         assertThat(site.kbps(6)).isEqualTo(criticalKbps);
     }
 
+    @Test
+    void aGroupThatACutClosesNoLongerCrowdsOutAViewerOfTheSamePriority() {
+        site.submit(List.of(
+                site.request(1, 1, "tv", Priority.CRITICAL, LinkState.of(4500, 0)),
+                site.request(2, 1, "tablet", STANDARD, LinkState.of(4500, 0)),
+                site.request(3, 1, "tv", Priority.CRITICAL, LinkState.of(800, 0)),
+                site.request(4, 1, "tv", Priority.PREMIUM, LinkState.of(2500, 0)),
+                site.request(5, 1, "phone", STANDARD, LinkState.of(1500, 0))));
+        site.report(2, LinkState.NONE);
+        site.run(1000);
+        site.report(1, LinkState.of(400, 0));
+        site.sendDigest();
+
+        site.budget(6800);
+
+        assertThat(LongStream.rangeClosed(1, 5).mapToObj(site::kbps)).containsExactly(400, 2500, 800, 2500, 1500);
+    }
+
     private void fillAChannelWithUnmeasured(Priority priority) {
         int[] ceilings = {4500, 2500, 1500, 800};
         for (int i = 0; i < ceilings.length; i++) {
