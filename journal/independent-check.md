@@ -60,13 +60,17 @@ needless lowering. These counts are from 720,000 new sites of 5 to 13 viewers, m
 | Viewers lowered for budget although their tier fitted | 460 | 6 |
 | Unmeasured viewers lowered although a set with all their groups fitted | 87 | 104 |
 
-The last two rows are open faults. Both examples are on the built-in ladder, and behave alike in both commits.
+8f90049 fixes the second row. In 2 million further sites it lowered no measured viewer for budget whose tier fitted; bc723b9 lowered 5 in the first 400,000.
+Two faults are open. Both examples are on the built-in ladder.
 
-- **`priority`.** A channel has `critical` televisions at 4,500 and 800 kbit/s, a `premium` one at 2,500, a `standard` phone at 1,500 and an unmeasured
-  `standard` tablet at 4,500. The first one's link falls to 400 as the budget is cut to 6,800. The phone is lowered to 800 for 5 s, although 5,200 would do.
-- **An unmeasured viewer loses its group to `max_groups`.** A channel has `critical` televisions at 400 and 800, a `premium` one at 1,500 and an unmeasured `basic`
-  one at 2,500. With a full budget of 9,700, a `critical` one at 4,500 changes to it. The unmeasured one falls to 1,500, although 8,200 would keep it; with 10,300 it is
-  kept. This was never seen in 210,000 sites with an ample budget. The fix's 17 further cases are all on random ladders.
+- **The third row**, [an unmeasured viewer that loses its group to `max_groups`](promise-conflicts.md#protecting-the-unmeasured-hid-the-sets-that-a-cut-needs).
+  It happened 375 times in those 2 million sites, and can happen although the best protected set fits. A channel has `critical` televisions at 400 and 800 kbit/s,
+  a `premium` one at 1,500 and an unmeasured `basic` one at 2,500. With a full budget of 9,700, a `critical` one at 4,500 changes to it. The unmeasured one falls to
+  1,500, although the set that a budget of 10,000 gets would keep it for 8,200.
+- **`priority`, new in 8f90049**, in one of those sites. Unmeasured viewers hold a channel's four groups: `basic` 400, `premium` 1,500 and 4,500, and a `critical` tablet 2,500.
+  A `critical` television is at 4,500, a `critical` tablet at 400 has room for 800, and an unmeasured `standard` viewer has 1,500 on another channel. The `premium` one at
+  4,500 reports 800 as the budget is cut from a load of 10,400 to 10,300. The unmeasured `critical` tablet falls to 1,500, below its goal, and stays there.
+  bc723b9 lowers the `premium` one at 1,500 instead, for 9,700.
 
 The fixes for 2 and 4 narrowed a promise: a request that the viewer has itself superseded may be answered differently by a
 new agent, which keeps no trace of viewers that have left. The check excuses only that case, and prints its count. It
@@ -141,6 +145,13 @@ These ran on bc723b9, one at a time on 8 cores, in 206 to 220 s, with 52 ambushe
 | 401 | 70, 12, 8 | 464,734 | 0 | 7 |
 | 402 | 71, 10, 8 | 474,022 | 0 | 6 |
 | 403 | 70, 10, 9 | 480,547 | 0 | 0 |
+
+These ran on 8f90049, one at a time on 8 cores, in 212 and 215 s, with 52 ambushes each.
+
+| Seed | Faults of controllers, agents, forwarders | Cases judged | Violations | Retries under the stated limit |
+|---|---|---|---|---|
+| 501 | 69, 11, 9 | 476,686 | 0 | 11 |
+| 502 | 69, 10, 8 | 491,548 | 0 | 1 |
 
 The build's run has 25 s of faults, 2 of them ambushes. On two cores it took 73 s, and 77 s beside it without the ambushes; on a
 busier machine, 103 s. It plays only the first few cards of each deck, so it can miss faults like those above: run the whole tool
