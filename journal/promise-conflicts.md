@@ -30,10 +30,19 @@ found it by fuzzing small sites; it needs a channel at `max_groups` and unmeasur
 | Keep them, but count them as just worse than the best protected set | 0 | 2 |
 | The same, keeping their order among themselves (kept) | 0 | 0 |
 
-A second review, with most viewers unmeasured and on one channel, found 6 more needless lowerings in 600,000 sites. A cut had closed an unmeasured viewer's
-group, but the menu still kept a place for it, at the cost of a measured viewer of the same priority. Such a channel is now surveyed again without that group, and none are left.
+Further reviews, with most viewers unmeasured and on one channel, found what followed from that. Once a cut has closed an unmeasured viewer's group, the menu
+should stop keeping a place for it. The question is when.
 
-One case stays open. When the budget cannot afford a channel's best protected set, a cheaper protected set may fit and still lose to one that gives the
-unmeasured viewer's place under `max_groups` to its own priority or a higher one. That is 128 of 5.7 million lowerings of unmeasured viewers in those sites; the fix above added 38 of them.
-Always preferring the protected set would lower higher priorities under shortage where lowering a lower one makes room, which `priority` forbids. A
-narrower rule, that a place may not go to someone's *rise*, would remove some and was not built.
+| The channel is surveyed again without that group | Needless lowerings for budget |
+|---|---|
+| Before amends, if a priority above the first short one was lowered (`bc723b9`) | 6 in 600,000 sites |
+| Before amends, also for a measured viewer of that priority (`8f90049`) | 1 in 2 million: a `critical` viewer's group was given up just before amends would have reopened it |
+| The same, but after amends | 1 in 3 million |
+| After amends, always (kept) | 0 in 3 million |
+
+I had twice made the condition finer, when the fault was the order. In the right order it needs no condition.
+
+One case stays open. While the budget binds, an unmeasured viewer's place under `max_groups` can go to its own priority or a higher one, although a set of
+tiers that kept its group would fit. That is 306 of 28 million lowerings of unmeasured viewers in those sites. It is not always forced, but always preferring
+the protected set would lower higher priorities under shortage where lowering a lower one makes room, which `priority` forbids. A narrower rule, that a place
+may not go to someone's *rise*, would remove some and was not built.

@@ -58,11 +58,12 @@ final class Rationing {
         boolean raised = true;
         for (int round = 0; raised && round < MAX_AMENDING_ROUNDS; round++) {
             raised = false;
-            sheet.freeClosedPins();
             List<List<Standing>> lowered = sheet.loweredByLevel(budgetKbps);
             for (int level = 0; level < Levels.COUNT && !raised; level++) {
                 raised = raise(level, lowered.get(level), budgetKbps - survey.keptKbps(level), 0, denied -> {});
             }
+            // Only once amends have had their chance to reopen those groups.
+            raised = raised || sheet.freeClosedPins();
             fit(false);
         }
     }

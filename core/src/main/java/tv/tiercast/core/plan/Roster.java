@@ -66,13 +66,6 @@ final class Roster {
         return last;
     }
 
-    /** Whether a seat of a level before this one, or a measured seat of this level, is now worse off. */
-    boolean lowersThrough(int level) {
-        return seats.stream()
-                .filter(this::isLowered)
-                .anyMatch(seat -> Levels.shortfall(seat.rank) < (seat.demand().pinned == 0 ? level + 1 : level));
-    }
-
     void unpin(int tiers) {
         unpinned |= tiers;
         seats.forEach(seat -> seat.unpinned |= (seat.demand().pinned & tiers) != 0);

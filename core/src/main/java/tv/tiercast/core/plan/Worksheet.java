@@ -92,19 +92,24 @@ final class Worksheet {
     /**
      * Someone may have been lowered to keep within max_groups, around an unmeasured viewer's group that the budget
      * has closed since. Such a channel is surveyed again without that group, so that amends can be made.
+     *
+     * @return whether there was one
      */
-    void freeClosedPins() {
+    boolean freeClosedPins() {
+        boolean freed = false;
         for (Roster roster : rosters.values()) {
             int pinned = roster.pinned();
             if (pinned != 0) {
                 Standing standing = Objects.requireNonNull(survey.get(roster.ladder.number()));
                 int closed = pinned & ~standing.openTiers;
-                if (closed != 0 && roster.lowersThrough(standing.shortLevel())) {
+                if (closed != 0) {
                     roster.unpin(closed);
                     surveyAnew(roster);
+                    freed = true;
                 }
             }
         }
+        return freed;
     }
 
     /** Gives those whom the draft lowers their own groups back, in the channels where that fits. */

@@ -120,6 +120,28 @@ class FreshnessTest {
         assertThat(LongStream.rangeClosed(1, 5).mapToObj(site::kbps)).containsExactly(400, 2500, 800, 2500, 1500);
     }
 
+    @Test
+    void anUnmeasuredViewersGroupIsGivenUpOnlyIfItCannotBeReopened() {
+        site.submit(List.of(
+                site.request(1, 1, "tv", Priority.CRITICAL, LinkState.of(4500, 0)),
+                site.request(2, 1, "tablet", Priority.CRITICAL, LinkState.of(2500, 0)),
+                site.request(3, 1, "tv", Priority.PREMIUM, LinkState.of(1500, 0)),
+                site.request(4, 1, "tablet", Priority.BASIC, LinkState.of(400, 0)),
+                site.request(5, 1, "tablet", Priority.CRITICAL, LinkState.of(400, 0)),
+                site.request(6, 1, "tv", Priority.PREMIUM, LinkState.of(4500, 0)),
+                site.request(7, 3, "tv", STANDARD, LinkState.of(1500, 0))));
+        LongStream.of(2, 3, 4, 6, 7).forEach(viewer -> site.report(viewer, LinkState.NONE));
+        site.run(1000);
+        site.report(5, LinkState.of(800, 0));
+        site.run(1000);
+        site.report(6, LinkState.of(800, 0));
+        site.sendDigest();
+
+        site.budget(10_300);
+
+        assertThat(site.kbps(2)).isEqualTo(2500);
+    }
+
     private void fillAChannelWithUnmeasured(Priority priority) {
         int[] ceilings = {4500, 2500, 1500, 800};
         for (int i = 0; i < ceilings.length; i++) {
