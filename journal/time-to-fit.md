@@ -77,6 +77,7 @@ stamped every hop of a cut on every machine, from the operator's call to the vie
 | The first declaration that a controller ever took ran in the interpreter | 15.7 ms | Drills go through that path too |
 | A restarted controller had its shards back after 3 s, and planned the next storm on cold code | That storm's p99 was 134 ms | [It waits until it is warm](controller-warm-up.md#a-controller-that-has-just-returned) |
 | Both survivors stood, and waited out the election | 100 ms, in one storm of 40 | [Settled at once](succession.md#a-split-vote) |
+| One link's sender waited for a window that its receiver never announced | 150 to 340 ms, in one kill of twelve | [A larger receive buffer](receive-window.md) |
 
 I had suspected the disks. A sync took 0.2 to 0.5 ms; a hop was slow because its loop was busy with the storm. So hops count, and so does
 anything else on those loops: [a cheaper cut](planner-speed.md), and [fewer digest frames](agent-speed.md#fewer-frames).
@@ -99,7 +100,8 @@ failure at all, with a p99 of 25 to 45 ms, and diluted the rest. Faults now end 
 Some storms and joins are hundreds of milliseconds late with nothing in any log. I blamed TCP, first its 200 ms retransmission timer and then
 BBR's pacing. But the kernel's counters showed about as many duplicates received as segments sent again, so nothing had been lost.
 `tools/network_gaps.py`, which only sends datagrams, saw the virtual network between the controllers stall at the same moments, for up to
-1,007 ms. In a 30-minute run at `5ecff1a`, each of three unprovoked failovers fell in such a gap.
+1,007 ms. In a 30-minute run at `5ecff1a`, each of three unprovoked failovers fell in such a gap, and so did the one in the manual's run.
+That was true, and it was not everything: [some of the slow storms were ours](receive-window.md).
 
 ## Cost
 
