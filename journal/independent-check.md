@@ -60,17 +60,13 @@ needless lowering. These counts are from 720,000 new sites of 5 to 13 viewers, m
 | Viewers lowered for budget although their tier fitted | 460 | 6 |
 | Unmeasured viewers lowered although a set with all their groups fitted | 87 | 104 |
 
-8f90049 fixes the second row. In 2 million further sites it lowered no measured viewer for budget whose tier fitted; bc723b9 lowered 5 in the first 400,000.
-Two faults are open. Both examples are on the built-in ladder.
+8f90049 nearly ended the second row, but could lower an unmeasured `critical` viewer where lowering a `premium` one made room. 58ebf27
+[fixes that](promise-conflicts.md#protecting-the-unmeasured-hid-the-sets-that-a-cut-needs): the example now gets the plan that it gets with ample budget.
+In 1.4 million new sites, 58ebf27 lowered nobody for budget whose tier fitted, parked nobody needlessly, and broke neither `budget` nor `max_groups`.
+Of their 13 million records, 47 passed over a higher priority, and none of those was a cut.
 
-- **The third row**, [an unmeasured viewer that loses its group to `max_groups`](promise-conflicts.md#protecting-the-unmeasured-hid-the-sets-that-a-cut-needs).
-  It happened 375 times in those 2 million sites, and can happen although the best protected set fits. A channel has `critical` televisions at 400 and 800 kbit/s,
-  a `premium` one at 1,500 and an unmeasured `basic` one at 2,500. With a full budget of 9,700, a `critical` one at 4,500 changes to it. The unmeasured one falls to
-  1,500, although the set that a budget of 10,000 gets would keep it for 8,200.
-- **`priority`, new in 8f90049**, in one of those sites. Unmeasured viewers hold a channel's four groups: `basic` 400, `premium` 1,500 and 4,500, and a `critical` tablet 2,500.
-  A `critical` television is at 4,500, a `critical` tablet at 400 has room for 800, and an unmeasured `standard` viewer has 1,500 on another channel. The `premium` one at
-  4,500 reports 800 as the budget is cut from a load of 10,400 to 10,300. The unmeasured `critical` tablet falls to 1,500, below its goal, and stays there.
-  bc723b9 lowers the `premium` one at 1,500 instead, for 9,700.
+The third row is the case that [stays open](promise-conflicts.md#protecting-the-unmeasured-hid-the-sets-that-a-cut-needs). It happened 168 times in those
+sites, 5 of them on the built-in ladder. On the same 400,000 sites, 58ebf27 has 62 where 8f90049 had 95.
 
 The fixes for 2 and 4 narrowed a promise: a request that the viewer has itself superseded may be answered differently by a
 new agent, which keeps no trace of viewers that have left. The check excuses only that case, and prints its count. It
@@ -94,6 +90,10 @@ was wrong. And it asked for request ids that always rise, although site time fal
   2,500 kbit/s group elsewhere. A `premium` viewer there, too late with its reports to move up, landed in a new one of 1,000, and two
   viewers at 400 rode along. Without that group it would have fallen to 400. Such a group is now excused, unless someone in it
   outranks all who came down.
+- **Not yet mended:** its excuse for a net fall covers only the reason `RECOVERY`. In seed 602 a cut-off site's budget fell to 12,410 kbit/s, which parked
+  three viewers in the ledger (version 1416), and rose to 400,459, which resumed them at 400 (1417). On the site's return they stood at 2,500, 1,000 and 1,000
+  for `OWN_LINK` (1420). The forwarder got all of that in one install, so the tool saw falls from 5,000, 5,000 and 2,500 for `OWN_LINK`, on reports of 50,000.
+  They were lowered for budget. No ledger read caught versions 1418 and 1419.
 
 ## Runs
 
@@ -152,6 +152,13 @@ These ran on 8f90049, one at a time on 8 cores, in 212 and 215 s, with 52 ambush
 |---|---|---|---|---|
 | 501 | 69, 11, 9 | 476,686 | 0 | 11 |
 | 502 | 69, 10, 8 | 491,548 | 0 | 1 |
+
+These ran on 58ebf27, one at a time on 12 cores, in about 220 and 200 s, with 52 ambushes each.
+
+| Seed | Faults of controllers, agents, forwarders | Cases judged | Violations | Retries under the stated limit |
+|---|---|---|---|---|
+| 601 | 70, 11, 8 | 484,663 | 0 | 32 |
+| 602 | 68, 11, 9 | 447,937 | 3 of `fresh`, so the run failed: the tool's mistake about a rise for `OWN_LINK` within an install of several records | 3 |
 
 The build's run has 25 s of faults, 2 of them ambushes. On two cores it took 73 s, and 77 s beside it without the ambushes; on a
 busier machine, 103 s. It plays only the first few cards of each deck, so it can miss faults like those above: run the whole tool
