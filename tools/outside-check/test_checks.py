@@ -235,6 +235,22 @@ class ChecksTest(unittest.TestCase):
         self.assertFalse(rise_beside_fall(rising=4, falling=3))
         self.assertTrue(rise_beside_fall(rising=3, falling=4))
 
+    def test_a_fall_for_the_link_is_excused_only_by_a_deeper_cut_inside_its_install(self):
+        def fall(version=9, budget=800, kbps=400, measured=40):
+            read = {"version": version, "budget": {"declarations": [{"sequence": 7}]}, "rows": [[LOW, 9, 2, kbps, "0c"]]}
+            return complaints(
+                fresh.moves_down_rest_on_one_or_on_the_budget,
+                change("low narrows", kbps=AMPLE_KBPS, measured=measured),
+                change("low follows", version=10),
+                add(declared(41, 7, budget, "pending", 9)),
+                change("ledger", **read),
+            )
+
+        self.assertFalse(fall())
+        for spoilt in ({"version": 8}, {"version": 10}, {"budget": 20_000}, {"kbps": 1000}, {"measured": 37.9}):
+            with self.subTest(spoilt):
+                self.assertTrue(fall(**spoilt))
+
     def test_a_whole_run_needs_a_fault_that_met_its_cut(self):
         whole, thin = add(event("run", 0, whole=True)), "too thin: no leaders deposed by a brief pause"
         self.assertNotIn(thin, judge(doctored(whole)).problems)

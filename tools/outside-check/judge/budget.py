@@ -7,10 +7,8 @@ from judge.evidence import unless
 
 
 def ledger_fits(e):
-    sent = {(d["site"], d["sequence"]): d["kbps"] for d in e.all("declared") if not d["late"]}
     for ledger in e.all("ledger"):
-        site, declarations = ledger["site"], ledger["budget"]["declarations"]
-        budget = min((sent.get((site, d["sequence"]), -1) for d in declarations), default=network.UPLINK_KBPS)
+        site, budget = ledger["site"], e.declared_kbps(ledger)
         load = sum(kbps for _, kbps in {tuple(row[2:4]) for row in ledger["rows"]})
         yield unless(load <= budget, lambda: f"site {site} version {ledger['version']}: {load} of {budget} kbit/s")
 

@@ -79,6 +79,7 @@ class Evidence:
         for site, deliveries in self.by("site", "delivery").items():
             self.states[site] = list(self._replay(deliveries))
         self._times = {site: [state.t for state in states] for site, states in self.states.items()}
+        self._sent = {(d["site"], d["sequence"]): d["kbps"] for d in self.all("declared") if not d["late"]}
         self.requests = {}
         self.requests_of = collections.defaultdict(list)
         for e in self.all("request"):
@@ -115,6 +116,11 @@ class Evidence:
                 if old and new and old.channel == new.channel and old.kbps != new.kbps:
                     if not any(r.sent <= state.t <= r.settled + 0.01 for r in self.requests_of[viewer]):
                         yield state, viewer, old, new
+
+    def declared_kbps(self, ledger):
+        """The operator's budget in a ledger that was read; -1 if it holds a declaration that was late or never sent."""
+        sent = (self._sent.get((ledger["site"], d["sequence"]), -1) for d in ledger["budget"]["declarations"])
+        return min(sent, default=network.UPLINK_KBPS)
 
     def outdated(self, declared):
         """Whether a newer declaration had been sent when this one was answered, as befalls the slower of two copies."""

@@ -21,6 +21,17 @@ def moves_up_rest_on_a_fresh_report(e):
             )
 
 
+def _cut_lower_then_raised(e, state, viewer, new):
+    """Whether a ledger read shows a cut inside this install that left the viewer lower still, and its rise has a report."""
+    return max(_fresh(e, viewer, state.accepted), default=0) >= new.kbps and any(
+        ledger["site"] == state.site
+        and state.before.version < ledger["version"] < state.version
+        and e.declared_kbps(ledger) < state.before.planned_load
+        and any(row[0] == viewer and row[2] == new.channel and row[3] < new.kbps for row in ledger["rows"])
+        for ledger in e.all("ledger")
+    )
+
+
 def moves_down_rest_on_one_or_on_the_budget(e):
     for state, viewer, old, new in e.moves():
         # An install of several records shows the last one's reason: a cut and part of its recovery is a fall.
@@ -31,7 +42,8 @@ def moves_down_rest_on_one_or_on_the_budget(e):
             fresh = _fresh(e, viewer, state.accepted)
             for_link = new.reason in (network.OWN_LINK, network.LOSS, network.HOLD_DOWN)
             yield unless(
-                fresh and (not for_link or min(fresh) < MOST_HEADROOM * old.kbps),
+                (fresh and (not for_link or min(fresh) < MOST_HEADROOM * old.kbps))
+                or _cut_lower_then_raised(e, state, viewer, new),
                 lambda: f"{state}: viewer {viewer} fell from {old} to {new} on {fresh}",
             )
 
