@@ -236,20 +236,26 @@ class ChecksTest(unittest.TestCase):
         self.assertTrue(rise_beside_fall(rising=3, falling=4))
 
     def test_a_fall_for_the_link_is_excused_only_by_a_deeper_cut_inside_its_install(self):
-        def fall(version=9, budget=800, kbps=400, measured=40):
-            read = {"version": version, "budget": {"declarations": [{"sequence": 7}]}, "rows": [[LOW, 9, 2, kbps, "0c"]]}
+        def read(version, kbps):
+            budget = {"declarations": [{"sequence": 7}]}
+            return add(event("ledger", 42, sent=42, version=version, budget=budget, rows=[[LOW, 9, 2, kbps, "0c"]]))
+
+        def fall(version=9, budget=800, kbps=400, later_kbps=1000, measured=40):
             return complaints(
                 fresh.moves_down_rest_on_one_or_on_the_budget,
                 change("low narrows", kbps=AMPLE_KBPS, measured=measured),
-                change("low follows", version=10),
+                change("low follows", version=11),
+                drop("ledger"),
                 add(declared(41, 7, budget, "pending", 9)),
-                change("ledger", **read),
+                read(version, kbps),
+                read(10, later_kbps),
             )
 
         self.assertFalse(fall())
-        for spoilt in ({"version": 8}, {"version": 10}, {"budget": 20_000}, {"kbps": 1000}, {"measured": 37.9}):
-            with self.subTest(spoilt):
-                self.assertTrue(fall(**spoilt))
+        spoilers = {"version": 8, "budget": 9_999, "kbps": 1000, "later_kbps": 5000, "measured": 37.9}
+        for name, value in spoilers.items():
+            with self.subTest(name):
+                self.assertTrue(fall(**{name: value}))
 
     def test_a_whole_run_needs_a_fault_that_met_its_cut(self):
         whole, thin = add(event("run", 0, whole=True)), "too thin: no leaders deposed by a brief pause"

@@ -3,13 +3,13 @@
 import math
 
 import network
-from judge.evidence import unless
+from judge.evidence import ledger_load, unless
 
 
 def ledger_fits(e):
     for ledger in e.all("ledger"):
         site, budget = ledger["site"], e.declared_kbps(ledger)
-        load = sum(kbps for _, kbps in {tuple(row[2:4]) for row in ledger["rows"]})
+        load = ledger_load(ledger)
         yield unless(load <= budget, lambda: f"site {site} version {ledger['version']}: {load} of {budget} kbit/s")
 
 

@@ -179,6 +179,10 @@ class Evidence:
             yield previous
 
 
+def ledger_load(ledger):
+    return sum(kbps for _, kbps in {tuple(row[2:4]) for row in ledger["rows"]})
+
+
 def _overlap(spans, start, end):
     total = 0
     for since, until in sorted((span["since"], span["t"]) for span in spans if span["t"] > start):

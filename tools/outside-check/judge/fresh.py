@@ -1,7 +1,9 @@
 """fresh: a move that only a measurement can justify has one, no more than 5 s old when the site took it."""
 
+import math
+
 import network
-from judge.evidence import unless
+from judge.evidence import ledger_load, unless
 
 LIMIT_S = 5
 MOST_HEADROOM = 1.32  # docs/damping.md
@@ -21,15 +23,16 @@ def moves_up_rest_on_a_fresh_report(e):
             )
 
 
-def _cut_lower_then_raised(e, state, viewer, new):
-    """Whether a ledger read shows a cut inside this install that left the viewer lower still, and its rise has a report."""
-    return max(_fresh(e, viewer, state.accepted), default=0) >= new.kbps and any(
-        ledger["site"] == state.site
-        and state.before.version < ledger["version"] < state.version
-        and e.declared_kbps(ledger) < state.before.planned_load
-        and any(row[0] == viewer and row[2] == new.channel and row[3] < new.kbps for row in ledger["rows"])
-        for ledger in e.all("ledger")
-    )
+def _cut_lower_then_raised(e, state, viewer, old, new):
+    """Whether ledger reads show that, inside this install, a cut with no room for the old tier left the viewer lower
+    still, and that it then only rose, on a report."""
+    was_cut = False
+    inside = (x for x in e.all("ledger") if x["site"] == state.site and state.before.version < x["version"] < state.version)
+    for ledger in sorted(inside, key=lambda x: x["version"]):
+        kbps = next((row[3] for row in ledger["rows"] if row[0] == viewer and row[2] == new.channel), math.inf)
+        no_room = ledger_load(ledger) + old.kbps > e.declared_kbps(ledger)
+        was_cut = kbps <= new.kbps if was_cut else kbps < new.kbps and no_room
+    return was_cut and max(_fresh(e, viewer, state.accepted), default=0) >= new.kbps
 
 
 def moves_down_rest_on_one_or_on_the_budget(e):
@@ -43,7 +46,7 @@ def moves_down_rest_on_one_or_on_the_budget(e):
             for_link = new.reason in (network.OWN_LINK, network.LOSS, network.HOLD_DOWN)
             yield unless(
                 (fresh and (not for_link or min(fresh) < MOST_HEADROOM * old.kbps))
-                or _cut_lower_then_raised(e, state, viewer, new),
+                or _cut_lower_then_raised(e, state, viewer, old, new),
                 lambda: f"{state}: viewer {viewer} fell from {old} to {new} on {fresh}",
             )
 
