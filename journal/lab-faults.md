@@ -42,3 +42,5 @@ partition, and it is harsher than dropping: requests and records arrive seconds 
   turns away a share whose scenario differs.
 - **Power loss takes a careless copy too.** A controller did not come back from one because the script that had copied its keys never
   synced them. The pause and partition that followed were therefore double failures; they cost time and broke no promise.
+- **A wire lost a hasty caller's bytes.** If a caller wrote and closed before the proxy had reached the other end, the close went through a
+  cut-off and the bytes did not: epoll reads a closed socket to its end even with reading turned off. A test met it on two busy cores.

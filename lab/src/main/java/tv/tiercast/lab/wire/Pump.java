@@ -68,7 +68,7 @@ final class Pump extends ChannelInboundHandlerAdapter {
     private void deliver() {
         waiting = false;
         for (Parcel next = parcels.peek(); next != null; next = parcels.peek()) {
-            boolean stuck = to.isOpen() && (passage.get().blocked() || !to.isWritable());
+            boolean stuck = to.isOpen() && (passage.get().blocked() || !to.isActive() || !to.isWritable());
             long waitNanos = stuck ? LOOK_AGAIN_NANOS : next.dueNanos() - System.nanoTime();
             if (waitNanos > 0) {
                 waiting = true;

@@ -64,15 +64,14 @@ public final class Wire {
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(target);
         Channel callee = connect.channel();
+        // At once: a caller that closes is read to its end even while reading is off.
+        caller.pipeline().addLast(new Pump(caller, callee, () -> outward));
         connect.addListener(done -> {
             Pump answers = new Pump(callee, caller, () -> back);
             if (!done.isSuccess()) {
                 answers.send(null);
-            } else if (!caller.isOpen()) {
-                callee.close();
             } else {
                 callee.pipeline().addLast(answers);
-                caller.pipeline().addLast(new Pump(caller, callee, () -> outward));
                 caller.config().setAutoRead(true);
             }
         });

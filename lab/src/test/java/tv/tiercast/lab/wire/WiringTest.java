@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.NodeName;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.real.RealLoop;
 import tv.tiercast.runtime.real.RealPlatform;
 
 class WiringTest {
@@ -63,6 +65,24 @@ class WiringTest {
         assertSilent(controller);
         heal.run();
         assertThat(controller.getInputStream().readAllBytes()).containsExactly(7);
+    }
+
+    @Test
+    void aCallerThatClosesBeforeItIsConnectedThroughLosesNothing() throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            RealLoop loop = platform.newLoop("busy");
+            Address wire = new Wire(loop, Address.loopback(server.getLocalPort())).address();
+            CompletableFuture<Void> closed = new CompletableFuture<>();
+            loop.execute(closed::join);
+            try (Socket caller = new Socket(wire.host(), wire.port())) {
+                caller.getOutputStream().write(7);
+            } finally {
+                closed.complete(null);
+            }
+            try (Socket callee = server.accept()) {
+                assertThat(callee.getInputStream().readAllBytes()).containsExactly(7);
+            }
+        }
     }
 
     @Test
