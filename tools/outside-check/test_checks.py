@@ -252,8 +252,8 @@ class ChecksTest(unittest.TestCase):
             )
 
         self.assertFalse(fall())
-        spoilers = {"version": 8, "budget": 9_999, "kbps": 1000, "later_kbps": 5000, "measured": 37.9}
-        for name, value in spoilers.items():
+        spoilers = {"version": 8, "budget": 5_000, "kbps": 1000, "later_kbps": 5000, "measured": 37.9}
+        for name, value in [*spoilers.items(), ("later_kbps", 0)]:
             with self.subTest(name):
                 self.assertTrue(fall(**{name: value}))
 

@@ -26,13 +26,16 @@ def moves_up_rest_on_a_fresh_report(e):
 def _cut_lower_then_raised(e, state, viewer, old, new):
     """Whether ledger reads show that, inside this install, a cut with no room for the old tier left the viewer lower
     still, and that it then only rose, on a report."""
-    was_cut = False
+    tiers = []  # the viewer's, from the cut on
     inside = (x for x in e.all("ledger") if x["site"] == state.site and state.before.version < x["version"] < state.version)
     for ledger in sorted(inside, key=lambda x: x["version"]):
         kbps = next((row[3] for row in ledger["rows"] if row[0] == viewer and row[2] == new.channel), math.inf)
-        no_room = ledger_load(ledger) + old.kbps > e.declared_kbps(ledger)
-        was_cut = kbps <= new.kbps if was_cut else kbps < new.kbps and no_room
-    return was_cut and max(_fresh(e, viewer, state.accepted), default=0) >= new.kbps
+        kept = {"rows": [[*row[:3], old.kbps] if row[0] == viewer else row for row in ledger["rows"]]}
+        no_room = 0 <= e.declared_kbps(ledger) < min(state.before.planned_load, ledger_load(kept))
+        if tiers or (kbps < new.kbps and no_room):
+            tiers.append(kbps)
+    only_rose = bool(tiers) and [*tiers, new.kbps] == sorted([*tiers, new.kbps])
+    return only_rose and max(_fresh(e, viewer, state.accepted), default=0) >= new.kbps
 
 
 def moves_down_rest_on_one_or_on_the_budget(e):
