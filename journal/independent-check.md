@@ -94,11 +94,10 @@ was wrong. And it asked for request ids that always rise, although site time fal
   three viewers in the ledger (version 1416), and rose to 400,459, which resumed them at 400 (1417). On the site's return they stood at 2,500, 1,000 and 1,000
   for `OWN_LINK` (1420). The forwarder got all of that in one install, so the tool saw falls from 5,000, 5,000 and 2,500 for `OWN_LINK`, on reports of 50,000.
   They were lowered for budget, and each rose to its device's goal. No ledger read caught versions 1418 and 1419.
-  Since b952edd a fall is excused if a ledger read inside the install shows the viewer lower still and less spare budget than its old tier,
-  no later read shows it above the new tier, and a fresh report supports that tier. Of that record's 2,974 judged falls, only those three need the excuse.
-  All three fail again with the cut shrunk to 1 kbit/s, or with a doctored read that has them back at their old tiers in version 1419.
-  The excuse is still wider than a cut explains. Doctored reads pass that check with a budget equal to the earlier load and one viewer alone lowered,
-  with the old tier's group still carried (so that staying cost nothing), and with a second fall from the new tier to 400. Unread versions are not judged.
+  Since b1adaa0 a fall is excused if a ledger read inside the install shows the viewer lower still, under a budget below both the earlier load
+  and that read's load with the old tier kept. Later reads must only rise, up to the new tier, and a fresh report must support that tier.
+  Of that record's 2,974 judged falls, only those three need the excuse. They fail again when doctored reads show no cut, room for the old tier,
+  a return to it, or a second fall. The excuse does not ask whether lowering that viewer freed anything, and unread versions are not judged.
 
 ## Runs
 
