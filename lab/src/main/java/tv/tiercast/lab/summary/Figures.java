@@ -16,6 +16,7 @@ final class Figures {
     final Waits generatorLag = new Waits();
     final SortedMap<Long, Cut> cutsByDueUs = new TreeMap<>();
     final Map<Long, Long> worstLagUsBySecond = new HashMap<>();
+    final long[] askedByRank = new long[Priorities.COUNT];
     final long[] refusedByRank = new long[Priorities.COUNT];
     final long[] secondsByRank = new long[Priorities.COUNT];
     final long[] atGoalSecondsByRank = new long[Priorities.COUNT];
@@ -39,19 +40,24 @@ final class Figures {
     static final class Cut {
         final Waits timeToFit = new Waits();
         final Waits timeToFitFailed = new Waits();
+        final Waits timeToFitByLink = new Waits();
+        final Waits timeToFitByOperator = new Waits();
         final Waits overBudget = new Waits();
+        final Waits overBudgetDisconnected = new Waits();
         int sites;
         int failedSites;
-        int disconnectedSites;
+
         int unfittedSites;
 
         void add(Cut other) {
             timeToFit.add(other.timeToFit);
             timeToFitFailed.add(other.timeToFitFailed);
+            timeToFitByLink.add(other.timeToFitByLink);
+            timeToFitByOperator.add(other.timeToFitByOperator);
             overBudget.add(other.overBudget);
+            overBudgetDisconnected.add(other.overBudgetDisconnected);
             sites += other.sites;
             failedSites += other.failedSites;
-            disconnectedSites += other.disconnectedSites;
             unfittedSites += other.unfittedSites;
         }
     }
@@ -95,6 +101,7 @@ final class Figures {
         recovery.add(other.recovery);
         other.cutsByDueUs.forEach((dueUs, cut) -> cutAt(dueUs).add(cut));
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
+            askedByRank[rank] += other.askedByRank[rank];
             refusedByRank[rank] += other.refusedByRank[rank];
         }
         admitted += other.admitted;

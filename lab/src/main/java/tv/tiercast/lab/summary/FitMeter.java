@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.checker.history.Uplink;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -29,6 +30,8 @@ final class FitMeter {
     private static final class Cut {
         final long dueUs;
         final long kbps;
+        /** The link monitor saw it; otherwise the operator declared it. */
+        final boolean byLink;
         /** For each viewer that it moved, the number of its last move before the site fitted. */
         final Long2LongOpenHashMap moves = new Long2LongOpenHashMap();
         /** When viewers heard of such a move, for those that did so after the site fitted. */
@@ -40,9 +43,10 @@ final class FitMeter {
         boolean neverFitted;
         long overUs;
 
-        Cut(long dueUs, long kbps) {
-            this.dueUs = dueUs;
-            this.kbps = kbps;
+        Cut(Uplink uplink) {
+            dueUs = uplink.getDueUs();
+            kbps = uplink.getKbps();
+            byLink = uplink.hasReadingKbps() && uplink.getReadingKbps() == kbps;
         }
     }
 
@@ -60,9 +64,11 @@ final class FitMeter {
         }
     }
 
-    void onUplink(long kbps, long dueUs) {
+    void onUplink(Uplink uplink) {
+        long kbps = uplink.getKbps();
+        long dueUs = uplink.getDueUs();
         if (kbps < capacityKbps && capacityKbps != Long.MAX_VALUE && run.measured(dueUs)) {
-            Cut cut = new Cut(dueUs, kbps);
+            Cut cut = new Cut(uplink);
             cuts.add(cut);
             if (table.loadKbps() > kbps) {
                 open.add(cut);
@@ -124,12 +130,13 @@ final class FitMeter {
             Figures.Cut moment = figures.cutAt(cut.dueUs);
             moment.sites++;
             if (run.outages().disconnected(site, cut.dueUs, Math.min(cut.fittedUs, cut.dueUs + EXCUSED_FOR_US))) {
-                moment.disconnectedSites++;
+                moment.overBudgetDisconnected.record(cut.overUs);
                 continue;
             }
             moment.unfittedSites += cut.neverFitted ? 1 : 0;
             moment.overBudget.record(cut.overUs);
             record(cut, endUs, moment.timeToFit);
+            record(cut, endUs, cut.byLink ? moment.timeToFitByLink : moment.timeToFitByOperator);
             if (run.outages().deciderFailedAround(site, cut.dueUs)) {
                 moment.failedSites++;
                 record(cut, endUs, moment.timeToFitFailed);

@@ -15,6 +15,7 @@ final class Outages {
     private static final long RETURN_US = 60_000_000;
 
     private final List<Outage> outages;
+    private final int controllers;
 
     private record Outage(Fault fault, BitSet sites, long fromUs, long untilUs) {
         boolean hitsController() {
@@ -24,9 +25,19 @@ final class Outages {
         boolean stopsService() {
             return fault.getKind() != Fault.Kind.DEGRADE;
         }
+
+        boolean downs(Fault.Target target) {
+            return fault.getTarget() == target
+                    && (fault.getKind() == Fault.Kind.KILL || fault.getKind() == Fault.Kind.PAUSE);
+        }
+
+        boolean overlaps(long firstUs, long lastUs) {
+            return fromUs <= lastUs && firstUs < untilUs;
+        }
     }
 
-    Outages(List<FaultSpan> faults) {
+    Outages(List<FaultSpan> faults, int controllers) {
+        this.controllers = controllers;
         outages = faults.stream()
                 .map(span -> new Outage(
                         span.fault(),
@@ -40,13 +51,24 @@ final class Outages {
         return outages.size();
     }
 
-    /** Whether the site lacked its agent, its forwarder or a majority of controllers at some time in this span. */
+    /** Whether the site was cut off, or its forwarder or every controller was down, at some time in this span. */
     boolean disconnected(int site, long fromUs, long untilUs) {
         return outages.stream()
-                .anyMatch(outage -> outage.stopsService()
-                        && (outage.fault.getMajority() || (!outage.hitsController() && outage.sites.get(site)))
-                        && outage.fromUs <= untilUs
-                        && fromUs < outage.untilUs);
+                .filter(outage -> outage.overlaps(fromUs, untilUs))
+                .anyMatch(outage -> outage.downs(Fault.Target.CONTROLLER)
+                        ? allControllersDownAt(Math.max(fromUs, outage.fromUs))
+                        : outage.sites.get(site)
+                                && (outage.fault.getKind() == Fault.Kind.CUT_OFF
+                                        || outage.downs(Fault.Target.FORWARDER)));
+    }
+
+    private boolean allControllersDownAt(long atUs) {
+        return outages.stream()
+                        .filter(outage -> outage.downs(Fault.Target.CONTROLLER) && outage.overlaps(atUs, atUs))
+                        .flatMap(outage -> outage.fault.getNodesList().stream())
+                        .distinct()
+                        .count()
+                >= controllers;
     }
 
     boolean deciderFailedAround(int site, long atUs) {

@@ -45,6 +45,7 @@ final class RequestMeter {
         if (!run.measured(request.getDueUs())) {
             return;
         }
+        figures.askedByRank[Priorities.rank(request.getPriority())]++;
         if (admitted) {
             figures.admitted++;
             recordTune(request, nowUs);
@@ -59,6 +60,7 @@ final class RequestMeter {
     }
 
     private void unsettled(RequestSent request, long endUs) {
+        figures.askedByRank[Priorities.rank(request.getPriority())]++;
         figures.pending++;
         recordTune(request, endUs);
     }

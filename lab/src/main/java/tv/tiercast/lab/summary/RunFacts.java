@@ -7,7 +7,7 @@ import tv.tiercast.core.lineup.Lineup;
 /** What the replay of every site needs to know of the whole run. */
 record RunFacts(Window window, Outages outages, Failovers failovers, Lineup lineup) {
     static RunFacts of(History history) {
-        Outages outages = new Outages(history.faults());
+        Outages outages = new Outages(history.faults(), history.header().getControllers());
         return new RunFacts(
                 history.window(),
                 outages,

@@ -55,7 +55,7 @@ final class SiteReplay {
             case UPLINK -> {
                 Uplink uplink = event.getUplink();
                 pass(uplink.getDueUs());
-                fit.onUplink(uplink.getKbps(), uplink.getDueUs());
+                fit.onUplink(uplink);
                 recovery.onUplink(uplink.getKbps(), uplink.getDueUs());
             }
             default -> {}

@@ -58,7 +58,11 @@ public final class Summary {
         figures.cutsByDueUs.values().forEach(all::add);
         putWaits(json, "time_to_fit_ms", all.timeToFit, false);
         putWaits(json, "time_to_fit_failed_ms", all.timeToFitFailed, false);
+        ObjectNode bySource = json.putObject("time_to_fit_by_source_ms");
+        putWaits(bySource, "link", all.timeToFitByLink, false);
+        putWaits(bySource, "operator", all.timeToFitByOperator, false);
         putWaits(json, "over_budget_ms", all.overBudget, false);
+        putWaits(json, "over_budget_disconnected_ms", all.overBudgetDisconnected, false);
         json.put("recovery_s", round(figures.recovery.percentileMs(100) / 1_000, 3));
         json.putObject("recoveries").put("n", figures.recovery.count()).put("unfinished", figures.unfinishedRecoveries);
     }
@@ -66,13 +70,15 @@ public final class Summary {
     private void putRequests() {
         putWaits(json, "tune_ms", figures.tune, true);
         putWaits(json, "refusal_ms", figures.refusal, true);
-        ObjectNode byPriority = json.putObject("requests")
+        ObjectNode requests = json.putObject("requests")
                 .put("admitted", figures.admitted)
                 .put("refused", Arrays.stream(figures.refusedByRank).sum())
-                .put("pending", figures.pending)
-                .putObject("refused_by_priority");
+                .put("pending", figures.pending);
+        ObjectNode asked = requests.putObject("asked_by_priority");
+        ObjectNode refused = requests.putObject("refused_by_priority");
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            byPriority.put(label(rank), figures.refusedByRank[rank]);
+            asked.put(label(rank), figures.askedByRank[rank]);
+            refused.put(label(rank), figures.refusedByRank[rank]);
         }
     }
 
@@ -139,7 +145,7 @@ public final class Summary {
                     .put("at_s", round((dueUs - run.window().getStartUs()) / 1e6, 3))
                     .put("sites", cut.sites)
                     .put("failed_sites", cut.failedSites)
-                    .put("disconnected_sites", cut.disconnectedSites)
+                    .put("disconnected_sites", cut.overBudgetDisconnected.count())
                     .put("unfitted_sites", cut.unfittedSites);
             putWaits(row, "time_to_fit_ms", cut.timeToFit, false);
             putWaits(row, "time_to_fit_failed_ms", cut.timeToFitFailed, false);

@@ -40,6 +40,10 @@ final class SummaryTable {
             return;
         }
         row("Time to fit", waits(summary.path("time_to_fit_ms"), "viewers"));
+        if (whole("/time_to_fit_by_source_ms/link/n") > 0 && whole("/time_to_fit_by_source_ms/operator/n") > 0) {
+            row("  link cuts", waits(summary.at("/time_to_fit_by_source_ms/link"), "viewers"));
+            row("  operator cuts", waits(summary.at("/time_to_fit_by_source_ms/operator"), "viewers"));
+        }
         if (whole("/time_to_fit_failed_ms/n") > 0) {
             row("  controller failed", waits(summary.path("time_to_fit_failed_ms"), "viewers"));
         }
@@ -49,6 +53,9 @@ final class SummaryTable {
                     waits(cuts.get(i).path("time_to_fit_ms"), "viewers"));
         }
         row("Over budget", waits(summary.path("over_budget_ms"), "cuts"));
+        if (whole("/over_budget_disconnected_ms/n") > 0) {
+            row("  disconnected sites", waits(summary.path("over_budget_disconnected_ms"), "cuts"));
+        }
         if (whole("/recoveries/n") > 0) {
             long unfinished = whole("/recoveries/unfinished");
             row(

@@ -34,7 +34,10 @@ final class MadeHistory {
         run(
                 0,
                 RunEvent.newBuilder()
-                        .setHeader(RunHeader.newBuilder().setName("made").setNetwork(BuiltIn.network(9))));
+                        .setHeader(RunHeader.newBuilder()
+                                .setName("made")
+                                .setControllers(3)
+                                .setNetwork(BuiltIn.network(9))));
         run(0, RunEvent.newBuilder().setWindow(Window.newBuilder().setEndUs(100_000_000)));
         uplink(-9, 100_000).site(-9, SiteEvent.newBuilder().setForwarderUp(true));
         for (int viewer = 1; viewer <= 3; viewer++) {

@@ -15,11 +15,14 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.LeaderChange;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
+import tv.tiercast.checker.history.Uplink;
 
 class SummaryTest {
     private final MadeHistory history = new MadeHistory();
@@ -107,6 +110,56 @@ class SummaryTest {
 
         expect(summary, "/time_to_fit_ms/n", 0);
         expect(summary, "/cuts/0/disconnected_sites", 1);
+        expect(summary, "/over_budget_ms/n", 0);
+        expect(summary, "/over_budget_disconnected_ms/max", 80);
+    }
+
+    @Test
+    void aSiteWhoseAgentIsDeadCountsUntilTheRunEnds() {
+        history.fault(1_002, Fault.Kind.KILL, Fault.Target.AGENT, "agent-0", 0);
+        JsonNode summary = history.uplink(1_000, 12_000).json();
+
+        expect(summary, "/time_to_fit_ms/p99", 99_000);
+        expect(summary, "/over_budget_ms/max", 99_000);
+        expect(summary, "/over_budget_disconnected_ms/n", 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1, 0", "3, 0, 1"})
+    void aSiteIsLeftOutOnlyWithEveryControllerDown(int down, int counted, int leftOut) {
+        for (int controller = 0; controller < down; controller++) {
+            history.fault(500 + controller, Fault.Kind.KILL, Fault.Target.CONTROLLER, "controller-" + controller, 0);
+        }
+        JsonNode summary = cutAndFit();
+
+        expect(summary, "/over_budget_ms/n", counted);
+        expect(summary, "/over_budget_disconnected_ms/n", leftOut);
+    }
+
+    @Test
+    void splitsCutsByWhoSawThem() {
+        JsonNode summary = history.site(
+                        1_000,
+                        SiteEvent.newBuilder()
+                                .setUplink(Uplink.newBuilder()
+                                        .setKbps(20_000)
+                                        .setReadingKbps(20_000)
+                                        .setDueUs(1_000_000)))
+                .deliver(1_010, holding(1, 2, 400, BUDGET))
+                .hear(1_010, 1, 2)
+                .site(
+                        2_000,
+                        SiteEvent.newBuilder()
+                                .setUplink(Uplink.newBuilder()
+                                        .setKbps(12_000)
+                                        .setReadingKbps(20_000)
+                                        .setDueUs(2_000_000)))
+                .deliver(2_040, holding(2, 3, 400, BUDGET))
+                .hear(2_040, 2, 3)
+                .json();
+
+        expect(summary, "/time_to_fit_by_source_ms/link/max", 10);
+        expect(summary, "/time_to_fit_by_source_ms/operator/max", 40);
     }
 
     @Test
@@ -152,6 +205,7 @@ class SummaryTest {
         expect(summary, "/requests/admitted", 1);
         expect(summary, "/requests/refused", 1);
         expect(summary, "/requests/refused_by_priority/standard", 1);
+        expect(summary, "/requests/asked_by_priority/standard", 3);
         expect(summary, "/requests/pending", 1);
         expect(summary, "/tune_ms/p50", 150);
         expect(summary, "/tune_ms/max", 10_000);
