@@ -140,7 +140,13 @@ final class Fanout {
             handoffs.end(running);
             recount(running.group());
         } else if (GroupKey.kbps(group) != 0) {
-            wanted.add(new Handoff(viewer, group, ledger.address(slot), ledger.rank(slot), nowUs + Handoffs.LENGTH_US));
+            wanted.add(new Handoff(
+                    viewer,
+                    group,
+                    ledger.address(slot),
+                    ledger.source(slot),
+                    ledger.rank(slot),
+                    nowUs + Handoffs.LENGTH_US));
         }
         return group;
     }

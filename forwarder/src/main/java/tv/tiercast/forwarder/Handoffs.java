@@ -11,7 +11,7 @@ final class Handoffs {
     /** Half of what is promised, which leaves a second for a late timer. */
     static final long LENGTH_US = 1_000_000;
 
-    record Handoff(long viewer, long group, long address, int rank, long endsAtUs) {}
+    record Handoff(long viewer, long group, long address, int source, int rank, long endsAtUs) {}
 
     private final Map<Long, Handoff> byViewer = new LinkedHashMap<>();
     private final Long2IntOpenHashMap leaversByGroup = new Long2IntOpenHashMap(0);

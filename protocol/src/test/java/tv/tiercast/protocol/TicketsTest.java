@@ -63,7 +63,7 @@ class TicketsTest {
 
     @Test
     void aGroupAddressMustBeMulticastWithAPort() {
-        assertThat(GroupAddress.format(GroupAddress.parse("239.1.2.3:5004"))).isEqualTo("239.1.2.3:5004");
+        assertThat(GroupAddress.parse("239.1.2.3:5004").toString()).isEqualTo("239.1.2.3:5004");
         for (String bad : List.of("10.0.0.1:5004", "239.1.2.3", "239.1.2.3:0", "tv.example:5004")) {
             assertThatThrownBy(() -> GroupAddress.parse(bad)).isInstanceOf(BadInputException.class);
         }

@@ -33,6 +33,7 @@ public final class Session {
     int channel;
     int kbps;
     long address;
+    int source;
     long number;
     Reason reason = Reason.REASON_UNSPECIFIED;
 
@@ -104,6 +105,7 @@ public final class Session {
                 .setChannel(channel)
                 .setKbps(kbps)
                 .setAddress(address)
+                .setSource(source)
                 .setReason(reason)
                 .build();
     }

@@ -112,6 +112,7 @@ final class Sessions {
         session.channel = ledger.channel(slot);
         session.kbps = ledger.kbps(slot);
         session.address = ledger.address(slot);
+        session.source = ledger.source(slot);
         session.number = ledger.number(slot);
         session.reason = ledger.reason(slot);
         announcer.owe(session);
@@ -121,6 +122,7 @@ final class Sessions {
         session.channel = 0;
         session.kbps = 0;
         session.address = 0;
+        session.source = 0;
         session.number = number;
         session.reason = reason;
         announcer.owe(session);

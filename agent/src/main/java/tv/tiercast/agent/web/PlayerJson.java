@@ -104,6 +104,9 @@ final class PlayerJson {
                     .put("channel", assignment.getChannel())
                     .put("kbps", assignment.getKbps())
                     .put("group", GroupAddress.format(assignment.getAddress()));
+            if (assignment.getSource() != 0) {
+                json.put("source", GroupAddress.formatSource(assignment.getSource()));
+            }
         }
         return json.put("reason", word(assignment.getReason()));
     }

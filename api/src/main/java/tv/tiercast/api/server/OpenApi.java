@@ -15,6 +15,7 @@ import tv.tiercast.api.model.Role;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonWriter;
+import tv.tiercast.api.wire.PackedAddresses;
 
 /** Writes the OpenAPI 3.0 document from the endpoints and their messages, so that it cannot drift from them. */
 final class OpenApi {
@@ -100,7 +101,13 @@ final class OpenApi {
         if (!schemas.has(message.getName())) {
             ObjectNode schema = schemas.putObject(message.getName()).put("type", "object");
             ObjectNode properties = schema.putObject("properties");
-            message.getFields().forEach(field -> properties.set(field.getName(), schema(field)));
+            for (FieldDescriptor field : message.getFields()) {
+                properties.set(field.getName(), schema(field));
+                if (PackedAddresses.isOne(field)) {
+                    ObjectNode text = field.isRepeated() ? type("array").set("items", type("string")) : type("string");
+                    properties.set(PackedAddresses.TEXT_FIELD, text.put("readOnly", true));
+                }
+            }
             message.getRealOneofs().stream()
                     .map(choice -> choice.getFields().stream()
                             .map(FieldDescriptor::getName)
@@ -123,7 +130,7 @@ final class OpenApi {
         return switch (field.getType()) {
             case MESSAGE -> reference(field.getMessageType());
             case ENUM -> constants(field);
-            case STRING, FIXED64 -> type("string");
+            case STRING, FIXED32, FIXED64 -> type("string");
             case BYTES -> type("string").put("format", "byte");
             case BOOL -> type("boolean");
             case DOUBLE -> type("number");

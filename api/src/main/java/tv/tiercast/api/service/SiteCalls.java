@@ -73,7 +73,10 @@ public final class SiteCalls {
                         .setChannel(channel)
                         .setChannelName(index.channelName(channel))
                         .setKbps(groups.kbps(group))
-                        .setAddress(groups.kbps(group) == 0 ? "" : GroupAddress.format(groups.address(group)))
+                        .setAddress(
+                                groups.kbps(group) == 0
+                                        ? ""
+                                        : GroupAddress.format(groups.address(group), groups.source(group)))
                         .setMembers(groups.members(group))
                         .setPrecedence(Priorities.ofRank(groups.topRank(group)))
                         .setSampleViewer(ledger.viewer(groups.firstMember(group)));

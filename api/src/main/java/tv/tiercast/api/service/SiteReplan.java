@@ -86,7 +86,7 @@ final class SiteReplan {
     private static boolean isOffAir(Lineup lineup, Ledger ledger, int slot) {
         Ladder ladder = lineup.ladder(ledger.channel(slot));
         int tier = ladder == null ? -1 : ladder.tierOf(ledger.kbps(slot));
-        return ledger.kbps(slot) > 0 && (ladder == null || tier < 0 || ladder.address(tier) != ledger.address(slot));
+        return ledger.kbps(slot) > 0 && (ladder == null || tier < 0 || !ladder.hasAddressOf(tier, ledger, slot));
     }
 
     private Move move(Ledger ledger, int slot, int toKbps) {

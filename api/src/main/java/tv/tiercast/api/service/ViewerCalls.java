@@ -99,7 +99,7 @@ public final class ViewerCalls {
                 .setChannel(at.getChannel())
                 .setChannelName(index.channelName(at.getChannel()))
                 .setKbps(at.getKbps())
-                .setAddress(at.getKbps() == 0 ? "" : GroupAddress.format(at.getAddress()))
+                .setAddress(at.getKbps() == 0 ? "" : GroupAddress.format(at.getAddress(), at.getSource()))
                 .setNumber(trace.getNumber())
                 .setPriority(at.getPriority())
                 .setDevice(at.getDevice())

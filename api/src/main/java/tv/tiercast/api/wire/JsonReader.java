@@ -9,6 +9,8 @@ import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.stream.Collectors;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.runtime.BadInputException;
 
 /** Reads what {@link JsonWriter} writes. An error names the line and the field's path. */
@@ -44,9 +46,15 @@ public final class JsonReader {
 
     private void object(Message.Builder into, String path) throws IOException {
         expect(JsonToken.START_OBJECT, path, "a JSON object");
+        GroupAddress written = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             String name = in.currentName();
             String fieldPath = path.isEmpty() ? name : path + "." + name;
+            if (PackedAddresses.isTextOfOne(into, name)) {
+                in.nextToken();
+                in.skipChildren();
+                continue;
+            }
             FieldDescriptor field = find(into, name, fieldPath);
             if (in.nextToken() == JsonToken.VALUE_NULL) {
                 continue;
@@ -63,9 +71,16 @@ public final class JsonReader {
                 for (int i = 0; in.nextToken() != JsonToken.END_ARRAY; i++) {
                     into.addRepeatedField(field, value(into, field, fieldPath + "[" + i + "]"));
                 }
+            } else if (into instanceof TierConfig.Builder
+                    && PackedAddresses.isOne(field)
+                    && in.getText().contains(":")) {
+                written = GroupAddress.parse(in.getText());
             } else {
                 into.setField(field, value(into, field, fieldPath));
             }
+        }
+        if (written != null && into instanceof TierConfig.Builder tier) {
+            tier.setAddress(written.packed()).setSource(written.source() == 0 ? tier.getSource() : written.source());
         }
     }
 

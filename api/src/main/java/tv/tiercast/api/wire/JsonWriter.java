@@ -16,11 +16,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import tv.tiercast.protocol.GroupAddress;
 
 /**
  * Writes a message as the API's JSON. Protobuf's own mapping would quote every 64-bit rate and
  * counter; here they are numbers, enum values are lower case, and only {@code fixed64} keys, which
- * JavaScript cannot hold, are hexadecimal text. Unset optional fields are left out.
+ * JavaScript cannot hold, are hexadecimal text. A {@code fixed32} is an IPv4 address, and is dotted.
+ * Unset optional fields are left out.
  */
 public final class JsonWriter {
     static final JsonFactory FACTORY = new JsonFactory();
@@ -77,6 +79,9 @@ public final class JsonWriter {
             } else {
                 value(out, field, value);
             }
+            if (PackedAddresses.isOne(field)) {
+                PackedAddresses.writeText(out, value);
+            }
         }
         out.writeEndObject();
     }
@@ -99,6 +104,7 @@ public final class JsonWriter {
             case BYTES -> out.writeBinary(((ByteString) value).toByteArray());
             case BOOL -> out.writeBoolean((Boolean) value);
             case DOUBLE -> out.writeNumber((Double) value);
+            case FIXED32 -> out.writeString(GroupAddress.formatSource((Integer) value));
             case FIXED64 -> out.writeString(HexFormat.of().toHexDigits((Long) value));
             default -> out.writeNumber(((Number) value).longValue());
         }

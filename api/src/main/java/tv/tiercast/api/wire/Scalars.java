@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.BadInputException;
 
 /** Reads one field's value from the text of a JSON token or of a URL parameter. */
@@ -23,6 +24,7 @@ final class Scalars {
                 case BOOL -> bool(text);
                 case DOUBLE -> finite(text);
                 case ENUM -> constant(field, text);
+                case FIXED32 -> GroupAddress.parseSource(text);
                 case FIXED64 -> HexFormat.fromHexDigitsToLong(text);
                 case INT32 -> Integer.valueOf(text);
                 case UINT32 -> Integer.valueOf((int) natural(text, Integer.MAX_VALUE));
@@ -72,6 +74,7 @@ final class Scalars {
             case BYTES -> "base64";
             case BOOL -> "true or false";
             case DOUBLE -> "a number";
+            case FIXED32 -> "an IPv4 address";
             case FIXED64 -> "up to 16 hexadecimal digits";
             case ENUM ->
                 field.getEnumType().getValues().stream()

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.BadInputException;
 
@@ -27,6 +28,22 @@ class JsonTest {
         assertThat(json).contains("\"version\":5000000000", "\"request_key\":[\"fffffffffffffffe\"]");
         assertThat(JsonReader.read("x", json, SiteSnapshot.newBuilder()).build())
                 .isEqualTo(ledger);
+    }
+
+    @Test
+    void anAddressIsAlsoShownAsTextAndMayBeGivenAsText() {
+        TierConfig tier = JsonReader.read(
+                        "x",
+                        "{\"address\": \"rtp://192.0.2.1@232.1.1.1:5004\", \"source\": \"\"}",
+                        TierConfig.newBuilder())
+                .build();
+        String json = new String(JsonWriter.compact(tier), StandardCharsets.UTF_8);
+        assertThat(json)
+                .contains(
+                        "\"address\":" + 0xE801_0101_138CL,
+                        "\"address_text\":\"232.1.1.1:5004\"",
+                        "\"source\":\"192.0.2.1\"");
+        assertThat(JsonReader.read("x", json, TierConfig.newBuilder()).build()).isEqualTo(tier);
     }
 
     @Test

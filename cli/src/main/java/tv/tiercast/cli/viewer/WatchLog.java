@@ -93,6 +93,7 @@ final class WatchLog implements ViewerListener {
                 .put("channel", next.getChannel())
                 .put("kbps", next.getKbps())
                 .put("group", next.getKbps() == 0 ? null : GroupAddress.format(next.getAddress()))
+                .put("source", next.getSource() == 0 ? null : GroupAddress.formatSource(next.getSource()))
                 .put("reason", lowerCase(next.getReason()));
         held = next;
     }
@@ -109,7 +110,8 @@ final class WatchLog implements ViewerListener {
         if (next.getKbps() == 0) {
             return "parked on the slate of " + channel;
         }
-        String tier = next.getKbps() + " kbit/s (group " + GroupAddress.format(next.getAddress()) + ")";
+        String tier =
+                next.getKbps() + " kbit/s (group " + GroupAddress.format(next.getAddress(), next.getSource()) + ")";
         if (next.getChannel() != held.getChannel() || next.getKbps() == held.getKbps()) {
             return channel + " at " + tier;
         }

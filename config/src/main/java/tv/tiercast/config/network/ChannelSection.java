@@ -59,7 +59,8 @@ final class ChannelSection {
                                 ? tier.require("fps").number(1, Ladder.MAX_FPS)
                                 : usualFps.getAsDouble())
                 .setCodec(Codec.spelling(tier.require("codec").text()));
-        tier.get("address").ifPresent(address -> config.setAddress(address.parse(GroupAddress::parse)));
+        tier.get("address")
+                .ifPresent(address -> address.parse(GroupAddress::parse).setIn(config));
         YamlMap scores = tier.map("scores");
         scores.keys()
                 .forEach(device ->
@@ -71,8 +72,8 @@ final class ChannelSection {
         addresses.allow(tiers.keySet().stream().map(String::valueOf).toList());
         tiers.replaceAll((kbps, tier) -> addresses
                 .get(kbps.toString())
-                .map(address -> tier.toBuilder()
-                        .setAddress(address.parse(GroupAddress::parse))
+                .map(address -> address.parse(GroupAddress::parse)
+                        .setIn(tier.toBuilder())
                         .build())
                 .orElse(tier));
     }

@@ -111,7 +111,7 @@ public final class CatalogTable {
                 .setFps(row.number("fps", 1, Ladder.MAX_FPS))
                 .setCodec(Codec.spelling(row.text("codec")));
         if (row.has("address")) {
-            tier.setAddress(row.parse("address", GroupAddress::parse));
+            row.parse("address", GroupAddress::parse).setIn(tier);
         }
         deviceByColumn.forEach((column, device) -> {
             if (row.has(column)) {

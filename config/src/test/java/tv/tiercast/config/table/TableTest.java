@@ -97,7 +97,8 @@ class TableTest {
                 .extracting(TierConfig::getKbps)
                 .containsExactly(400, 4500);
         assertThat(channels.get(0).getTiers(1).getScoresOrThrow("tv")).isEqualTo(4.4);
-        assertThat(channels.get(0).getTiers(1).getAddress()).isEqualTo(GroupAddress.parse("239.1.1.2:5004"));
+        assertThat(channels.get(0).getTiers(1).getAddress())
+                .isEqualTo(GroupAddress.parse("239.1.1.2:5004").packed());
         assertThat(channels.get(1).getTiers(0).getCodec()).isEqualTo("h264");
     }
 

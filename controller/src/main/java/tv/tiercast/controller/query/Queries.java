@@ -98,6 +98,7 @@ public final class Queries implements QueryHandler {
                             .setChannel(ledger.channel(slot))
                             .setKbps(ledger.kbps(slot))
                             .setAddress(ledger.address(slot))
+                            .setSource(ledger.source(slot))
                             .setReason(ledger.reason(slot))
                             .setPriority(ledger.priority(slot))
                             .setDevice(ledger.device(slot)));

@@ -16,7 +16,8 @@ public final class Groups {
     private static final int KBPS = 1;
     private static final int NEXT = 2;
     private static final int FIRST_MEMBER = 3;
-    private static final int MEMBERS_BY_RANK = 4;
+    private static final int SOURCE = 4;
+    private static final int MEMBERS_BY_RANK = 5;
     private static final int WIDTH = MEMBERS_BY_RANK + Priorities.COUNT;
 
     private final Int2IntOpenHashMap firstOfChannel = new Int2IntOpenHashMap();
@@ -90,6 +91,11 @@ public final class Groups {
         return addresses[group];
     }
 
+    /** The IPv4 address of a source-specific group's sender, or 0. */
+    public int source(int group) {
+        return rows[group * WIDTH + SOURCE];
+    }
+
     public int members(int group) {
         int members = 0;
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
@@ -125,7 +131,7 @@ public final class Groups {
     }
 
     /** Counts a member in, opening the group if need be. */
-    int enter(int channel, int kbps, long address, int rank) {
+    int enter(int channel, int kbps, long address, int source, int rank) {
         int before = NONE;
         int group = first(channel);
         while (group != NONE && kbps(group) < kbps) {
@@ -137,6 +143,7 @@ public final class Groups {
             link(channel, before, group);
         }
         addresses[group] = address;
+        rows[group * WIDTH + SOURCE] = source;
         rows[group * WIDTH + MEMBERS_BY_RANK + rank]++;
         return group;
     }
@@ -200,6 +207,12 @@ public final class Groups {
             channelThenKbps[2 * group + 1] = kbps(group);
         }
         return channelThenKbps;
+    }
+
+    int[] copySources() {
+        int[] sources = new int[limit];
+        Arrays.setAll(sources, group -> isOpen(group) ? source(group) : 0);
+        return sources;
     }
 
     long[] copyAddresses() {

@@ -58,6 +58,7 @@ public final class Ledger {
                     snapshot.getChannel(i),
                     snapshot.getKbps(i),
                     snapshot.getAddress(i),
+                    snapshot.getSourceCount() == 0 ? 0 : snapshot.getSource(i),
                     Members.traits(snapshot.getPriority(i) - 1, snapshot.getReason(i), snapshot.getDevice(i)),
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
@@ -210,6 +211,10 @@ public final class Ledger {
         return groups.address(group(slot));
     }
 
+    public int source(int slot) {
+        return groups.source(group(slot));
+    }
+
     /** The assignment number: the version of the record that last placed the viewer. */
     public long number(int slot) {
         return members.longAt(slot, Members.NUMBER);
@@ -300,6 +305,7 @@ public final class Ledger {
                 change.getChannel(),
                 change.getKbps(),
                 change.getAddress(),
+                change.getSource(),
                 Members.traits(rank, change.getReasonValue(), device),
                 version,
                 requestKey);

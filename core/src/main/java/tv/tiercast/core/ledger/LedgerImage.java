@@ -1,5 +1,6 @@
 package tv.tiercast.core.ledger;
 
+import java.util.Arrays;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** A ledger at one version, captured with a few array copies. Any thread may encode it. */
@@ -9,6 +10,7 @@ public final class LedgerImage {
     private final int[] ints;
     private final int[] groupRates;
     private final long[] groupAddresses;
+    private final int[] groupSources;
 
     LedgerImage(SiteSnapshot header, Members members, Groups groups) {
         this.header = header;
@@ -16,6 +18,7 @@ public final class LedgerImage {
         this.ints = members.copyInts();
         this.groupRates = groups.copyRates();
         this.groupAddresses = groups.copyAddresses();
+        this.groupSources = groups.copySources();
     }
 
     public int site() {
@@ -24,6 +27,7 @@ public final class LedgerImage {
 
     public SiteSnapshot toSnapshot() {
         SiteSnapshot.Builder snapshot = header.toBuilder();
+        boolean anySource = Arrays.stream(groupSources).anyMatch(source -> source != 0);
         for (int slot = 0; slot < ints.length / Members.INTS; slot++) {
             int group = ints[slot * Members.INTS + Members.GROUP];
             int traits = ints[slot * Members.INTS + Members.TRAITS];
@@ -36,6 +40,9 @@ public final class LedgerImage {
                     .addPriority(Members.rankOf(traits) + 1)
                     .addDevice(Members.deviceOf(traits))
                     .addReason(Members.reasonOf(traits));
+            if (anySource) {
+                snapshot.addSource(groupSources[group]);
+            }
         }
         return snapshot.build();
     }

@@ -85,13 +85,13 @@ final class Members {
         return slot;
     }
 
-    void place(int slot, int channel, int kbps, long address, int traits, long number, long requestKey) {
+    void place(int slot, int channel, int kbps, long address, int source, int traits, long number, long requestKey) {
         int former = intAt(slot, GROUP);
         int formerRank = rankOf(intAt(slot, TRAITS));
         if (former != NONE) {
             unlink(slot);
         }
-        int group = groups.enter(channel, kbps, address, rankOf(traits));
+        int group = groups.enter(channel, kbps, address, source, rankOf(traits));
         longs[slot * LONGS + NUMBER] = number;
         longs[slot * LONGS + REQUEST_KEY] = requestKey;
         ints[slot * INTS + GROUP] = group;

@@ -47,6 +47,7 @@ final class RecordCheck {
             snapshot.getChannelCount(),
             snapshot.getKbpsCount(),
             snapshot.getAddressCount(),
+            snapshot.getSourceCount() == 0 ? size : snapshot.getSourceCount(),
             snapshot.getNumberCount(),
             snapshot.getPriorityCount(),
             snapshot.getDeviceCount(),

@@ -3,6 +3,7 @@ package tv.tiercast.core.lineup;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -24,6 +25,7 @@ public final class Ladder {
     private final double lossEventsConstant;
     private final int[] kbps;
     private final long[] addresses;
+    private final int[] sources;
     private final int[] playableByDevice;
     private final double[] scores;
 
@@ -35,6 +37,8 @@ public final class Ladder {
         this.kbps = config.getTiersList().stream().mapToInt(TierConfig::getKbps).toArray();
         this.addresses =
                 config.getTiersList().stream().mapToLong(TierConfig::getAddress).toArray();
+        this.sources =
+                config.getTiersList().stream().mapToInt(TierConfig::getSource).toArray();
         this.playableByDevice = new int[devices.size()];
         this.scores = new double[devices.size() * kbps.length];
         require(kbps.length >= 1 && kbps.length <= MAX_TIERS, "it needs 1 to " + MAX_TIERS + " tiers");
@@ -43,7 +47,7 @@ public final class Ladder {
                     kbps[tier] > (tier == 0 ? 0 : kbps[tier - 1]) && kbps[tier] <= MAX_KBPS,
                     "its tiers need rising, distinct rates of 1 to " + MAX_KBPS + " kbit/s");
             for (int device = 0; device < devices.size(); device++) {
-                if (canPlay(devices.get(device), config.getTiers(tier))) {
+                if (Pictures.canPlay(devices.get(device), config.getTiers(tier))) {
                     playableByDevice[device] |= 1 << tier;
                     scores[device * kbps.length + tier] = rate(devices.get(device), config.getTiers(tier));
                 }
@@ -56,6 +60,7 @@ public final class Ladder {
         this.config = own.config;
         this.number = own.number;
         this.addresses = own.addresses;
+        this.sources = own.sources;
         this.shape = alike.shape;
         this.lossEventsConstant = alike.lossEventsConstant;
         this.kbps = alike.kbps;
@@ -96,6 +101,16 @@ public final class Ladder {
 
     public long address(int tier) {
         return addresses[tier];
+    }
+
+    /** The IPv4 address of a source-specific group's sender, or 0. It goes wherever {@link #address} goes. */
+    public int source(int tier) {
+        return sources[tier];
+    }
+
+    /** Whether the ledger has this viewer at the tier's address and source. */
+    public boolean hasAddressOf(int tier, Ledger ledger, int slot) {
+        return addresses[tier] == ledger.address(slot) && sources[tier] == ledger.source(slot);
     }
 
     /** The tier of exactly this rate, or -1. */
@@ -155,11 +170,6 @@ public final class Ladder {
         return List.of(IntList.of(kbps), IntList.of(playableByDevice), DoubleList.of(scores));
     }
 
-    private static boolean canPlay(DeviceConfig device, TierConfig tier) {
-        return (device.getCodecsCount() == 0 || device.getCodecsList().contains(tier.getCodec()))
-                && (device.getMaxHeight() == 0 || tier.getHeight() <= device.getMaxHeight());
-    }
-
     private double rate(DeviceConfig device, TierConfig tier) {
         String which = "its tier of " + tier.getKbps() + " kbit/s";
         if (tier.containsScores(device.getName())) {
@@ -176,13 +186,19 @@ public final class Ladder {
                 tier.getHeight() > 0 && tier.getFps() > 0 && config.getComplexity() > 0,
                 which + " needs a height, a frame rate and a complexity above 0");
         double sourceFps = config.getTiersList().stream()
-                .mapToDouble(TierConfig::getFps)
+                .mapToDouble(Pictures::perSecond)
                 .max()
                 .orElseThrow();
         return Quality.score(
                 new Quality.Screen(device.getDistanceHeights(), device.getScreenLines()),
                 new Quality.Video(
-                        codec, tier.getKbps(), tier.getHeight(), tier.getFps(), sourceFps, config.getComplexity()));
+                        codec,
+                        tier.getKbps(),
+                        tier.getWidth(),
+                        tier.getHeight(),
+                        Pictures.perSecond(tier),
+                        sourceFps,
+                        config.getComplexity()));
     }
 
     private void require(boolean condition, String problem) {

@@ -95,7 +95,7 @@ final class Draft {
         for (int slot = 0; slot < ledger.size(); slot++) {
             Ladder ladder = lineup.ladder(ledger.channel(slot));
             int tier = ladder == null ? -1 : ladder.tierOf(ledger.kbps(slot));
-            if (ladder != null && tier >= 0 && ladder.address(tier) != ledger.address(slot)) {
+            if (ladder != null && tier >= 0 && !ladder.hasAddressOf(tier, ledger, slot)) {
                 Seat seat = seatOf(ledger.viewer(slot));
                 move(seat, seat.kbps);
             }

@@ -83,7 +83,8 @@ final class RecordWriter {
         int committedKbps = ledger.kbps(seat.slot);
         if (seat.kbps != seat.heldKbps
                 || seat.kbps != committedKbps
-                || address(seat, ladder) != ledger.address(seat.slot)) {
+                || address(seat, ladder) != ledger.address(seat.slot)
+                || source(seat, ladder) != ledger.source(seat.slot)) {
             Reason reason =
                     ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, committedKbps, ledger.reason(seat.slot));
             move = move == null ? Change.newBuilder() : move;
@@ -98,8 +99,13 @@ final class RecordWriter {
                 .setChannel(seat.channel)
                 .setKbps(seat.kbps)
                 .setAddress(address(seat, ladder))
+                .setSource(source(seat, ladder))
                 .setCeilingKbps(ceilingKbps == LinkState.NO_CEILING ? 0 : ceilingKbps)
                 .setLossPpm(seat.lossPpm);
+    }
+
+    private static int source(Seat seat, @Nullable Ladder ladder) {
+        return ladder == null || seat.kbps == 0 ? 0 : ladder.source(ladder.tierOf(seat.kbps));
     }
 
     private static long address(Seat seat, @Nullable Ladder ladder) {
