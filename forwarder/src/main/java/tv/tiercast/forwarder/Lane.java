@@ -65,7 +65,7 @@ final class Lane {
                     ByteString note = site.intake().note();
                     answers.add(() -> site.open(link, epoch, note));
                 }
-                case WATCH -> site.watch(link, call.getWatch().getGroupCounters(), nowUs);
+                case WATCH -> site.watch(link, call.getWatch(), nowUs);
                 case SET_CAPACITY -> site.setCapacity(call.getSetCapacity(), nowUs);
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }

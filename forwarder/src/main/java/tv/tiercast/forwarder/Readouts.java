@@ -2,17 +2,22 @@ package tv.tiercast.forwarder;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.GroupCounter;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** Puts what a site delivers into the protocol's messages. */
 final class Readouts {
@@ -35,6 +40,26 @@ final class Readouts {
             }
         }
         return delivery.build();
+    }
+
+    /** What an install holds, when it follows {@code base}: its snapshot, or else the table so far. */
+    static List<Decision> decisions(Ledger base, boolean baseIsSnapshot, List<SiteRecord> records) {
+        List<Decision> decisions = new ArrayList<>(records.size() + 1);
+        long budgetKbps = base.budgetKbps();
+        if (baseIsSnapshot) {
+            decisions.add(Decision.newBuilder()
+                    .setSnapshot(base.snapshot())
+                    .setBudgetKbps(budgetKbps)
+                    .build());
+        }
+        for (SiteRecord record : records) {
+            budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps;
+            decisions.add(Decision.newBuilder()
+                    .setRecord(record)
+                    .setBudgetKbps(budgetKbps)
+                    .build());
+        }
+        return decisions;
     }
 
     static Counters counters(Fanout fanout, long nowUs, boolean byGroup) {
@@ -85,6 +110,7 @@ final class Readouts {
         return Delivery.newBuilder()
                 .setAtUs(nowUs)
                 .setVersion(fanout.ledger().version())
+                .setConfigVersion(fanout.ledger().configVersion())
                 .setBudgetKbps(fanout.ledger().budgetKbps());
     }
 

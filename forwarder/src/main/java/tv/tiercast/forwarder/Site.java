@@ -7,15 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.forwarder.Decision;
+import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Installed;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.runtime.Link;
 
 /** One site's table, and the links that are told what becomes of it. */
 final class Site {
-    private record Watcher(Link link, boolean byGroup) {}
+    private record Watcher(Link link, Watch wants) {}
 
     private final int id;
     private final Intake intake;
@@ -43,6 +46,9 @@ final class Site {
     void onSaved(Link from, Intake.Accepted install, long acceptedUs, long nowUs) {
         Ledger table = install.table();
         long versionBefore = fanout.ledger().version();
+        List<Decision> decisions = watchers.stream().anyMatch(watcher -> watcher.wants.getDecisions())
+                ? Readouts.decisions(table == null ? fanout.ledger() : table, table != null, install.records())
+                : List.of();
         LongList changed;
         if (table == null) {
             changed = install.records().isEmpty() ? new LongArrayList() : fanout.apply(install.records(), nowUs);
@@ -56,7 +62,7 @@ final class Site {
                 event().setInstalled(Installed.newBuilder()
                         .setVersion(fanout.ledger().version())));
         if (!changed.isEmpty() || fanout.ledger().version() != versionBefore) {
-            announce(changed, nowUs, nowUs - acceptedUs);
+            announce(changed, decisions, nowUs, nowUs - acceptedUs);
         }
     }
 
@@ -73,9 +79,9 @@ final class Site {
                         .setCapacity(Readouts.capacity(fanout))));
     }
 
-    void watch(Link link, boolean byGroup, long nowUs) {
+    void watch(Link link, Watch wants, long nowUs) {
         watchers.removeIf(watcher -> watcher.link == link);
-        watchers.add(new Watcher(link, byGroup));
+        watchers.add(new Watcher(link, wants));
         outbox.add(link, event().setDelivery(Readouts.whole(fanout, nowUs)));
     }
 
@@ -93,28 +99,35 @@ final class Site {
             LongList changed = fanout.setCapacity(kbps, nowUs);
             agents.forEach(agent -> outbox.add(agent, event().setCapacity(Readouts.capacity(fanout))));
             if (!changed.isEmpty()) {
-                announce(changed, nowUs, 0);
+                announce(changed, List.of(), nowUs, 0);
             }
         }
     }
 
     void endDueHandoffs(long nowUs) {
         if (fanout.hasHandoffDue(nowUs)) {
-            announce(fanout.endDueHandoffs(nowUs), nowUs, 0);
+            announce(fanout.endDueHandoffs(nowUs), List.of(), nowUs, 0);
         }
     }
 
     void sendCounters(long nowUs) {
         agents.forEach(agent -> outbox.add(agent, event().setCounters(Readouts.counters(fanout, nowUs, false))));
         for (Watcher watcher : watchers) {
-            outbox.add(watcher.link, event().setCounters(Readouts.counters(fanout, nowUs, watcher.byGroup)));
+            outbox.add(
+                    watcher.link,
+                    event().setCounters(Readouts.counters(fanout, nowUs, watcher.wants.getGroupCounters())));
         }
     }
 
-    private void announce(LongList changed, long nowUs, long savingUs) {
+    private void announce(LongList changed, List<Decision> decisions, long nowUs, long savingUs) {
         if (!watchers.isEmpty()) {
-            ForwarderEvent.Builder event = event().setDelivery(Readouts.changes(fanout, changed, nowUs, savingUs));
-            watchers.forEach(watcher -> outbox.add(watcher.link, event));
+            Delivery net = Readouts.changes(fanout, changed, nowUs, savingUs);
+            for (Watcher watcher : watchers) {
+                Delivery shown = watcher.wants.getDecisions()
+                        ? net.toBuilder().addAllDecisions(decisions).build()
+                        : net;
+                outbox.add(watcher.link, event().setDelivery(shown));
+            }
         }
     }
 

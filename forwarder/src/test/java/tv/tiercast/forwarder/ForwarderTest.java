@@ -3,6 +3,7 @@ package tv.tiercast.forwarder;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.forwarder.Rig.install;
 import static tv.tiercast.forwarder.Rig.place;
 import static tv.tiercast.forwarder.Rig.record;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Holding;
@@ -23,6 +25,7 @@ import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Rejected.Cause;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
 
@@ -44,6 +47,24 @@ class ForwarderTest {
         agent.link.close();
         rig.world.runFor(ofMillis(1_200));
         assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void aWatcherThatAsksSeesEachRecordOfAnInstall() {
+        agent.call(0, ForwarderCall.newBuilder().setWatch(Watch.newBuilder().setDecisions(true)));
+        SiteRecord cut = record(0, 2, 500, place(1, 7, 400, BUDGET));
+        SiteRecord keepsBudget = record(0, 3, 0, place(2, 7, 400, REQUESTED)).toBuilder()
+                .clearBudget()
+                .build();
+        SiteRecord recovery = record(0, 4, 9_000, place(1, 7, 4_500, RECOVERY));
+        agent.install(install(5, cut, keepsBudget, recovery));
+        assertThat(agent.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery)
+                        .getDecisionsList())
+                .extracting(Decision::getRecord, Decision::getBudgetKbps)
+                .containsExactly(tuple(cut, 500L), tuple(keepsBudget, 500L), tuple(recovery, 9_000L));
+        assertThat(monitor.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery)
+                        .getDecisionsList())
+                .isEmpty();
     }
 
     @Test
