@@ -5,7 +5,10 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.replication.wire.Append;
 import tv.tiercast.replication.wire.AppendReject;
 import tv.tiercast.replication.wire.Position;
 
@@ -14,6 +17,8 @@ public final class Followers {
     private final RaftNodeImpl node;
     private final RaftState state;
     private final MemoryLog log;
+    /** The last entry sent to each follower that has refused nothing since. */
+    private final Map<Integer, Long> sentThrough = new HashMap<>();
 
     Followers(RaftNodeImpl node, MemoryLog log) {
         this.node = node;
@@ -21,7 +26,7 @@ public final class Followers {
         this.log = log;
     }
 
-    /** Whether an append or a snapshot awaits its answer. MicroRaft sends one at a time. */
+    /** Whether an append or a snapshot awaits its answer. */
     public boolean isAwaited(int id) {
         FollowerState follower = find(id);
         return follower != null && follower.isRequestBackoffSet();
@@ -32,6 +37,22 @@ public final class Followers {
         if (find(id) != null) {
             node.sendAppendEntriesRequest(Model.endpoint(id));
         }
+    }
+
+    /**
+     * Sends the newest entry to a follower that has been sent all before it. MicroRaft would wait for the answer to those,
+     * which takes the follower a sync, and the entry would then miss the next sync too.
+     */
+    public void sendAhead(int id) {
+        FollowerState follower = find(id);
+        long newest = log.last().getIndex();
+        if (follower != null && follower.matchIndex() > 0 && sentThrough.getOrDefault(id, 0L) == newest - 1) {
+            resume(id, follower.matchIndex(), newest);
+        }
+    }
+
+    void onSent(int id, Append append) {
+        sentThrough.put(id, append.getPrevious().getIndex() + append.getEntriesCount());
     }
 
     /** Forgets how far the follower had come, and finds out afresh. */
@@ -65,6 +86,7 @@ public final class Followers {
 
     /** MicroRaft steps back one entry per round trip, and never behind what it was once told. */
     void onReject(int id, AppendReject reject) {
+        sentThrough.remove(id);
         FollowerState follower = find(id);
         if (follower != null && follower.responseReceived(reject.getFlow(), 0)) {
             long mayMatch = log.lastNotAfter(reject.getHint()).getIndex();

@@ -207,7 +207,9 @@ public final class RaftCore {
             PeerMessage.Builder out = PeerMessage.newBuilder().setShard(shard).setTerm(message.getTerm());
             if (message instanceof AppendEntriesRequest request) {
                 if (state.isVotingMember(target) || hasCommittedInTerm()) {
-                    effects.send(to, out.setAppend(Messages.encode(request)).build());
+                    PeerMessage append = out.setAppend(Messages.encode(request)).build();
+                    followers.onSent(to, append.getAppend());
+                    effects.send(to, append);
                 }
             } else if (message instanceof InstallSnapshotRequest) {
                 effects.sendSnapshot(to);

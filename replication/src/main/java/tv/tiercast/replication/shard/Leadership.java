@@ -106,6 +106,14 @@ final class Leadership {
         }
     }
 
+    void onProposed() {
+        followers.forEach((id, follower) -> {
+            if (follower.isInTouch()) {
+                shard.raft.followers().sendAhead(id);
+            }
+        });
+    }
+
     /** Called after every step. */
     void proceed() {
         handover.proceed();

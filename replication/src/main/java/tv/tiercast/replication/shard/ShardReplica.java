@@ -120,6 +120,9 @@ public final class ShardReplica implements Replica {
             role = new Role(role.term(), role.leader(), false, role.served());
             return false;
         }
+        if (leadership != null) {
+            leadership.onProposed();
+        }
         countOwnLogWhenDurable();
         return true;
     }

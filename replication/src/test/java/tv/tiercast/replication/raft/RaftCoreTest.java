@@ -40,6 +40,36 @@ class RaftCoreTest {
     }
 
     @Test
+    void anEntryDoesNotWaitForTheAnswerToTheOneBefore() {
+        RaftCore leader = elect(3);
+        for (int i = 0; i < 3; i++) {
+            leader.propose(DATA);
+            leader.followers().sendAhead(1);
+        }
+
+        assertThat(post.stream().filter(letter -> letter.to() == 1))
+                .extracting(letter -> letter.message().getAppend().getEntriesCount())
+                .containsExactly(1, 1, 1);
+        syncLeader();
+        deliver(Set.of(0, 1));
+        assertThat(leader.commitIndex()).isEqualTo(leader.last().getIndex());
+    }
+
+    @Test
+    void entriesSentAheadOfALostOneAreSentAgain() {
+        RaftCore leader = elect(3);
+        leader.propose(DATA);
+        post.clear();
+        for (int i = 0; i < 3; i++) {
+            leader.propose(DATA);
+            leader.followers().sendAhead(1);
+        }
+
+        deliver(Set.of(0, 1));
+        assertThat(cores.get(1).last()).isEqualTo(leader.last());
+    }
+
+    @Test
     void twoOfFourVotersCommitNothing() {
         RaftCore leader = elect(4);
         long before = leader.commitIndex();
