@@ -10,18 +10,20 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;
 
 /** The {@code tiercast} command. Exit status: 0 success, 1 a failed operation, 2 bad input or usage. */
 @Command(
         name = "tiercast",
         description = "Puts live-TV viewers in multicast quality tiers, within each site's uplink budget.",
-        version = "tiercast 0.1.0",
+        versionProvider = Main.Version.class,
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT)
@@ -142,5 +144,12 @@ public final class Main {
             return error.getReason();
         }
         return error instanceof AccessDeniedException ? "permission denied" : error.toString();
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"tiercast " + Release.VERSION};
+        }
     }
 }

@@ -78,7 +78,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
         fleet = new Fleet(directory, previous);
         if (previous == null) {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
-            cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClock);
+            cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);
         }
         if (!listing.isDone()) {
             directory.member(node.id()).ifPresent(this::listen);
@@ -137,6 +137,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     private void deliver(int from, int shard, PeerMessage message) {
         if (message.hasWallMs()) {
             node.clock().heard(from, message.getWallMs());
+            operator.onVitals(from, message.getVitals());
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
         } else {
@@ -147,9 +148,11 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
         }
     }
 
-    private void shareClock() {
-        PeerMessage message =
-                PeerMessage.newBuilder().setWallMs(node.wallMs().getAsLong()).build();
+    private void shareClockAndVitals() {
+        PeerMessage message = PeerMessage.newBuilder()
+                .setWallMs(node.wallMs().getAsLong())
+                .setVitals(operator.ownVitals())
+                .build();
         for (Member member : node.fleet().directory().members()) {
             if (member.id() != node.id()) {
                 send(member.id(), Cluster.NO_SHARD, message);

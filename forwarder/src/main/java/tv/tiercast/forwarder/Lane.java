@@ -11,6 +11,7 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 
@@ -29,10 +30,12 @@ final class Lane {
     private final List<Site> sites = new ArrayList<>();
     private int batchesAtDisk;
     private int tick;
+    private NodeVitals vitals;
 
     Lane(Loop loop, TableLog log, LongSupplier clockUs, List<SavedTable> saved) {
         this.loop = loop;
         this.log = log;
+        this.vitals = log.vitals();
         this.clockUs = clockUs;
         this.outbox = new Outbox(clockUs);
         saved.forEach(this::add);
@@ -124,10 +127,13 @@ final class Lane {
     private void onTick() {
         long nowUs = clockUs.getAsLong();
         tick = (tick + 1) % TICKS_PER_COUNTERS;
+        if (tick == 0) {
+            vitals = log.vitals();
+        }
         for (int i = 0; i < sites.size(); i++) {
             sites.get(i).endDueHandoffs(nowUs);
             if (i % TICKS_PER_COUNTERS == tick) {
-                sites.get(i).sendCounters(nowUs);
+                sites.get(i).sendCounters(nowUs, vitals);
             }
         }
         outbox.flush();

@@ -62,7 +62,7 @@ final class Readouts {
         return decisions;
     }
 
-    static Counters counters(Fanout fanout, long nowUs, boolean byGroup) {
+    static Counters.Builder counters(Fanout fanout, long nowUs, boolean byGroup) {
         Traffic traffic = fanout.trafficAt(nowUs);
         Counters.Builder counters = Counters.newBuilder()
                 .setAtUs(nowUs)
@@ -77,7 +77,7 @@ final class Readouts {
                 counters.addGroups(groupCounter(fanout, group, topLeavers).setSentBytes(traffic.sentBytes(group)));
             }
         }
-        return counters.build();
+        return counters;
     }
 
     static LinkCapacity capacity(Fanout fanout) {

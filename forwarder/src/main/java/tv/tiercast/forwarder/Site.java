@@ -14,6 +14,7 @@ import tv.tiercast.protocol.forwarder.Installed;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
 
 /** One site's table, and the links that are told what becomes of it. */
@@ -110,8 +111,10 @@ final class Site {
         }
     }
 
-    void sendCounters(long nowUs) {
-        agents.forEach(agent -> outbox.add(agent, event().setCounters(Readouts.counters(fanout, nowUs, false))));
+    void sendCounters(long nowUs, NodeVitals vitals) {
+        agents.forEach(agent -> outbox.add(
+                agent,
+                event().setCounters(Readouts.counters(fanout, nowUs, false).setVitals(vitals))));
         for (Watcher watcher : watchers) {
             outbox.add(
                     watcher.link,

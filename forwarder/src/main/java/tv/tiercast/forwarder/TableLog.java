@@ -10,9 +10,11 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Release;
 import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.DamagedFileException;
 
@@ -26,12 +28,14 @@ final class TableLog {
     private static final String NAME = "tables";
     private static final byte FORMAT = 1;
 
+    private final Disk disk;
     private final AppendLog log;
     private final long compactAfterBytes;
     private final AtomicBoolean compacting = new AtomicBoolean();
     private volatile long compactAt;
 
-    private TableLog(AppendLog log, long compactAfterBytes) {
+    private TableLog(Disk disk, AppendLog log, long compactAfterBytes) {
+        this.disk = disk;
         this.log = log;
         this.compactAfterBytes = compactAfterBytes;
         this.compactAt = log.start() + compactAfterBytes;
@@ -53,7 +57,7 @@ final class TableLog {
             AppendLog.setAside(disk, NAME);
             log = AppendLog.open(platform, disk, NAME, (position, entry) -> replay(entry, tables));
         }
-        return new TableLog(log, settings.compactAfterBytes());
+        return new TableLog(disk, log, settings.compactAfterBytes());
     }
 
     static byte[] entry(int site, Install install) {
@@ -69,6 +73,17 @@ final class TableLog {
     void append(List<byte[]> entries, Loop loop, Runnable whenSaved) {
         entries.forEach(log::append);
         log.afterSync(loop, whenSaved);
+    }
+
+    /** What the forwarder says of itself. Any thread may call it. */
+    NodeVitals vitals() {
+        NodeVitals.Builder vitals = NodeVitals.newBuilder().setRole("forwarder").setVersion(Release.VERSION);
+        try {
+            vitals.setDiskFreeBytes(disk.freeBytes());
+        } catch (IOException e) {
+            vitals.addConcernsBuilder().setName("disk").setDetail("its free space cannot be read: " + e.getMessage());
+        }
+        return vitals.build();
     }
 
     void compactIfDue(List<Lane> lanes) {

@@ -10,6 +10,8 @@ import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.Release;
 
 /** A site's stream of digests. Every replica gets each one: the changes if it is in step, and all states if not. */
 final class Digests {
@@ -17,6 +19,10 @@ final class Digests {
 
     /** A lane's sites share this many moments in a period. Each frame wakes a thread on every replica. */
     private static final int SLOTS = 10;
+
+    private static final int DIGESTS_PER_VITALS = 4;
+    private static final NodeVitals AGENT =
+            NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION).build();
 
     private final Audience audience;
     private final Backlog backlog;
@@ -107,6 +113,9 @@ final class Digests {
         digest.setSurveyedVersion(surveyedVersion);
         surveyDue = false;
         repeatDue = false;
+        if (seq % DIGESTS_PER_VITALS == 0) {
+            listVitals(digest);
+        }
         Digest changes = digest.build();
         inStep.keySet().retainAll(shard.replicas());
         for (ControllerLink replica : shard.replicas()) {
@@ -116,10 +125,22 @@ final class Digests {
             }
             Long connection = inStep.put(replica, replica.connection());
             boolean full = connection == null || connection != replica.connection();
-            if (full && !digest.getFull()) {
-                audience.listAll(digest);
-            }
-            out.accept(replica, full ? digest.build() : changes);
+            out.accept(replica, full ? whole(digest) : changes);
+        }
+    }
+
+    private Digest whole(Digest.Builder digest) {
+        if (!digest.getFull()) {
+            audience.listAll(digest);
+        }
+        listVitals(digest);
+        return digest.build();
+    }
+
+    private void listVitals(Digest.Builder digest) {
+        digest.clearVitals().addVitals(AGENT);
+        if (counters.hasVitals()) {
+            digest.addVitals(counters.getVitals());
         }
     }
 }

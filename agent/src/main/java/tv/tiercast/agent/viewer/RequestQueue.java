@@ -24,6 +24,8 @@ final class RequestQueue {
     static final int MAX_UNDER_WAY = 4_096;
     static final long MAX_WAIT_MS = 10_000;
 
+    final LocalRefusals localRefusals = new LocalRefusals();
+
     private final Announcer announcer;
     private final Standing site;
     private final ArrayDeque<Ask> waiting = new ArrayDeque<>();
@@ -115,6 +117,9 @@ final class RequestQueue {
         if (!ask.isExpiry()) {
             Answer answer = outcome.build();
             history.remember(answer);
+            if (ask.seq == 0 && answer.getOutcome() == Answer.Outcome.REFUSED) {
+                localRefusals.add(ask, answer.getReason(), nowMs);
+            }
             reply(ask.session, answer, nowMs);
         }
     }

@@ -3,84 +3,85 @@ package tv.tiercast.api.service;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tv.tiercast.api.model.Alarm;
-import tv.tiercast.api.model.Check;
 import tv.tiercast.api.model.ControllerStatus;
+import tv.tiercast.api.model.ShardStatus;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.SiteSummary.Condition;
 import tv.tiercast.api.model.Status;
+import tv.tiercast.controller.call.Vitals;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.SiteSet;
 
-/** What needs a person's attention, most urgent first. docs/on-call.md has a runbook under each name. */
+/**
+ * What needs a person's attention, most urgent first. docs/on-call.md has a runbook under each name. An alarm about
+ * sites is one line of {@link #sites()}; a node raises one of its own by listing a {@link Concern} in its vitals.
+ */
 final class Alarms {
-    private final List<Alarm> alarms = new ArrayList<>();
-    private final List<SiteSummary> sites;
+    private static final long FULL_DISK_BYTES = 16L << 20;
+    private static final long LOW_SITE_DISK_BYTES = 256L << 20;
 
-    private Alarms(List<SiteSummary> sites) {
-        this.sites = sites;
+    private final List<Alarm> alarms = new ArrayList<>();
+    private final Status status;
+    private final Fleet.View view;
+
+    private Alarms(Status status, Fleet.View view) {
+        this.status = status;
+        this.view = view;
     }
 
-    static List<Alarm> of(Status status, List<SiteSummary> sites) {
-        Alarms found = new Alarms(sites);
-        found.cluster(status);
-        found.sites("budget_pending", true, Condition.BUDGET_PENDING, "cut off, with a new budget not yet applied");
-        found.sites("forwarder_down", true, Condition.FORWARDER_DOWN, "without a forwarder: viewers have no picture");
-        found.sites(
-                "site_cut_off",
-                true,
-                Condition.CUT_OFF,
-                "cut off: pictures stay, joins and channel changes are refused");
-        found.sites(
+    static List<Alarm> of(Status status, Fleet.View view, Map<Integer, NodeVitals> controllers) {
+        Alarms found = new Alarms(status, view);
+        found.shards();
+        found.sites();
+        status.getControllersList()
+                .forEach(controller -> found.controller(
+                        controller, controllers.getOrDefault(controller.getId(), NodeVitals.getDefaultInstance())));
+        found.siteNodes();
+        found.alarms.sort(Comparator.comparing(alarm -> !alarm.getCritical()));
+        return found.alarms;
+    }
+
+    private void sites() {
+        sites("budget_pending", true, Condition.BUDGET_PENDING, "cut off, with a new budget not yet applied");
+        sites("forwarder_down", true, Condition.FORWARDER_DOWN, "without a forwarder: viewers have no picture");
+        sites("site_cut_off", true, Condition.CUT_OFF, "cut off: pictures stay, joins and channel changes are refused");
+        sites(
                 "viewers_parked",
                 true,
                 Condition.PARKING,
                 "too short of budget to show every channel: "
                         + status.getTotals().getParked() + " viewers are parked");
-        found.sites("no_agent", false, Condition.NO_AGENT, "never claimed by an agent");
-        for (Check check : status.getChecksList()) {
-            if (!check.getPassing()
-                    && (check.getName().equals("disk") || check.getName().equals("certificate"))) {
-                found.add(
-                        check.getName(), false, "controller " + status.getController() + ": " + check.getDetail(), "");
-            }
-        }
-        found.alarms.sort(Comparator.comparing(alarm -> !alarm.getCritical()));
-        return found.alarms;
-    }
-
-    private void cluster(Status status) {
-        long unserved = status.getShardsList().stream()
-                .filter(shard -> !shard.getServed())
-                .count();
-        if (unserved > 0) {
-            String waiting = status.getAwaitedCount() == 0
-                    ? ""
-                    : ". It has restarted, and waits to hear from controllers " + status.getAwaitedList()
-                            + ": start them, or see 'tiercast cluster gone'";
-            add(
-                    "no_quorum",
-                    true,
-                    unserved + " of " + status.getShardsCount() + " shards have no leader that controller "
-                            + status.getController()
-                            + " can reach. Their sites keep their pictures but take no joins or"
-                            + " budgets, and their figures here may be old" + waiting,
-                    "");
-        }
-        for (ControllerStatus controller : status.getControllersList()) {
-            if (!controller.getReachable() && controller.getShardsHeld() > 0) {
-                add(
-                        "lost_redundancy",
-                        false,
-                        "controller " + controller.getId() + " is unreachable, so " + controller.getShardsHeld()
-                                + " shards lack a replica. Restart no other controller",
-                        "");
-            }
-        }
+        sites("site_short", false, Condition.SHORT, "short of budget, with viewers below their goal");
+        sites("no_agent", false, Condition.NO_AGENT, "never claimed by an agent");
     }
 
     private void sites(String name, boolean critical, Condition condition, String what) {
-        SiteSet found = SiteSet.of(
-                sites.stream().filter(site -> site.getCondition() == condition).mapToInt(SiteSummary::getSite));
+        sites(
+                name,
+                critical,
+                what,
+                SiteSet.of(view.sites().stream()
+                        .filter(site -> site.getCondition() == condition)
+                        .mapToInt(SiteSummary::getSite)));
+    }
+
+    @SuppressWarnings("UnusedMethod")
+    private void sites(String name, boolean critical, Predicate<SiteState> affected, String what) {
+        sites(
+                name,
+                critical,
+                what,
+                SiteSet.of(view.states().stream().filter(affected).mapToInt(SiteState::getSite)));
+    }
+
+    private void sites(String name, boolean critical, String what, SiteSet found) {
         if (found.size() > 0) {
             add(
                     name,
@@ -88,6 +89,79 @@ final class Alarms {
                     (found.size() == 1 ? "1 site is " : found.size() + " sites are ") + what,
                     found.toString());
         }
+    }
+
+    private void shards() {
+        Map<String, List<Integer>> stopped = status.getShardsList().stream()
+                .filter(shard -> !shard.getServed())
+                .collect(Collectors.groupingBy(
+                        ShardStatus::getWaitingFor,
+                        TreeMap::new,
+                        Collectors.mapping(ShardStatus::getShard, Collectors.toList())));
+        stopped.forEach((waitingFor, shards) -> add(
+                "no_quorum",
+                true,
+                shards.size() + " of " + status.getShardsCount() + " shards ("
+                        + SiteSet.of(shards.stream().mapToInt(shard -> shard))
+                        + ") have no leader that controller " + status.getController()
+                        + " can reach. Their sites keep their pictures but take no joins or budgets. They wait for "
+                        + waitingFor,
+                ""));
+    }
+
+    private void controller(ControllerStatus controller, NodeVitals vitals) {
+        String name = "controller " + controller.getId();
+        if (!controller.getReachable() && controller.getShardsHeld() > 0) {
+            add(
+                    "lost_redundancy",
+                    false,
+                    name + " is unreachable, so " + controller.getShardsHeld()
+                            + " shards lack a replica. Restart no other controller",
+                    "");
+        }
+        if (!controller.getGone()) {
+            // A full disk stops a controller, so its last words may be the cause.
+            String who = name + (controller.getReachable() ? ": " : ", when last heard: ");
+            concerns(vitals, Vitals.MIN_FREE_DISK_BYTES)
+                    .forEach(concern -> add(concern.getName(), concern.getCritical(), who + concern.getDetail(), ""));
+        }
+    }
+
+    /** One alarm for each kind of node and concern, however many sites share it. */
+    private void siteNodes() {
+        record Raised(int site, String role, Concern concern) {}
+        Map<String, List<Raised>> byKind = view.states().stream()
+                .flatMap(site -> site.getVitalsList().stream()
+                        .flatMap(node -> concerns(node, LOW_SITE_DISK_BYTES).stream()
+                                .map(concern -> new Raised(site.getSite(), node.getRole(), concern))))
+                .collect(Collectors.groupingBy(
+                        raised -> raised.concern.getName() + " " + raised.role + " " + raised.concern.getCritical(),
+                        TreeMap::new,
+                        Collectors.toList()));
+        for (List<Raised> alike : byKind.values()) {
+            Raised first = alike.get(0);
+            SiteSet sites = SiteSet.of(alike.stream().mapToInt(Raised::site));
+            add(
+                    first.concern.getName(),
+                    first.concern.getCritical(),
+                    "the " + first.role + " of site " + first.site + ": " + first.concern.getDetail()
+                            + (sites.size() == 1 ? "" : "; likewise at " + (sites.size() - 1) + " more"),
+                    sites.toString());
+        }
+    }
+
+    private static List<Concern> concerns(NodeVitals node, long lowDiskBytes) {
+        List<Concern> concerns = new ArrayList<>(node.getConcernsList());
+        if (node.hasDiskFreeBytes() && node.getDiskFreeBytes() < lowDiskBytes) {
+            boolean full = node.getDiskFreeBytes() < FULL_DISK_BYTES;
+            concerns.add(Concern.newBuilder()
+                    .setName("disk")
+                    .setCritical(full)
+                    .setDetail("its disk is " + (full ? "full" : "nearly full") + ", with "
+                            + (node.getDiskFreeBytes() >> 20) + " MiB free")
+                    .build());
+        }
+        return concerns;
     }
 
     private void add(String name, boolean critical, String detail, String where) {

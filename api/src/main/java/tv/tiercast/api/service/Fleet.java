@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +29,9 @@ public final class Fleet {
     /**
      * @param sites worst first
      * @param servedBy the leader of each shard that answered with a quorum
+     * @param states of the sites in those shards, by rising number
      */
-    record View(List<SiteSummary> sites, Map<Integer, Integer> servedBy, long takenNanos) {}
+    record View(List<SiteSummary> sites, Map<Integer, Integer> servedBy, List<SiteState> states, long takenNanos) {}
 
     private final Backend backend;
     private final Shards shards;
@@ -64,9 +66,11 @@ public final class Fleet {
         SiteIndex index = backend.index();
         Map<Integer, SiteSummary> summaries = new HashMap<>();
         Map<Integer, Integer> servedBy = new HashMap<>();
+        List<SiteState> states = new ArrayList<>();
         shards.sweep(page -> Query.newBuilder().setOverview(page)).forEach((shard, answer) -> {
             if (!answer.stale()) {
                 servedBy.put(shard, answer.controller());
+                states.addAll(answer.reply().getStatesList());
             }
             for (SiteState state : answer.reply().getStatesList()) {
                 SiteConfig site = index.find(state.getSite());
@@ -78,12 +82,13 @@ public final class Fleet {
         index.all()
                 .forEach(site -> summaries.computeIfAbsent(
                         site.getId(), id -> unknown(site).build()));
-        return new View(summaries.values().stream().sorted(WORST_FIRST).toList(), servedBy, System.nanoTime());
+        states.sort(Comparator.comparingInt(SiteState::getSite));
+        return new View(summaries.values().stream().sorted(WORST_FIRST).toList(), servedBy, states, System.nanoTime());
     }
 
     static SiteSummary summary(SiteConfig site, SiteState state, boolean stale) {
         return unknown(site)
-                .setCondition(condition(state))
+                .setCondition(stale ? Condition.UNKNOWN : condition(state))
                 .setViewers(state.getViewers())
                 .setLowered(state.getLowered())
                 .setParked(state.getParked())

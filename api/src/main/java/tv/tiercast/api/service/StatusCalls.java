@@ -2,25 +2,31 @@ package tv.tiercast.api.service;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import tv.tiercast.api.model.ControllerStatus;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Leaders;
 import tv.tiercast.api.model.ShardStatus;
+import tv.tiercast.api.model.SiteNodes;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.Totals;
 import tv.tiercast.api.wire.Members;
 import tv.tiercast.controller.operator.HealthCheck;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
+import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 
 /** The cluster's state, and this controller's health. */
@@ -29,12 +35,18 @@ public final class StatusCalls {
 
     private final Backend backend;
     private final Fleet fleet;
-    private final Credentials credentials;
 
     public StatusCalls(Backend backend, Fleet fleet, Credentials credentials) {
         this.backend = backend;
         this.fleet = fleet;
-        this.credentials = credentials;
+        backend.operator().addCheck(() -> {
+            Instant expiry = credentials.notAfter();
+            return new HealthCheck(
+                    "certificate",
+                    Instant.now().plus(CERTIFICATE_WARNING).isBefore(expiry),
+                    false,
+                    "expires " + expiry);
+        });
     }
 
     /** Asks nobody else, so it knows only of the shards that this controller holds. */
@@ -49,10 +61,7 @@ public final class StatusCalls {
     }
 
     public Health health() {
-        List<HealthCheck> checks = new ArrayList<>(backend.operator().health());
-        Instant expiry = credentials.notAfter();
-        checks.add(new HealthCheck(
-                "certificate", Instant.now().plus(CERTIFICATE_WARNING).isBefore(expiry), false, "expires " + expiry));
+        List<HealthCheck> checks = backend.operator().health();
         Health.Builder health = Health.newBuilder()
                 .setReady(checks.stream().allMatch(check -> check.passing() || !check.neededForReadiness()));
         checks.forEach(check -> health.addChecksBuilder()
@@ -67,15 +76,15 @@ public final class StatusCalls {
         Directory directory = backend.directory();
         Fleet.View view = fleet.view();
         ClusterStatus replication = backend.cluster().status();
+        Map<Integer, NodeVitals> vitals = backend.operator().vitals();
         Status.Builder status = Status.newBuilder()
                 .setController(backend.id())
                 .setServing(view.servedBy().size() == directory.shardCount())
                 .setConfigVersion(backend.index().config().getVersion())
-                .addAllAwaited(Stream.concat(Stream.of(replication.directory()), replication.shards().stream())
-                        .flatMap(shard -> shard.awaited().stream())
-                        .distinct()
-                        .sorted()
-                        .toList())
+                .addAllAwaited(vitals.getOrDefault(backend.id(), NodeVitals.getDefaultInstance())
+                        .getAwaitedList())
+                .addAllSiteNodes(siteNodes(view.states(), "agent"))
+                .addAllSiteNodes(siteNodes(view.states(), "forwarder"))
                 .setTotals(totals(view.sites()))
                 .addAllChecks(health().getChecksList());
         for (int shard = 0; shard < directory.shardCount(); shard++) {
@@ -87,10 +96,14 @@ public final class StatusCalls {
             Integer leader = view.servedBy().get(shard);
             if (leader != null) {
                 row.setLeader(leader).setServed(true);
+            } else {
+                row.setWaitingFor(StoppedShards.waitingFor(placement.replicas(), replication.reachable(), vitals));
             }
         }
         for (Member member : directory.members()) {
-            status.addControllersBuilder()
+            NodeVitals heard = vitals.getOrDefault(member.id(), NodeVitals.getDefaultInstance());
+            ControllerStatus.Builder row = status.addControllersBuilder()
+                    .setVersion(heard.getVersion())
                     .setId(member.id())
                     .setAddresses(Members.toMessage(member))
                     .setReachable(replication.reachable().contains(member.id()))
@@ -100,18 +113,43 @@ public final class StatusCalls {
                     .setShardsHeld((int) directory.shards().stream()
                             .filter(placement -> placement.replicas().contains(member.id()))
                             .count());
+            if (heard.hasDiskFreeBytes()) {
+                row.setDiskFreeBytes(heard.getDiskFreeBytes());
+            }
         }
-        return status.addAllAlarms(Alarms.of(status.build(), view.sites())).build();
+        return status.addAllAlarms(Alarms.of(status.build(), view, vitals)).build();
     }
 
-    private static Totals totals(List<SiteSummary> sites) {
+    private static List<SiteNodes> siteNodes(List<SiteState> sites, String role) {
+        Map<String, IntStream.Builder> byVersion = new TreeMap<>();
+        for (SiteState site : sites) {
+            if (site.getConnected() && !(site.getForwarderDown() && role.equals("forwarder"))) {
+                String version = site.getVitalsList().stream()
+                        .filter(node -> node.getRole().equals(role))
+                        .map(NodeVitals::getVersion)
+                        .findFirst()
+                        .orElse("");
+                byVersion
+                        .computeIfAbsent(version, unused -> IntStream.builder())
+                        .add(site.getSite());
+            }
+        }
+        return byVersion.entrySet().stream()
+                .map(alike -> SiteNodes.newBuilder()
+                        .setRole(role)
+                        .setVersion(alike.getKey())
+                        .setSites(SiteSet.of(alike.getValue().build()).toString())
+                        .build())
+                .toList();
+    }
+
+    private static Totals totals(List<SiteSummary> all) {
+        List<SiteSummary> sites = all.stream().filter(site -> !site.getStale()).toList();
         Set<SiteSummary.Condition> apart = Set.of(
-                SiteSummary.Condition.UNKNOWN,
-                SiteSummary.Condition.BUDGET_PENDING,
-                SiteSummary.Condition.CUT_OFF,
-                SiteSummary.Condition.NO_AGENT);
+                SiteSummary.Condition.BUDGET_PENDING, SiteSummary.Condition.CUT_OFF, SiteSummary.Condition.NO_AGENT);
         return Totals.newBuilder()
-                .setSites(sites.size())
+                .setSites(all.size())
+                .setSitesUnknown(all.size() - sites.size())
                 .setSitesConnected((int) sum(sites, site -> apart.contains(site.getCondition()) ? 0 : 1))
                 .setViewers(sum(sites, SiteSummary::getViewers))
                 .setLowered(sum(sites, SiteSummary::getLowered))

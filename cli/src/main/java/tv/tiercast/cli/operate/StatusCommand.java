@@ -5,6 +5,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.Alarm;
+import tv.tiercast.api.model.SiteNodes;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.Totals;
 import tv.tiercast.api.wire.Endpoints;
@@ -32,12 +33,16 @@ public final class StatusCommand extends ClientCommand {
         screen.line((status.getServing() ? "Serving" : "NOT SERVING every site") + ", with configuration version "
                         + status.getConfigVersion() + " (as controller " + status.getController() + " sees it)")
                 .line("Sites    " + Screen.count(totals.getSitesConnected()) + " of " + Screen.count(totals.getSites())
-                        + " connected")
-                .line("Viewers  " + Screen.count(totals.getViewers()) + ", of whom " + Screen.count(totals.getLowered())
-                        + " lowered for budget and " + Screen.count(totals.getParked()) + " parked")
-                .line("Uplink   " + Screen.mbps(totals.getCommittedKbps()) + " of "
-                        + Screen.mbps(totals.getBudgetKbps()) + " Mbit/s committed")
-                .gap();
+                        + " connected"
+                        + (totals.getSitesUnknown() == 0
+                                ? ""
+                                : "; nothing is known of " + Screen.count(totals.getSitesUnknown())));
+        printTotals(totals, screen);
+        for (SiteNodes nodes : status.getSiteNodesList()) {
+            screen.line("Version  " + version(nodes.getVersion()) + ": the " + nodes.getRole() + " of sites "
+                    + nodes.getSites());
+        }
+        screen.gap();
         printControllers(status, screen);
         screen.gap();
         if (status.getAlarmsCount() == 0) {
@@ -50,14 +55,31 @@ public final class StatusCommand extends ClientCommand {
         }
     }
 
+    private static void printTotals(Totals totals, Screen screen) {
+        if (totals.getSitesUnknown() > 0 && totals.getSitesUnknown() == totals.getSites()) {
+            screen.line("Viewers  unknown").line("Uplink   unknown");
+            return;
+        }
+        String part = totals.getSitesUnknown() == 0 ? "" : " (at the known sites only)";
+        screen.line("Viewers  " + Screen.count(totals.getViewers()) + ", of whom " + Screen.count(totals.getLowered())
+                        + " lowered for budget and " + Screen.count(totals.getParked()) + " parked" + part)
+                .line("Uplink   " + Screen.mbps(totals.getCommittedKbps()) + " of "
+                        + Screen.mbps(totals.getBudgetKbps()) + " Mbit/s committed" + part);
+    }
+
+    private static String version(String reported) {
+        return reported.isEmpty() ? "not reported" : reported;
+    }
+
     static void printControllers(Status status, Screen screen) {
         screen.table(
-                "CONTROLLER|STATE|API|>HOLDS|LEADS SHARDS",
+                "CONTROLLER|STATE|VERSION|API|>HOLDS|LEADS SHARDS",
                 status.getControllersList(),
                 controller -> List.of(
                         controller.getId(),
                         (controller.getReachable() ? "up" : controller.getGone() ? "GONE" : "UNREACHABLE")
                                 + (controller.getDraining() ? ", draining" : ""),
+                        version(controller.getVersion()),
                         controller.getAddresses().getApi(),
                         controller.getShardsHeld(),
                         status.getShardsList().stream()

@@ -1,10 +1,15 @@
 package tv.tiercast.controller.call;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.DeclarationOutcome;
@@ -15,6 +20,7 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Loop;
@@ -30,6 +36,8 @@ public final class ClusterOperator implements Operator {
     private final Platform platform;
     private final Cluster cluster;
     private final Loop loop;
+    private final List<Supplier<HealthCheck>> addedChecks = new CopyOnWriteArrayList<>();
+    private final Map<Integer, NodeVitals> heardVitals = new ConcurrentHashMap<>();
     private volatile @Nullable Running running;
 
     /** Starts at random, so that an answer meant for an earlier run matches no call of this one. */
@@ -118,7 +126,31 @@ public final class ClusterOperator implements Operator {
     @Override
     public List<HealthCheck> health() {
         Running now = running;
-        return now == null ? List.of(new HealthCheck("directory", false, true, NOT_JOINED)) : now.vitals.health();
+        List<HealthCheck> checks = new ArrayList<>(
+                now == null ? List.of(new HealthCheck("directory", false, true, NOT_JOINED)) : now.vitals.health());
+        addedChecks.forEach(check -> checks.add(check.get()));
+        return checks;
+    }
+
+    @Override
+    public void addCheck(Supplier<HealthCheck> check) {
+        addedChecks.add(check);
+    }
+
+    @Override
+    public Map<Integer, NodeVitals> vitals() {
+        Map<Integer, NodeVitals> all = new TreeMap<>(heardVitals);
+        all.put(cluster.id(), ownVitals());
+        return all;
+    }
+
+    public NodeVitals ownVitals() {
+        return Vitals.describe(cluster.status(), health());
+    }
+
+    /** Takes what another controller says of itself, on any thread. */
+    public void onVitals(int from, NodeVitals vitals) {
+        heardVitals.put(from, vitals);
     }
 
     private <T> CompletableFuture<T> call(BiConsumer<Running, CompletableFuture<T>> start) {

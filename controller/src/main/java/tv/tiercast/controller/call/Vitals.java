@@ -3,22 +3,46 @@ package tv.tiercast.controller.call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.HealthCheck;
 import tv.tiercast.controller.shard.Shard;
 import tv.tiercast.controller.shard.ShardGauges;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
+import tv.tiercast.runtime.Release;
 
 /** A running controller's counters and health checks. Any thread may read them. */
 public record Vitals(NodeContext node, Cluster cluster, Map<Integer, Shard> shards, IntSupplier agentLinks) {
-    private static final long MIN_FREE_DISK_BYTES = 1L << 30;
+    public static final long MIN_FREE_DISK_BYTES = 1L << 30;
     private static final long MAX_CLOCK_OFFSET_MS = 5000;
+
+    /** Checks whose subject {@code status} judges for the cluster as a whole. Any other is an alarm while it fails. */
+    private static final Set<String> JUDGED_BY_STATUS = Set.of("directory", "shards", "peers", "disk");
+
+    static NodeVitals describe(ClusterStatus status, List<HealthCheck> checks) {
+        NodeVitals.Builder vitals = NodeVitals.newBuilder()
+                .setRole("controller")
+                .setVersion(Release.VERSION)
+                .setDiskFreeBytes(status.freeDiskBytes());
+        Stream.concat(Stream.of(status.directory()), status.shards().stream())
+                .flatMap(shard -> shard.awaited().stream())
+                .distinct()
+                .sorted()
+                .forEach(vitals::addAwaited);
+        checks.stream()
+                .filter(check -> !check.passing() && !JUDGED_BY_STATUS.contains(check.name()))
+                .forEach(check ->
+                        vitals.addConcernsBuilder().setName(check.name()).setDetail(check.detail()));
+        return vitals.build();
+    }
 
     Map<String, Long> counters() {
         Map<String, Long> values = node.counters().byMetricName();

@@ -3,6 +3,8 @@ package tv.tiercast.controller.operator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /**
  * What an operator can ask of the cluster, through any controller. Any thread may call it. Futures
@@ -41,4 +43,10 @@ public interface Operator {
 
     /** This controller's named checks. */
     List<HealthCheck> health();
+
+    /** Adds a check to {@link #health}. Like the others, it becomes an alarm at every controller while it fails. */
+    void addCheck(Supplier<HealthCheck> check);
+
+    /** What each controller last said of itself, this one included, by id. */
+    Map<Integer, NodeVitals> vitals();
 }

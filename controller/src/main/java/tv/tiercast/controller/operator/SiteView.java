@@ -3,6 +3,7 @@ package tv.tiercast.controller.operator;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a {@link QueryHandler} may read of one site. */
 public interface SiteView {
@@ -18,6 +19,9 @@ public interface SiteView {
 
     /** The moves and refusals that this replica still remembers of a viewer, oldest first. */
     List<ViewerEvent> story(long viewer);
+
+    /** What its agent and its forwarder last said of themselves; empty while it is cut off. */
+    List<NodeVitals> vitals();
 
     /** The last few minutes, oldest first. */
     List<LoadSample> series();

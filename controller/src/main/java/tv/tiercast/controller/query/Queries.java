@@ -147,6 +147,7 @@ public final class Queries implements QueryHandler {
                 .setBudgetPending(contact.budgetPending())
                 .setForwarderDown(contact.forwarderDown())
                 .setInstalledVersion(contact.installedVersion())
+                .addAllVitals(site.vitals())
                 .build();
     }
 }

@@ -14,6 +14,7 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /**
  * A first query would load its classes on a shard's loop, and hold it for some 20 ms. This runs every
@@ -91,6 +92,11 @@ public final class QueryWarmUp {
         @Override
         public List<ViewerEvent> story(long viewer) {
             return List.of(ViewerEvent.newBuilder().setVersion(1).build());
+        }
+
+        @Override
+        public List<NodeVitals> vitals() {
+            return List.of(NodeVitals.newBuilder().setRole("agent").build());
         }
 
         @Override

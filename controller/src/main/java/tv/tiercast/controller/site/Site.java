@@ -16,6 +16,7 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /**
  * One site on one replica. Leader and followers keep the same things, the work that waits included, so
@@ -31,6 +32,7 @@ public final class Site implements SiteView {
     OwnerSession session;
 
     private final LoadSeries series = new LoadSeries();
+    private final SiteReports reports = new SiteReports();
     private long nextSampleMs;
 
     public Site(SiteLog log, SiteHost host) {
@@ -54,6 +56,7 @@ public final class Site implements SiteView {
         claims.checkForLostState(origin, message);
         if (log.isOwner(message.getClockId())) {
             session.onMessage(origin, message, withStates);
+            reports.onMessage(message, host.node().wallMs().getAsLong());
             declarations.settle(log, session.contact, host);
         } else {
             claims.onStranger(origin, message, session.silentMs());
@@ -161,7 +164,12 @@ public final class Site implements SiteView {
 
     @Override
     public List<ViewerEvent> story(long viewer) {
-        return log.story(viewer);
+        return reports.story(viewer, log.story(viewer));
+    }
+
+    @Override
+    public List<NodeVitals> vitals() {
+        return isConnected() ? reports.vitals() : List.of();
     }
 
     @Override

@@ -1,0 +1,75 @@
+package tv.tiercast.controller.site;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.LocalRefusal;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+/** What a site's digests say for {@code status} and {@code why} alone. None of it is replicated or saved. */
+final class SiteReports {
+    private static final int KEPT_REFUSALS = 1024;
+    private static final int KEPT_VITALS = 8;
+
+    private record Refused(long viewer, ViewerEvent event) {}
+
+    private final ArrayDeque<Refused> refusals = new ArrayDeque<>(0);
+    private List<NodeVitals> vitals = List.of();
+    private long clockId;
+    private long newestRefusal;
+
+    /** Takes a message from the site's owner. */
+    void onMessage(FromSite message, long wallMs) {
+        Digest digest = message.getDigest();
+        if (message.getClockId() != clockId) {
+            clockId = message.getClockId();
+            newestRefusal = 0;
+            vitals = List.of();
+        }
+        if (digest.getVitalsCount() > 0) {
+            vitals = digest.getVitalsList().stream().limit(KEPT_VITALS).toList();
+        }
+        for (LocalRefusal refusal : digest.getLocalRefusalsList()) {
+            if (refusal.getNumber() > newestRefusal) {
+                keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
+            }
+        }
+    }
+
+    List<NodeVitals> vitals() {
+        return vitals;
+    }
+
+    /** The recorded events in their order, with the viewer's local refusals among them by time. */
+    List<ViewerEvent> story(long viewer, List<ViewerEvent> recorded) {
+        List<ViewerEvent> story = new ArrayList<>(recorded);
+        for (Refused refused : refusals) {
+            if (refused.viewer == viewer) {
+                int at = story.size();
+                while (at > 0 && story.get(at - 1).getWallMs() > refused.event.getWallMs()) {
+                    at--;
+                }
+                story.add(at, refused.event);
+            }
+        }
+        return story;
+    }
+
+    private void keep(LocalRefusal local, long wallMs) {
+        newestRefusal = local.getNumber();
+        if (refusals.size() == KEPT_REFUSALS) {
+            refusals.removeFirst();
+        }
+        refusals.add(new Refused(
+                local.getRefusal().getViewer(),
+                ViewerEvent.newBuilder()
+                        .setRefused(true)
+                        .setWallMs(wallMs)
+                        .setChannel(local.getRefusal().getChannel())
+                        .setReasonValue(local.getRefusal().getReasonValue())
+                        .build()));
+    }
+}
