@@ -1,12 +1,20 @@
 package tv.tiercast.runtime;
 
+import com.google.common.net.InetAddresses;
 import java.net.InetSocketAddress;
 
-/** A host and port, written {@code host:port}. */
+/** A host and port, written {@code host:port}, or {@code [::1]:port} for an IPv6 address. The host has no brackets. */
 public record Address(String host, int port) {
     public static final String LOOPBACK = "127.0.0.1";
 
     public Address {
+        if (host.startsWith("[") && host.endsWith("]")) {
+            host = host.substring(1, host.length() - 1);
+        }
+        // The zone is left out, as it may name an interface of another machine.
+        if (host.contains(":") && !InetAddresses.isInetAddress(host.replaceFirst("%.*", ""))) {
+            throw new BadInputException("'" + host + "' is not a host; write an IPv6 address and port as [::1]:7100");
+        }
         if (host.isEmpty() || port < 0 || port > 65_535) {
             throw new BadInputException("'" + host + ":" + port + "' is not a host and a port from 0 to 65535");
         }
@@ -34,6 +42,6 @@ public record Address(String host, int port) {
 
     @Override
     public String toString() {
-        return host + ":" + port;
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
 }

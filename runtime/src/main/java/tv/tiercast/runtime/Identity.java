@@ -1,7 +1,19 @@
 package tv.tiercast.runtime;
 
-/** What a node's certificate says of it. {@code sites} limits agents, forwarders and monitors. */
-public record Identity(Role role, String name, SiteSet sites) {
+import java.time.Instant;
+import java.util.Locale;
+
+/**
+ * What a node's certificate says of it.
+ *
+ * @param sites limits agents, forwarders and monitors
+ * @param serial in hex; empty, with no dates, until a certificate has been issued
+ */
+public record Identity(Role role, String name, SiteSet sites, String serial, Instant issued, Instant expires) {
+    public Identity(Role role, String name, SiteSet sites) {
+        this(role, name, sites, "", Instant.EPOCH, Instant.MAX);
+    }
+
     /** What a node is trusted to do. */
     public enum Role {
         CONTROLLER,
@@ -9,6 +21,12 @@ public record Identity(Role role, String name, SiteSet sites) {
         FORWARDER,
         /** Watches a forwarder's deliveries and feeds it link readings. */
         MONITOR
+    }
+
+    /** Names the node and this very certificate, for logs and alarms. */
+    public String certificate() {
+        String node = role.name().toLowerCase(Locale.ROOT) + " " + name;
+        return serial.isEmpty() ? node : node + " (certificate " + serial + ", issued " + issued + ")";
     }
 
     public boolean is(Role wanted, int site) {

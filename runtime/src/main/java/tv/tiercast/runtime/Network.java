@@ -20,6 +20,9 @@ public interface Network {
     /** Opens a UDP port (port 0: any free one). Throws if the address is taken. */
     DatagramPort bind(Address address, Loop loop, DatagramHandler handler);
 
+    /** Knows the certificates on all of this node's links, and takes revocations. */
+    LinkGuard guard();
+
     /** A listening socket. */
     interface Listener {
         Address address();

@@ -3,6 +3,7 @@ package tv.tiercast.simulator;
 import java.util.function.Supplier;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
@@ -14,6 +15,9 @@ final class Sockets implements Network {
     private final SimProcess process;
     private final SimNetwork network;
     private final Timeline timeline;
+
+    /** A simulated world has no authority, so nothing is ever revoked in it. */
+    private final LinkGuard guard = new LinkGuard(revocation -> false);
 
     Sockets(SimProcess process, SimNetwork network, Timeline timeline) {
         this.process = process;
@@ -47,6 +51,11 @@ final class Sockets implements Network {
         }
         SimLink.End caller = new SimLink.End(process, (SimLoop) loop, handler);
         timeline.at(timeline.taskNanos() + 2 * roundTripNanos, () -> process.whenAwake(() -> connect(address, caller)));
+    }
+
+    @Override
+    public LinkGuard guard() {
+        return guard;
     }
 
     private void connect(Address address, SimLink.End caller) {

@@ -34,6 +34,7 @@ public final class Certificates {
                 + identity.sites();
     }
 
+    @SuppressWarnings("JavaUtilDate")
     public static Identity identityOf(X509Certificate certificate) {
         try {
             Collection<List<?>> names = certificate.getSubjectAlternativeNames();
@@ -41,7 +42,13 @@ public final class Certificates {
                 if (name.get(1) instanceof String uri && uri.startsWith(SCHEME)) {
                     String[] parts = uri.split(":", 4);
                     Identity.Role role = Identity.Role.valueOf(parts[1].toUpperCase(Locale.ROOT));
-                    return new Identity(role, parts[2], SiteSet.parse(parts[3]));
+                    return new Identity(
+                            role,
+                            parts[2],
+                            SiteSet.parse(parts[3]),
+                            certificate.getSerialNumber().toString(16),
+                            certificate.getNotBefore().toInstant().plus(Pki.CLOCK_ALLOWANCE),
+                            certificate.getNotAfter().toInstant());
                 }
             }
         } catch (CertificateParsingException | IllegalArgumentException | IndexOutOfBoundsException e) {

@@ -1,15 +1,22 @@
 package tv.tiercast.runtime.keys;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -22,7 +29,7 @@ import tv.tiercast.runtime.Identity;
 
 /**
  * A node's folder of keys: {@code ca.pem} (every trusted authority), {@code cert.pem} and {@code
- * key.pem}. Replaced files are used for new connections, with no restart.
+ * key.pem}. Replaced files are taken up with no restart.
  */
 public final class Credentials {
     public static final String AUTHORITY = "ca.pem";
@@ -35,12 +42,13 @@ public final class Credentials {
     public record Material(PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) {}
 
     private final Path folder;
-    private List<Long> modifiedMs;
+    private List<String> contents;
+    private String lastFailure = "";
     private Material material;
 
     private Credentials(Path folder) {
         this.folder = folder;
-        this.modifiedMs = modifiedMs(folder);
+        this.contents = contents(folder);
         this.material = read(folder);
     }
 
@@ -53,16 +61,21 @@ public final class Credentials {
         return context(null, Certificates.read(authorityPem));
     }
 
-    /** The newest files that belong together; during a replacement, the earlier ones. */
+    /** The newest files that belong together. Until such can be read, the earlier ones; each call tries again. */
     public synchronized Material material() {
-        List<Long> now = modifiedMs(folder);
-        if (!now.equals(modifiedMs)) {
-            modifiedMs = now;
+        List<String> now = contents(folder);
+        if (!now.equals(contents)) {
             try {
-                material = read(folder);
+                material = requireUsable(read(folder));
+                contents = now;
+                lastFailure = "";
                 LOG.info("Using the new keys in {}", folder);
             } catch (BadInputException e) {
-                LOG.warn("Keeping the earlier keys: {}", e.getMessage());
+                String failure = String.valueOf(e.getMessage());
+                if (!failure.equals(lastFailure)) {
+                    lastFailure = failure;
+                    LOG.warn("Keeping the earlier keys: {}", failure);
+                }
             }
         }
         return material;
@@ -72,9 +85,8 @@ public final class Credentials {
         return Certificates.identityOf(material().certificate());
     }
 
-    @SuppressWarnings("JavaUtilDate")
     public Instant notAfter() {
-        return material().certificate().getNotAfter().toInstant();
+        return identity().expires();
     }
 
     /** For an HTTPS server. It holds the present {@link #material}: make a new one when that changes. */
@@ -83,10 +95,34 @@ public final class Credentials {
         return context(keys, keys.authorities());
     }
 
-    private static List<Long> modifiedMs(Path folder) {
-        return Stream.of(AUTHORITY, CERTIFICATE, KEY)
-                .map(name -> folder.resolve(name).toFile().lastModified())
-                .toList();
+    /** Not the files' dates, which a copy may keep. */
+    private static List<String> contents(Path folder) {
+        try {
+            return List.of(
+                    Files.readString(folder.resolve(AUTHORITY), ISO_8859_1),
+                    Files.readString(folder.resolve(CERTIFICATE), ISO_8859_1),
+                    Files.readString(folder.resolve(KEY), ISO_8859_1));
+        } catch (IOException e) {
+            return List.of(); // read() says why
+        }
+    }
+
+    /** Open links are made anew under new keys, so keys that could open none must not replace those that work. */
+    private Material requireUsable(Material keys) {
+        try {
+            PKIXParameters anchors = new PKIXParameters(keys.authorities().stream()
+                    .map(authority -> new TrustAnchor(authority, null))
+                    .collect(Collectors.toSet()));
+            anchors.setRevocationEnabled(false);
+            CertPathValidator.getInstance("PKIX")
+                    .validate(
+                            CertificateFactory.getInstance("X.509").generateCertPath(List.of(keys.certificate())),
+                            anchors);
+        } catch (GeneralSecurityException e) {
+            throw new BadInputException(folder.resolve(CERTIFICATE) + " is not valid: " + e.getMessage(), e);
+        }
+        Certificates.identityOf(keys.certificate());
+        return keys;
     }
 
     private static Material read(Path folder) {

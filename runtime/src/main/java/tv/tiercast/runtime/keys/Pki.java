@@ -12,11 +12,13 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
@@ -34,6 +36,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 
@@ -43,7 +46,9 @@ public final class Pki {
 
     private static final String AUTHORITY_KEY = "ca-key.pem";
     private static final int AUTHORITY_DAYS = 3650;
-    private static final Duration CLOCK_ALLOWANCE = Duration.ofDays(1);
+    /** A certificate is valid from this long before it was issued. */
+    static final Duration CLOCK_ALLOWANCE = Duration.ofDays(1);
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path folder;
@@ -100,8 +105,9 @@ public final class Pki {
         List<GeneralName> names = new ArrayList<>();
         names.add(new GeneralName(GeneralName.uniformResourceIdentifier, Certificates.uriOf(identity)));
         for (String host : hosts) {
+            String bare = new Address(host, 0).host();
             names.add(new GeneralName(
-                    InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
+                    InetAddresses.isInetAddress(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare));
         }
         try {
             KeyPair pair = newKeyPair();
@@ -126,6 +132,18 @@ public final class Pki {
             throw new IllegalStateException("this JDK cannot make P-256 certificates", e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Signs the word that none of a node's certificates from before this time is to be trusted. */
+    public Revocation revoke(String name, Instant issuedBefore) {
+        try {
+            Signature signature = Signature.getInstance(SIGNATURE);
+            signature.initSign(key);
+            signature.update(Revocation.statement(name, issuedBefore));
+            return new Revocation(name, issuedBefore, Base64.getEncoder().encodeToString(signature.sign()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JDK cannot sign with P-256", e);
         }
     }
 

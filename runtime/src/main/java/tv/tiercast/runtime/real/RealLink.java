@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
@@ -19,11 +20,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
@@ -45,6 +48,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private volatile RealLoop loop;
     private volatile LinkHandler handler;
     private volatile boolean moving;
+    private final LinkGuard guard;
     private final Consumer<String> onNeverOpened;
     private final Queue<byte[]> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -52,9 +56,18 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private final Runnable flush = this::flush;
     private volatile boolean closed;
     private volatile @Nullable Identity peer;
-    private String failure = "the other end closed the connection; check that one authority signed both certificates";
+    private volatile boolean opened;
+    private String failure = "the other end closed the connection; check that one authority signed both certificates,"
+            + " and that ours is neither expired nor revoked";
 
-    RealLink(Channel channel, SslHandler tls, RealLoop loop, LinkHandler handler, Consumer<String> onNeverOpened) {
+    RealLink(
+            Channel channel,
+            SslHandler tls,
+            RealLoop loop,
+            LinkHandler handler,
+            LinkGuard guard,
+            Consumer<String> onNeverOpened) {
+        this.guard = guard;
         this.channel = channel;
         this.tls = tls;
         this.loop = loop;
@@ -147,7 +160,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     @Override
     public void channelActive(ChannelHandlerContext context) {
         loop.schedule(OPEN_TIMEOUT_S, TimeUnit.SECONDS, () -> {
-            if (peer == null) {
+            if (!opened) {
                 failure = "no answer within " + OPEN_TIMEOUT_S + " s";
                 close();
             }
@@ -155,8 +168,16 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            SSLSession session = tls.engine().getSession();
+            Identity shown = Certificates.identityOf((X509Certificate) session.getPeerCertificates()[0]);
+            peer = shown;
+            Identity own = Certificates.identityOf((X509Certificate) session.getLocalCertificates()[0]);
+            String objection = guard.admit(this, own, shown, Instant.now());
+            if (objection != null) {
+                throw new ProtocolException(objection);
+            }
             send(PREFACE);
         }
     }
@@ -167,7 +188,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             return;
         }
         byte[] frame = ByteBufUtil.getBytes(buffer);
-        if (peer != null) {
+        if (opened) {
             loop.guarded(() -> handler.onFrame(this, frame));
             return;
         }
@@ -176,8 +197,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             String version = frame.length == PREFACE.length ? Byte.toString(frame[4]) : "unknown";
             throw new ProtocolException("it speaks wire version " + version + "; this node speaks " + PREFACE[4]);
         }
-        peer = Certificates.identityOf(
-                (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+        opened = true;
         loop.guarded(() -> handler.onOpen(this));
     }
 
@@ -192,6 +212,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closed = true;
-        loop.guarded(peer == null ? () -> onNeverOpened.accept(failure) : () -> handler.onClose(this));
+        guard.onClosed(this);
+        loop.guarded(!opened ? () -> onNeverOpened.accept(failure) : () -> handler.onClose(this));
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import com.google.common.base.Suppliers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -8,8 +9,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
@@ -31,16 +35,32 @@ final class RealNetwork implements Network {
     private final @Nullable Tls tls;
     private final Supplier<RealLoop> acceptLoop;
     private final ExecutorService lookups = Executors.newCachedThreadPool(new DefaultThreadFactory("lookup", true));
+    private final Supplier<Lobby> lobby = Suppliers.memoize(Lobby::new);
+    private final LinkGuard guard;
     private volatile String lastRefusal = "";
 
     RealNetwork(@Nullable Tls tls, Supplier<RealLoop> acceptLoop) {
         this.tls = tls;
         this.acceptLoop = acceptLoop;
+        this.guard = new LinkGuard(revocation -> tls != null && tls.isGenuine(revocation));
+        if (tls != null) {
+            acceptLoop.get().every(1, TimeUnit.SECONDS, () -> guard.sweep(tls.identity(), Instant.now()));
+        }
+    }
+
+    @Override
+    public LinkGuard guard() {
+        return guard;
+    }
+
+    Lobby lobby() {
+        return lobby.get();
     }
 
     @Override
     public Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler) {
         Tls contexts = requireTls();
+        Lobby strangers = lobby();
         // A plain Bootstrap hands us each accepted channel, so that the caller can choose its loop.
         ChannelFuture bind = new Bootstrap()
                 .group(acceptLoop.get().netty())
@@ -52,8 +72,10 @@ final class RealNetwork implements Network {
                     String from = String.valueOf(channel.remoteAddress());
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                     SslHandler secured = contexts.server(channel.alloc());
-                    new RealLink(channel, secured, loop, handler, why -> refused(from, why)).install();
+                    new RealLink(channel, secured, loop, handler, guard, why -> refused(from, why)).install();
                     loop.netty().register(channel);
+                    strangers.enter(channel);
+                    secured.handshakeFuture().addListener(handshake -> strangers.leave(channel));
                 }))
                 .bind(address.resolve());
         Channel server = bound(bind, address);
@@ -92,7 +114,7 @@ final class RealNetwork implements Network {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        new RealLink(channel, contexts.client(channel.alloc()), loop, handler, failed).install();
+                        new RealLink(channel, contexts.client(channel.alloc()), loop, handler, guard, failed).install();
                     }
                 });
         lookups.execute(() -> {

@@ -53,6 +53,11 @@ public final class RealPlatform implements Platform {
         return network;
     }
 
+    /** For a Netty server of this node's, whose callers are strangers at first. */
+    public Lobby lobby() {
+        return network.lobby();
+    }
+
     @Override
     public Disk disk(Path folder) {
         try {

@@ -6,8 +6,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import javax.net.ssl.SSLException;
+import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.keys.Revocation;
 
 /** TLS 1.3 for links, from the node's newest key files. Both ends must show a certificate. */
 final class Tls {
@@ -19,6 +21,14 @@ final class Tls {
     Tls(Credentials credentials) {
         this.credentials = credentials;
         this.contexts = build(credentials.material());
+    }
+
+    Identity identity() {
+        return credentials.identity();
+    }
+
+    boolean isGenuine(Revocation revocation) {
+        return revocation.isSignedByOneOf(credentials.material().authorities());
     }
 
     SslHandler server(ByteBufAllocator allocator) {

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,11 +19,13 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
+import tv.tiercast.runtime.keys.Revocation;
 
 class RealPlatformTest {
     @TempDir
@@ -100,6 +104,51 @@ class RealPlatformTest {
     }
 
     @Test
+    void aRevocationClosesAnOpenLinkAndOpensNoOtherButAForgedOneDoesNothing() throws Exception {
+        Pki pki = Pki.create(folder);
+        RealPlatform hub = node(pki, "hub", "all");
+        RealPlatform dialer = node(pki, "edge", "1");
+        Address address = connect(hub, dialer);
+        LinkGuard guard = hub.network().guard();
+        Instant issued = server.link.peer().issued();
+
+        Revocation spares = pki.revoke("edge", issued);
+        Revocation altered = new Revocation("edge", issued.plusSeconds(1), spares.signature());
+        Revocation foreign = Pki.create(folder.resolve("theirs")).revoke("edge", issued.plusSeconds(1));
+        Stream.of(spares, altered, foreign).forEach(each -> guard.revoke(List.of(each.toText())));
+        assertThat(guard.peers()).containsExactly(server.link.peer());
+
+        guard.revoke(
+                List.of(pki.revoke("edge", issued.plusSeconds(1)).toText()), link -> link.send("bye".getBytes(UTF_8)));
+        assertThat(List.of(server.next(), client.next(), client.next())).containsExactly("closed", "bye", "closed");
+        guard.revoke(List.of(spares.toText()));
+        dialer.network().dial(address, dialer.newLoop("again"), client);
+        assertThat(client.next()).isEqualTo("failed");
+        assertThat(server.queue).isEmpty();
+    }
+
+    @Test
+    void aLinkClosesOnceACertificateHasExpired() throws Exception {
+        Pki pki = Pki.create(folder);
+        RealPlatform hub = node(pki, "hub", "all");
+        connect(hub, node(pki, "edge", "1"));
+        LinkGuard guard = hub.network().guard();
+
+        guard.sweep(client.link.peer(), client.link.peer().expires());
+        assertThat(guard.peers()).hasSize(1);
+        guard.sweep(client.link.peer(), server.link.peer().expires().plusSeconds(1));
+        assertThat(List.of(server.next(), client.next())).containsOnly("closed");
+    }
+
+    @Test
+    void aRenewedNodeEndsTheLinksThatShowItsOldCertificate() throws Exception {
+        Pki pki = Pki.create(folder);
+        connect(node(pki, "hub", "all"), node(pki, "edge", "1"));
+        pki.issue(server.link.peer(), List.of(), 2, folder.resolve("edge"));
+        assertThat(client.next()).isEqualTo("closed");
+    }
+
+    @Test
     void datagramsArrive() throws Exception {
         RealPlatform platform = keep(RealPlatform.withoutLinks());
         Loop loop = platform.newLoop("udp");
@@ -128,6 +177,13 @@ class RealPlatformTest {
         keep(RealPlatform.withoutLinks()).disk(folder);
 
         assertThatThrownBy(() -> keep(RealPlatform.withoutLinks()).disk(folder)).hasMessageContaining("in use");
+    }
+
+    private Address connect(RealPlatform hub, RealPlatform dialer) throws InterruptedException {
+        Address address = listen(hub);
+        dialer.network().dial(address, dialer.newLoop("dial"), client);
+        assertThat(List.of(server.next(), client.next())).allMatch(event -> event.startsWith("open"));
+        return address;
     }
 
     private Address listen(RealPlatform platform) {

@@ -1,0 +1,62 @@
+package tv.tiercast.runtime.keys;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.security.GeneralSecurityException;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Identity;
+
+/**
+ * The authority's word that a node's certificates from before some second are void. It is signed, so any node may pass
+ * it on and none can make one up. It goes by name, since the serial of a certificate that was since renewed is not kept.
+ */
+public record Revocation(String name, Instant issuedBefore, String signature) {
+    /** The most names that a cluster can revoke. */
+    public static final int MAX_NAMES = 5000;
+
+    private static final String PREFIX = "tiercast-revocation-1";
+    private static final Pattern TEXT = Pattern.compile(PREFIX + " ([\\w.-]{1,64}) (\\d{1,12}) ([\\w+/=]{1,128})");
+
+    /** Reads {@code tiercast-revocation-1 NAME UNIX_SECONDS SIGNATURE}, without checking the signature. */
+    public static Revocation parse(String text) {
+        Matcher parts = TEXT.matcher(text);
+        if (!parts.matches()) {
+            throw new BadInputException("not a revocation; 'tiercast keys revoke' makes one");
+        }
+        return new Revocation(parts.group(1), Instant.ofEpochSecond(Long.parseLong(parts.group(2))), parts.group(3));
+    }
+
+    static byte[] statement(String name, Instant issuedBefore) {
+        return (PREFIX + " " + name + " " + issuedBefore.getEpochSecond()).getBytes(US_ASCII);
+    }
+
+    public String toText() {
+        return new String(statement(name, issuedBefore), US_ASCII) + " " + signature;
+    }
+
+    public boolean covers(Identity certificate) {
+        return name.equals(certificate.name()) && certificate.issued().isBefore(issuedBefore);
+    }
+
+    public boolean isSignedByOneOf(List<X509Certificate> authorities) {
+        return authorities.stream().anyMatch(this::isSignedBy);
+    }
+
+    private boolean isSignedBy(X509Certificate authority) {
+        try {
+            Signature check = Signature.getInstance(Pki.SIGNATURE);
+            check.initVerify(authority.getPublicKey());
+            check.update(statement(name, issuedBefore));
+            return check.verify(Base64.getDecoder().decode(signature));
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            return false;
+        }
+    }
+}
