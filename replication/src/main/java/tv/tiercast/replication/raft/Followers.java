@@ -1,5 +1,7 @@
 package tv.tiercast.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
@@ -10,6 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.wire.Append;
 import tv.tiercast.replication.wire.AppendReject;
+import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.replication.wire.Position;
 
 /** A leader's view of how far each log has come. Every method does nothing unless this replica leads. */
@@ -17,6 +20,7 @@ public final class Followers {
     private final RaftNodeImpl node;
     private final RaftState state;
     private final MemoryLog log;
+    private final CommitCount count;
     /** The last entry sent to each follower that has refused nothing since. */
     private final Map<Integer, Long> sentThrough = new HashMap<>();
 
@@ -24,6 +28,7 @@ public final class Followers {
         this.node = node;
         this.state = node.state();
         this.log = log;
+        this.count = new CommitCount(node);
     }
 
     /** Whether an append or a snapshot awaits its answer. */
@@ -72,16 +77,8 @@ public final class Followers {
 
     /** The leader's own log is durable up to this index. */
     public void onDurable(int term, long index) {
-        LeaderState leader = state.leaderState();
-        if (leader == null || term != state.term() || index <= leader.flushedLogIndex()) {
-            return;
-        }
-        // Of four voters MicroRaft commits with two, which need not overlap a majority of the three
-        // that follow. Leaving the leader out of the count then takes three copies.
-        if (state.logReplicationQuorumSize() == state.leaderElectionQuorumSize()) {
-            leader.flushedLogIndex(index);
-            node.tryAdvanceCommitIndex();
-        }
+        count.onDurable(term, index).forEach(ack -> onAck(ack.getKey(), ack.getValue()));
+        count.countOwnLog();
     }
 
     /** MicroRaft steps back one entry per round trip, and never behind what it was once told. */
@@ -94,24 +91,26 @@ public final class Followers {
         }
     }
 
-    /** After an acknowledgement that tells it nothing new, MicroRaft would wait for its next heartbeat. */
-    void onAck(int id) {
+    void onAck(int id, PeerMessage ack) {
+        if (find(id) == null || ack.getTerm() != state.term() || !count.admit(id, ack)) {
+            return;
+        }
+        if (ack.getAppendAck().getFlow() == Messages.SNAPSHOT_FLOW) {
+            requireNonNull(find(id)).resetRequestBackoff();
+        }
+        node.handle(Messages.decode(id, ack));
+        count.countOwnLog();
+        // After an acknowledgement that tells it nothing new, MicroRaft would wait for its next heartbeat.
         FollowerState follower = find(id);
         if (follower != null && follower.matchIndex() < log.last().getIndex()) {
             update(id);
         }
     }
 
-    void onSnapshotAck(int id) {
-        FollowerState follower = find(id);
-        if (follower != null) {
-            follower.resetRequestBackoff();
-        }
-    }
-
     private void resume(int id, long matchIndex, long nextIndex) {
         FollowerState follower = find(id);
         if (follower != null) {
+            count.forget(id);
             follower.matchIndex(matchIndex);
             follower.nextIndex(nextIndex);
             follower.resetRequestBackoff();

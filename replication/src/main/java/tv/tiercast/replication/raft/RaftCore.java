@@ -27,8 +27,9 @@ import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.replication.wire.Position;
 
 /**
- * MicroRaft as a step machine: messages and commands go in, {@link RaftEffects} come out. It keeps
- * Raft's rules of voting, appending, committing and changing members. When to act is the caller's matter.
+ * MicroRaft as a step machine: messages and commands go in, {@link RaftEffects} come out. The library
+ * matches logs, compares them in a vote and applies changes of members. What is synced before what, who may vote and what
+ * counts towards a commit are decided in this package and by the caller, through the library's internal state.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // the node's state shows every outcome
 public final class RaftCore {
@@ -114,26 +115,20 @@ public final class RaftCore {
 
     /** Takes an append, a vote request, an answer to either, or the last part of a snapshot. */
     public void receive(int from, PeerMessage message) {
-        boolean current = message.getTerm() == term();
-        if (message.hasAppendReject()) {
-            if (current) {
+        if (message.hasAppendAck() || message.hasAppendReject()) {
+            learnTerm(message.getTerm());
+            if (message.hasAppendAck()) {
+                followers.onAck(from, message);
+            } else if (message.getTerm() == term()) {
                 followers.onReject(from, message.getAppendReject());
-            } else {
-                learnTerm(message.getTerm());
             }
             return;
-        }
-        if (current && message.getAppendAck().getFlow() == Messages.SNAPSHOT_FLOW) {
-            followers.onSnapshotAck(from);
         }
         requestedPrevious = message.getAppend().getPrevious();
         boolean led = leads();
         node.handle(Messages.decode(from, message));
         if (leads() && !led) {
             followers.sendAfter(from, message.getVote().getLast());
-        }
-        if (current && message.hasAppendAck()) {
-            followers.onAck(from);
         }
     }
 

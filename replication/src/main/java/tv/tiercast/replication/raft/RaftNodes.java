@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.wire.Checkpoint;
 import tv.tiercast.replication.wire.Members;
 
@@ -29,10 +30,21 @@ final class RaftNodes {
             .addVoters(Integer.MAX_VALUE)
             .build();
 
+    /** This package sets the library's internal state, so another version could lose entries without failing. */
+    private static final String LIBRARY_VERSION = "0.9";
+
     private RaftNodes() {}
+
+    static void requireKnownVersion(@Nullable String found) {
+        if (!LIBRARY_VERSION.equals(found)) {
+            throw new IllegalStateException("replication works only with MicroRaft " + LIBRARY_VERSION + ", not "
+                    + found + "; see docs/replication.md before changing it");
+        }
+    }
 
     static RaftNodeImpl build(
             int shard, int self, Checkpoint stored, StateMachine machine, Transport transport, RaftStore store) {
+        requireKnownVersion(RaftNodeImpl.class.getPackage().getImplementationVersion());
         RaftEndpoint endpoint = Model.endpoint(self);
         long applied = stored.getApplied().getIndex();
         RestoredRaftState restored = new RestoredRaftState(

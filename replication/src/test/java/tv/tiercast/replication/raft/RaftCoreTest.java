@@ -1,6 +1,7 @@
 package tv.tiercast.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.replication.wire.Checkpoint;
 import tv.tiercast.replication.wire.Entry;
@@ -72,6 +74,7 @@ class RaftCoreTest {
     @Test
     void twoOfFourVotersCommitNothing() {
         RaftCore leader = elect(4);
+        commit(0, Set.of(0, 1, 2, 3));
         long before = leader.commitIndex();
         leader.propose(DATA);
         syncLeader();
@@ -80,6 +83,51 @@ class RaftCoreTest {
         leader.followers().probe(2);
         deliver(Set.of(0, 1, 2));
         assertThat(leader.commitIndex()).isEqualTo(before + 1);
+    }
+
+    @Test
+    void anEntryProposedWhileAPromotionIsPendingNeedsThreeOfFour() {
+        Checkpoint.Builder stored = founding(3).toBuilder();
+        stored.getMembersBuilder().addAll(3);
+        IntStream.range(0, 4).forEach(id -> cores.add(core(id, stored.build())));
+        RaftCore leader = cores.get(0);
+        leader.stand();
+        deliver(Set.of(0, 1, 2));
+        leader.changeMembers(Entry.MembersChange.Kind.PROMOTE, 3);
+        long promotion = leader.last().getIndex();
+        Letter promotionAlone =
+                post.stream().filter(letter -> letter.to() == 2).findFirst().orElseThrow();
+        commit(1, Set.of(0, 1));
+        assertThat(leader.commitIndex()).isLessThan(promotion);
+
+        cores.get(2).receive(0, promotionAlone.message());
+        leader.receive(2, post.remove().message());
+        commit(1, Set.of(0, 1));
+        assertThat(leader.commitIndex()).isEqualTo(promotion);
+
+        leader.followers().probe(3);
+        deliver(Set.of(0, 1, 3));
+        assertThat(leader.commitIndex()).isEqualTo(promotion + 2);
+    }
+
+    @Test
+    void twoFollowersOfFourVotersWaitForTheLeadersDisk() {
+        RaftCore leader = elect(4);
+        commit(0, Set.of(0, 1, 2, 3));
+        long before = leader.commitIndex();
+        leader.propose(DATA);
+        deliver(Set.of(0, 1, 2));
+        assertThat(leader.commitIndex()).isEqualTo(before);
+        syncLeader();
+        assertThat(leader.commitIndex()).isEqualTo(before + 1);
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"0.8", "0.9.1", "0.10"})
+    void anyOtherVersionOfTheLibraryIsRefused(String version) {
+        assertThatThrownBy(() -> RaftNodes.requireKnownVersion(version))
+                .hasMessageContaining("only with MicroRaft 0.9");
     }
 
     @Test
