@@ -30,6 +30,7 @@ final class Player implements SessionHost {
     Assignment assignment = Assignment.getDefaultInstance();
     Answer settled;
     int bandwidthKbps = 50_000;
+    int lossPpm;
     boolean reporting = true;
     boolean deaf;
     InetSocketAddress agent = Rig.AGENT.resolve();
@@ -138,7 +139,7 @@ final class Player implements SessionHost {
 
     private void report() {
         if (reporting) {
-            session.measured(nowUs(), bandwidthKbps, -1, 0, 0);
+            session.measured(nowUs(), bandwidthKbps, -1, lossPpm, 0);
             int length = session.writeReport(buffer);
             if (length > 0) {
                 send(length);

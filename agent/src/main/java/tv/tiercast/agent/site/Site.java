@@ -132,6 +132,11 @@ public final class Site implements Standing {
             caughtUp = true;
             audience.onCaughtUp(backlog.installed());
         }
+        // A site that is cut off cannot know whether its budget has been cut too.
+        long uplinkKbps = Math.min(digests.capacityKbps(), backlog.budgetKbps());
+        if (shard.cutOff(nowMs) || backlog.installed().loadKbps() > uplinkKbps) {
+            audience.doubtUplink(nowMs);
+        }
         if (nowMs >= surveyAtMs) {
             // However many periods a pause has swallowed, it counts as one.
             surveyAtMs += ((nowMs - surveyAtMs) / Digests.PERIOD_MS + 1) * Digests.PERIOD_MS;

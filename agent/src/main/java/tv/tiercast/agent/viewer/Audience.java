@@ -108,6 +108,11 @@ public final class Audience {
         return Long.MAX_VALUE;
     }
 
+    /** The uplink may be dropping packets now, so what viewers lose says nothing about their own links. */
+    public void doubtUplink(long nowMs) {
+        surveyor.doubtUplink(nowMs);
+    }
+
     /** Surveys every viewer, and lists those whose state has changed. */
     public void listChanges(boolean blind, long nowMs, Digest.Builder digest) {
         surveyor.listChanges(sessions.all(), blind, nowMs, digest);

@@ -15,6 +15,10 @@ final class Surveyor {
         this.ladders = ladders;
     }
 
+    void doubtUplink(long nowMs) {
+        survey.doubtUplink(nowMs);
+    }
+
     /** Lists the viewers whose state has changed since the last call, and dates the digest. */
     void listChanges(List<Session> sessions, boolean blind, long nowMs, Digest.Builder digest) {
         survey.begin(nowMs);

@@ -45,8 +45,12 @@ public final class LinkFilter extends ReportWindow {
     /** A paced viewer tries one tier at a time for this long after a hold-down, and its goal at once otherwise. */
     private static final long CAUTION_MS = 300_000;
 
+    /** The second before a report, and what its date may be off by. */
+    private static final long REPORT_COVERS_MS = 1_200;
+
     private static final int OVERFLOW_LOSS_PPM = 20_000;
     private static final int HEAVY_LOSS_PPM = 4_000;
+    private static final int SAVED_LENGTH = 8;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     // All that is remembered beyond the window is about moves.
@@ -54,11 +58,22 @@ public final class LinkFilter extends ReportWindow {
     private long raisedMs = LONG_AGO;
     private int tierKbps;
     private int failedKbps;
+
+    /** The highest tier given up, since the last move down for the link, for any other cause. */
     private int yieldedKbps;
+
+    private boolean yieldedForBudget;
     private byte strikes;
     private byte lossStrikes;
     private boolean droppedForLoss;
-    private boolean raisedForLink;
+    private boolean droppedOnThisChannel;
+
+    /** The last move was up. A move down for any other cause than the link ends the try, with no verdict. */
+    private boolean trying;
+
+    // The loss level in the newest state, and the one that the last move was made for, if that was up.
+    private byte lossLevel;
+    private byte raisedForLossLevel;
 
     /**
      * Takes a report, unless it is from the future, too old to use, no newer than one already taken, or has no rate.
@@ -86,29 +101,80 @@ public final class LinkFilter extends ReportWindow {
     public void moved(int fromKbps, int toKbps, Reason reason, long nowMs) {
         tierKbps = toKbps;
         boolean forLink = reason == Reason.OWN_LINK || reason == Reason.LOSS;
-        if (toKbps >= fromKbps) {
-            raisedMs = toKbps > fromKbps && reason != Reason.REQUESTED ? nowMs : raisedMs;
-        } else if (reason == Reason.BUDGET || reason == Reason.PRIORITY) {
-            yieldedKbps = Math.max(yieldedKbps, fromKbps);
-        } else if (forLink) {
-            dropped(fromKbps, reason == Reason.LOSS, nowMs);
-            yieldedKbps = 0;
-        } else if (reason == Reason.CONSOLIDATION && raisedForLink) {
-            // Slight loss can make a higher tier the cheapest at goal, and comes and goes.
-            dropped(fromKbps, true, nowMs);
+        if (reason == Reason.REQUESTED) {
+            droppedOnThisChannel = false;
+        } else if (toKbps > fromKbps) {
+            raisedMs = nowMs;
+            trying = true;
         }
-        raisedForLink = forLink && toKbps > fromKbps;
+        if (toKbps < fromKbps) {
+            if (forLink) {
+                dropped(fromKbps, reason == Reason.LOSS, nowMs);
+            } else if (reason == Reason.CONSOLIDATION && lossLevel < raisedForLossLevel) {
+                // Slight loss can make a higher tier the cheapest at goal, and comes and goes. No tier has failed.
+                trying = false;
+                dropped(Integer.MAX_VALUE, true, nowMs);
+            } else {
+                yieldedKbps = Math.max(yieldedKbps, fromKbps);
+                yieldedForBudget |= reason == Reason.BUDGET || reason == Reason.PRIORITY;
+            }
+            trying = false;
+        }
+        raisedForLossLevel = forLink && toKbps > fromKbps ? lossLevel : 0;
     }
 
     private void dropped(int fromKbps, boolean forLoss, long nowMs) {
         if (raisedMs > droppedMs) {
-            strikes = (byte) (nowMs - raisedMs < TRY_MS ? Math.min(MAX_STRIKES, strikes + 1) : 0);
+            strikes = (byte) (isTrying(nowMs) ? Math.min(MAX_STRIKES, strikes + 1) : 0);
             boolean again = forLoss && droppedForLoss && nowMs - raisedMs < LOSSY_HOLD_MS << MAX_LOSS_STRIKES;
             lossStrikes = (byte) (again ? Math.min(MAX_LOSS_STRIKES, lossStrikes + 1) : 0);
         }
         droppedMs = nowMs;
         droppedForLoss = forLoss;
+        droppedOnThisChannel = true;
         failedKbps = fromKbps;
+        yieldedKbps = 0;
+        yieldedForBudget = false;
+    }
+
+    /** What it remembers of moves, for {@link #restoreHolds} on another clock. Empty if the link was never tried. */
+    public long[] saveHolds(long nowMs) {
+        if (droppedMs == LONG_AGO && !isTrying(nowMs)) {
+            return new long[0];
+        }
+        return new long[] {
+            droppedMs == LONG_AGO ? -1 : nowMs - droppedMs,
+            raisedMs == LONG_AGO ? -1 : nowMs - raisedMs,
+            failedKbps,
+            yieldedKbps,
+            strikes,
+            lossStrikes,
+            raisedForLossLevel,
+            (droppedForLoss ? 1 : 0) | (droppedOnThisChannel ? 2 : 0) | (trying ? 4 : 0) | (yieldedForBudget ? 8 : 0)
+        };
+    }
+
+    /** Ignores an array that this version's {@link #saveHolds} did not fill. */
+    public void restoreHolds(long[] saved, long nowMs) {
+        if (saved.length != SAVED_LENGTH) {
+            return;
+        }
+        droppedMs = saved[0] < 0 ? LONG_AGO : nowMs - saved[0];
+        raisedMs = saved[1] < 0 ? LONG_AGO : nowMs - saved[1];
+        failedKbps = (int) saved[2];
+        yieldedKbps = (int) saved[3];
+        strikes = (byte) saved[4];
+        lossStrikes = (byte) saved[5];
+        raisedForLossLevel = (byte) saved[6];
+        lossLevel = raisedForLossLevel;
+        droppedForLoss = (saved[7] & 1) != 0;
+        droppedOnThisChannel = (saved[7] & 2) != 0;
+        trying = (saved[7] & 4) != 0;
+        yieldedForBudget = (saved[7] & 8) != 0;
+    }
+
+    private boolean isTrying(long nowMs) {
+        return trying && nowMs - raisedMs < TRY_MS;
     }
 
     /** When the oldest report behind a state made at {@code nowMs} was measured; {@code nowMs} if there is none. */
@@ -136,29 +202,44 @@ public final class LinkFilter extends ReportWindow {
         return false;
     }
 
+    boolean showsOverflow(int reports) {
+        return anyHas(reports, OVERFLOW);
+    }
+
+    /** Whether fewer than two reports, which is too few to judge by, cover a second outside this period. */
+    boolean liesWithin(long fromMs, long untilMs, int count) {
+        int outside = 0;
+        for (int i = 0; i < count; i++) {
+            outside += measuredMs(i) < fromMs || measuredMs(i) - REPORT_COVERS_MS > untilMs ? 1 : 0;
+        }
+        return outside < Math.min(2, count);
+    }
+
     /** The state for a digest. With {@code upstream}, whatever the viewer loses is not its own link's doing. */
     int state(int[] ladderKbps, int presentKbps, boolean upstream, int count, long nowMs) {
         tierKbps = presentKbps;
-        if (count == 0) {
-            return LinkState.NONE;
-        }
+        int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, upstream, count, nowMs);
+        lossLevel = LinkState.isFresh(state) ? (byte) LinkState.lossLevel(state) : lossLevel;
+        return state;
+    }
+
+    private int freshState(int[] ladderKbps, boolean upstream, int count, long nowMs) {
         if (!has(0, CAPACITY) && (upstream || !isEnough(count))) {
-            return LinkState.of(snap(ladderKbps, presentKbps), 0);
+            return LinkState.of(snap(ladderKbps, tierKbps), 0);
         }
         if (!isEnough(count)) {
-            return held(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, 0, 0, count, nowMs);
+            return held(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, allowedKbps(count, nowMs), 0, count);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
             return LinkState.of(snap(ladderKbps, mostKbps(count)), 0);
         }
         boolean onFormerTier = measuredMs(0) < droppedMs + 1000;
         int lossPpm = upstream || onFormerTier ? 0 : leastLossPpm(count);
-        if (lossPpm >= HEAVY_LOSS_PPM && raisedMs > droppedMs && nowMs - raisedMs < TRY_MS) {
-            return LinkState.of(snap(ladderKbps, presentKbps - 1), 0, LinkState.LOSSY);
+        if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
+            return LinkState.of(snap(ladderKbps, tierKbps - 1), 0, LinkState.LOSSY);
         }
-        return has(0, CAPACITY)
-                ? held(ladderKbps, sureKbps(count), lossPpm, 0, count, nowMs)
-                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), lossPpm, LinkState.TRIAL, count, nowMs);
+        double offerKbps = has(0, CAPACITY) ? sureKbps(count) : trialKbps(ladderKbps, count, nowMs);
+        return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), lossPpm, count);
     }
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
@@ -169,9 +250,10 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.NONE;
         }
         int lossPpm = droppedForLoss ? leastLossPpm(count) : 0; // any other loss may be upstream
-        return has(0, CAPACITY)
-                ? held(ladderKbps, leastKbps(count, mostKbps(count) * BLIP_SHARE) / HEADROOM, lossPpm, 0, count, nowMs)
-                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), lossPpm, LinkState.TRIAL, count, nowMs);
+        double offerKbps = has(0, CAPACITY)
+                ? leastKbps(count, mostKbps(count) * BLIP_SHARE) / HEADROOM
+                : trialKbps(ladderKbps, count, nowMs);
+        return held(ladderKbps, offerKbps, allowedOnAnyChannelKbps(nowMs), lossPpm, count);
     }
 
     /** Whether every fresh report is below the present tier, and a move down would help. */
@@ -190,15 +272,14 @@ public final class LinkFilter extends ReportWindow {
     private double sureKbps(int count) {
         double least = leastKbps(count, 0);
         double swing = Math.min(MAX_SWING, mostKbps(count) / Math.max(1, least));
-        return Math.max(least / HEADROOM / Math.max(1, swing), Math.min(least / HEADROOM, yieldedKbps));
+        return Math.max(
+                least / HEADROOM / Math.max(1, swing), Math.min(least / HEADROOM, yieldedForBudget ? yieldedKbps : 0));
     }
 
     /** A paced stream cannot show spare capacity, so the viewer is offered a tier to try. */
     private int trialKbps(int[] ladderKbps, int count, long nowMs) {
-        for (int i = 0; i < count; i++) {
-            if (has(i, OVERFLOW)) {
-                return tierKbps;
-            }
+        if (showsOverflow(count)) {
+            return tierKbps;
         }
         if (nowMs - droppedMs > (HOLD_MS << strikes) + CAUTION_MS) {
             return Integer.MAX_VALUE;
@@ -210,21 +291,30 @@ public final class LinkFilter extends ReportWindow {
         return Math.max(yieldedKbps, nowMs - raisedMs < HOLD_MS ? tierKbps : ladderKbps[next]);
     }
 
-    /** A state whose ceiling is the offer, less what the hold-downs forbid, but never below the present tier. */
-    private int held(int[] ladderKbps, double offerKbps, int lossPpm, int flagIfUp, int count, long nowMs) {
-        long sinceDropMs = nowMs - droppedMs;
-        long holdMs = HOLD_MS << strikes;
+    /** The most that the hold-downs allow on the viewer's present channel. */
+    private int allowedKbps(int count, long nowMs) {
         boolean stillLossy = droppedForLoss
                 && nowMs - Math.max(droppedMs, raisedMs) < LOSSY_HOLD_MS << lossStrikes
                 && showsLoss(count);
+        boolean pinned = nowMs - droppedMs < HOLD_MS || (stillLossy && droppedOnThisChannel);
+        return pinned ? tierKbps : allowedOnAnyChannelKbps(nowMs);
+    }
+
+    /** Tiers and their scores belong to a channel. All that holds for another is that the link failed at some rate. */
+    private int allowedOnAnyChannelKbps(long nowMs) {
+        return nowMs - droppedMs < HOLD_MS << strikes ? failedKbps - 1 : Integer.MAX_VALUE;
+    }
+
+    /** A state whose ceiling is the offer, less what the hold-downs forbid, but never below the present tier. */
+    private int held(int[] ladderKbps, double offerKbps, int allowed, int lossPpm, int count) {
         int offered = snap(ladderKbps, Math.max(tierKbps, offerKbps));
-        int allowed = sinceDropMs < HOLD_MS || stillLossy ? tierKbps : sinceDropMs < holdMs ? failedKbps - 1 : offered;
         int ceiling = allowed >= offered
                 ? offered
                 : Math.min(offered, snap(ladderKbps, Math.max(tierKbps, Math.max(allowed, yieldedKbps))));
         boolean unproven = has(0, CAPACITY) && mostKbps(count) < ceiling && ceiling > ladderKbps[0];
         int flags = (ceiling < offered ? LinkState.HELD_DOWN : 0) | (unproven ? LinkState.UNPROVEN : 0);
-        return LinkState.of(ceiling, lossPpm, ceiling > tierKbps ? flags | flagIfUp : flags);
+        return LinkState.of(
+                ceiling, lossPpm, ceiling > tierKbps && !has(0, CAPACITY) ? flags | LinkState.TRIAL : flags);
     }
 
     /** The highest tier at or below a rate, or the lowest. */

@@ -4,8 +4,9 @@ package tv.tiercast.core.link;
  * Turns the {@link LinkFilter}s of one site into {@link LinkState}s. For each digest, call {@link #begin}, then
  * {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
  *
- * <p>Loss that most of a channel or a site shares comes from upstream, and is left out of the states. Each digest counts
- * lossy viewers for the next, so that one pass does; a viewer's loss takes longer than that to count.
+ * <p>Loss from upstream is left out of the states: all loss while the site's uplink is in doubt, and at other times loss
+ * that most of a channel or a site shares. Each digest counts lossy viewers for the next, so that one pass does; a
+ * viewer's loss takes longer than that to count.
  */
 public final class LinkSurvey {
     /** A census is used for this long, so it takes only reports that will be fresh until then. */
@@ -17,6 +18,14 @@ public final class LinkSurvey {
     private long nowMs = Long.MIN_VALUE / 2;
     private long oldestMs;
     private long unusedSum;
+    private long doubtedFromMs = Long.MIN_VALUE / 2;
+    private long doubtedUntilMs = Long.MIN_VALUE / 2;
+
+    /** The uplink may be dropping packets now. Call it often for as long as that lasts. */
+    public void doubtUplink(long nowMs) {
+        doubtedFromMs = nowMs - doubtedUntilMs > LinkFilter.WINDOW_MS ? nowMs : doubtedFromMs;
+        doubtedUntilMs = nowMs;
+    }
 
     public void begin(long nowMs) {
         LossCensus spare = taken;
@@ -49,9 +58,12 @@ public final class LinkSurvey {
         if (lasting > 0 && presentKbps > 0) {
             underWay.count(channel, lossy && viewer.showsLoss(lasting));
         }
-        boolean upstream = lossy && nowMs - takenMs <= CENSUS_LIFE_MS && taken.isShared(channel);
-        oldestMs = Math.min(oldestMs, upstream ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
-        return viewer.state(ladderKbps, presentKbps, upstream, fresh, nowMs);
+        boolean shared = lossy && nowMs - takenMs <= CENSUS_LIFE_MS && taken.isShared(channel);
+        boolean doubted = nowMs - doubtedUntilMs <= LinkFilter.WINDOW_MS
+                && (lossy || viewer.showsOverflow(fresh))
+                && viewer.liesWithin(doubtedFromMs, doubtedUntilMs, fresh);
+        oldestMs = Math.min(oldestMs, shared ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
+        return viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs);
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

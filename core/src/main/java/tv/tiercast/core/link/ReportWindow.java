@@ -79,6 +79,15 @@ class ReportWindow {
         return (packed(index) & mark) != 0;
     }
 
+    final boolean anyHas(int count, long marks) {
+        for (int i = 0; i < count; i++) {
+            if (has(i, marks)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     final int kbps(int index) {
         return (int) (packed(index) >>> 16) & MAX_KBPS;
     }
