@@ -15,6 +15,9 @@ public final class Shard {
     /** A controller speaks every 100 ms. Silence is measured against the others, so our own pause blames nobody. */
     private static final long UNHEARD_AFTER_MS = 250;
 
+    /** Reports are young enough for a commit of up to this long. */
+    private static final long ALLOWED_COMMIT_MS = 350;
+
     private static final long FIRST_HEDGE_MS = 50;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
 
@@ -59,6 +62,15 @@ public final class Shard {
     /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
     public long hedgeAfterMs() {
         return Math.min(LONGEST_FIRST_HEDGE_MS, Math.max(FIRST_HEDGE_MS, (long) (2 * usualWaitMs)));
+    }
+
+    /**
+     * How far ahead to date link states. Behind a slow commit they then leave out the reports that would be too old by the
+     * time a record that rests on them arrives.
+     */
+    public long surveyAheadMs() {
+        long commitMs = route == null ? 0 : route.link().presence(number).getCommitMs();
+        return Math.max(0, commitMs - ALLOWED_COMMIT_MS);
     }
 
     public void answeredAfter(long waitMs) {

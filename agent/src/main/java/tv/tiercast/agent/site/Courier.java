@@ -106,9 +106,9 @@ final class Courier {
         }
         sendDigest(shard, way.relay() ? way.link() : null, relay, forwarderDown, nowMs);
         if (late && relay != null) {
-            ask(relay, true, true, nowMs);
+            ask(shard, relay, true, true, nowMs);
         }
-        ask(way.link(), way.relay(), rerouted || (late && (relay == null || hedges > 1)), nowMs);
+        ask(shard, way.link(), way.relay(), rerouted || (late && (relay == null || hedges > 1)), nowMs);
     }
 
     private void sendDigest(
@@ -135,7 +135,7 @@ final class Courier {
     }
 
     /** Sends the new questions, or with {@code again} all that are unanswered. */
-    private void ask(ControllerLink link, boolean relay, boolean again, long nowMs) {
+    private void ask(Shard shard, ControllerLink link, boolean relay, boolean again, long nowMs) {
         Mend mend = gate.mend();
         boolean withMend = mend != null && (again || mend.getId() != sentMendId);
         if (!again && !withMend && !catchUpDue && audience.lastSeq() == sentSeq) {
@@ -144,7 +144,8 @@ final class Courier {
         FromSite.Builder message = header(nowMs)
                 .setRelay(relay)
                 .setCatchUp(again || catchUpDue)
-                .addAllRequests(audience.requestsAfter(again ? backlog.throughSeq() : sentSeq, nowMs));
+                .addAllRequests(
+                        audience.requestsAfter(again ? backlog.throughSeq() : sentSeq, nowMs + shard.surveyAheadMs()));
         if (mend != null && withMend) {
             message.setMend(mend);
             sentMendId = mend.getId();

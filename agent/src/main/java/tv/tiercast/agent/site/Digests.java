@@ -106,7 +106,7 @@ final class Digests {
             digest.setLinkCapacityKbps(capacity.getKbps());
         }
         if (surveyDue) {
-            audience.listChanges(blind, nowMs, digest);
+            audience.listChanges(blind, nowMs + shard.surveyAheadMs(), digest);
             oldestMeasurementMs = digest.getOldestMeasurementMs();
             surveyedVersion = backlog.installed().version();
         }

@@ -23,9 +23,8 @@ import tv.tiercast.replication.Replica;
 /**
  * One term of leading a shard: which site is planned next, and when its record is proposed.
  *
- * <p>A site has at most one record in flight, so every plan starts from the committed ledger. A turn plans for
- * about a millisecond, proposes one entry and yields. Budget work is proposed at once. Other work gets one
- * entry in each {@link Beat}.
+ * <p>A turn plans for about a millisecond, proposes one entry and yields. Budget work is proposed at once. Other work
+ * gets one entry in each {@link Beat}, however many are still uncommitted, so that a slow commit delays each entry once.
  */
 final class Leadership {
     private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
@@ -34,12 +33,14 @@ final class Leadership {
     private static final int UPKEEP_BEATS = 4;
 
     /** Above this, only budget work is proposed, so that little stands before it in the log. */
-    private static final int MAX_OPEN_ENTRIES = 4;
+    private static final int MAX_OPEN_BYTES = 512 << 10;
+    /** The same once the log has stalled for this long, so that requests can still be refused. */
+    static final long STALLED_MS = 2_500;
 
     /** Requests that have waited this long for their turn are refused. */
     static final long OVERLOAD_WAIT_MS = 1000;
 
-    private record Proposal(List<Step> steps, List<Slot> slots, List<Runnable> thenRun) {}
+    private record Proposal(List<Step> steps, List<Slot> slots, List<Runnable> thenRun, int bytes, long atMs) {}
 
     private final Replica replica;
     private final NodeContext node;
@@ -49,6 +50,8 @@ final class Leadership {
     private final Int2ObjectOpenHashMap<Slot> slots = new Int2ObjectOpenHashMap<>();
     private final WorkQueue queue = new WorkQueue();
     private final ArrayDeque<Proposal> open = new ArrayDeque<>();
+    private final CommitTimes commitTimes = new CommitTimes();
+    private long openBytes;
     private List<Runnable> awaitingProof = new ArrayList<>();
     private long wallMs;
     private long routineAtNanos;
@@ -87,9 +90,16 @@ final class Leadership {
             slot = new Slot(site, new SiteLead(site));
             slots.put(site.id(), slot);
         }
-        if (!slot.inFlight) {
-            queue.add(slot, slot.lead.urgency(wallMs), post.nowMs());
-        }
+        queue.add(slot, slot.lead.urgency(wallMs, commitMs()), post.nowMs());
+    }
+
+    /** How long an entry proposed now may take to commit, going by the slowest of late. */
+    long commitMs() {
+        return Math.max(commitTimes.longestMs(post.nowMs()), oldestOpenMs());
+    }
+
+    private long oldestOpenMs() {
+        return open.isEmpty() ? 0 : post.nowMs() - open.element().atMs;
     }
 
     /** Runs the task once an entry proposed from now on has been applied, which proves that this replica led. */
@@ -115,8 +125,10 @@ final class Leadership {
 
     void onApplied() {
         Proposal done = open.remove();
+        openBytes -= done.bytes;
+        commitTimes.add(post.nowMs() - done.atMs, post.nowMs());
         for (Slot slot : done.slots) {
-            slot.inFlight = false;
+            slot.lead.onApplied();
             consider(slot.site);
         }
         done.thenRun.forEach(replica.loop()::execute);
@@ -147,7 +159,7 @@ final class Leadership {
     }
 
     private long otherWorkAtNanos() {
-        if (open.size() >= MAX_OPEN_ENTRIES) {
+        if (openBytes >= MAX_OPEN_BYTES || oldestOpenMs() >= STALLED_MS) {
             return Long.MAX_VALUE;
         }
         if (queue.has(Urgency.REQUESTS) || !awaitingProof.isEmpty()) {
@@ -192,7 +204,9 @@ final class Leadership {
             ended = true;
             return;
         }
-        open.add(new Proposal(batch.steps, batch.planned, awaitingProof));
+        open.add(new Proposal(batch.steps, batch.planned, awaitingProof, entry.size(), post.nowMs()));
+        openBytes += entry.size();
+        batch.planned.forEach(slot -> consider(slot.site));
         awaitingProof = new ArrayList<>();
         node.counters().count(Counter.ENTRIES_PROPOSED);
         node.counters().add(Counter.RECORDS_PLANNED, batch.steps.size());
@@ -204,7 +218,7 @@ final class Leadership {
         final List<Step> steps = new ArrayList<>();
         final List<Slot> planned = new ArrayList<>();
 
-        /** Whether a follower may have to send one of its records to a site. */
+        /** Whether a follower may have to send one of its records to a site, or would misjudge a cut without it. */
         boolean forFollowers;
 
         private int sites;
@@ -235,8 +249,10 @@ final class Leadership {
             if (step != null) {
                 steps.add(step);
                 planned.add(slot);
-                slot.inFlight = true;
-                forFollowers |= urgency == Urgency.BUDGET || slot.site.isRelayed();
+
+                forFollowers |= urgency == Urgency.BUDGET
+                        || slot.site.isRelayed()
+                        || step.record().getChangesCount() > slot.site.ledger().size() / 4;
                 bytes += step.encoded().getSerializedSize();
             }
             return true;
@@ -245,7 +261,7 @@ final class Leadership {
         private @Nullable Step stepFor(Slot slot, Urgency urgency) {
             boolean overloaded = urgency == Urgency.REQUESTS && post.nowMs() - slot.queuedAtMs >= OVERLOAD_WAIT_MS;
             Step refusals = overloaded ? slot.lead.refuseRequests() : null;
-            return refusals != null ? refusals : slot.lead.nextStep(urgency, wallMs);
+            return refusals != null ? refusals : slot.lead.nextStep(urgency, wallMs, commitMs());
         }
     }
 }

@@ -233,6 +233,9 @@ public final class Shard implements ShardMachine, HostedShard {
         if (leadership != null) {
             leadership.readClock();
         }
+        presence = presence.toBuilder()
+                .setCommitMs(leadership == null ? 0 : leadership.commitMs())
+                .build();
         for (Site site : sites.all()) {
             site.tick();
             consider(site);

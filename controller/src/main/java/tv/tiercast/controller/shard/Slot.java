@@ -10,7 +10,6 @@ final class Slot {
     final SiteLead lead;
     Urgency queuedAs = Urgency.NONE;
     long queuedAtMs;
-    boolean inFlight;
 
     Slot(Site site, SiteLead lead) {
         this.site = site;

@@ -34,19 +34,19 @@ final class RequestQueue {
         throughSeq = seq;
     }
 
-    boolean hasNext() {
-        return bySeq.containsKey(throughSeq + 1);
+    boolean hasAfter(long seq) {
+        return bySeq.containsKey(seq + 1);
     }
 
     int size() {
         return bySeq.size();
     }
 
-    /** The requests that can be settled next, in order and without a gap. They stay in the queue. */
-    List<SiteRequest> next(int most) {
+    /** The requests that follow {@code seq}, in order and without a gap. They stay in the queue. */
+    List<SiteRequest> after(long seq, int most) {
         List<SiteRequest> next = new ArrayList<>(Math.min(most, bySeq.size()));
         while (next.size() < most) {
-            SiteRequest request = bySeq.get(throughSeq + 1 + next.size());
+            SiteRequest request = bySeq.get(seq + 1 + next.size());
             if (request == null) {
                 break;
             }

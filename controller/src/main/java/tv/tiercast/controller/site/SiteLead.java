@@ -10,6 +10,7 @@ import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
@@ -33,50 +34,72 @@ public final class SiteLead {
     private static final int MAX_ADOPTED_BYTES = Replica.MAX_ENTRY_BYTES * 7 / 8;
     private static final long RETRY_AFTER_FAILURE_MS = 250;
 
+    // A record is planned on top of one in flight only when waiting would cost more than copying the ledger. Requests
+    // wait longer than cuts, since they are cheaper in batches.
+    private static final long CUTS_GO_AHEAD_MS = 8;
+    private static final long REQUESTS_GO_AHEAD_MS = 50;
+    private static final int MAX_IN_FLIGHT_FOR_REQUESTS = 8;
+    private static final int MAX_IN_FLIGHT = 12;
+
     private final Site site;
+    private final RecordsInFlight inFlight;
     private final SiteHost host;
+    private final Measurements unmeasured = new Measurements();
     private SitePlanner planner = new SitePlanner();
     private long retryAtMs = Long.MIN_VALUE;
 
     public SiteLead(Site site) {
         this.site = site;
         this.host = site.host;
+        this.inFlight = new RecordsInFlight(site.log);
     }
 
-    /** Takes constant time. {@code wallMs} is a time of day that has surely come. */
-    public Urgency urgency(long wallMs) {
-        if (host.nowMs() < retryAtMs) {
+    /**
+     * Takes constant time.
+     *
+     * @param wallMs a time of day that has surely come
+     * @param commitMs how long a record may take to commit
+     */
+    public Urgency urgency(long wallMs, long commitMs) {
+        if (host.nowMs() < retryAtMs
+                || inFlight.endsSession()
+                || !hasRoom(MAX_IN_FLIGHT, commitMs >= CUTS_GO_AHEAD_MS)) {
+            return Urgency.NONE;
+        }
+        Budget budget = inFlight.budget();
+        OptionalLong capacity = site.session.contact.capacityKbps();
+        if (site.claims.hasWork()
+                || openMend() != null
+                || !site.declarations.addTo(budget).equals(budget)
+                || (capacity != null && capacity.orElse(Long.MAX_VALUE) < Budgets.effectiveKbps(budget))) {
+            return Urgency.BUDGET;
+        }
+        if (site.session.requests.hasAfter(inFlight.throughSeq())
+                && hasRoom(MAX_IN_FLIGHT_FOR_REQUESTS, commitMs >= REQUESTS_GO_AHEAD_MS)) {
+            return Urgency.REQUESTS;
+        }
+        if (inFlight.size() > 0) {
             return Urgency.NONE;
         }
         Ledger ledger = site.ledger();
-        OptionalLong capacity = site.session.contact.capacityKbps();
-        if (site.claims.hasWork()
-                || site.session.openMend() != null
-                || !site.declarations.addTo(ledger.budget()).equals(ledger.budget())
-                || (capacity != null && capacity.orElse(Long.MAX_VALUE) < ledger.budgetKbps())) {
-            return Urgency.BUDGET;
-        }
-        if (site.session.requests.hasNext()) {
-            return Urgency.REQUESTS;
-        }
         Fleet fleet = host.node().fleet();
         // A cut-off site keeps its assignments, and so does one planned under settings that have not come here yet.
         boolean due = site.isConnected()
                 && fleet.lineup().version() >= ledger.configVersion()
-                && planner.dueAtMs(ledger, fleet.lineup(), site.measurements()) <= site.siteNowMs();
+                && planner.dueAtMs(ledger, fleet.lineup(), measurements(commitMs)) <= site.siteNowMs();
         return due || !wantedBudget(fleet, wallMs).equals(ledger.budget()) ? Urgency.UPKEEP : Urgency.NONE;
     }
 
-    /** The next step, or null if there is nothing to say after all. */
-    public @Nullable Step nextStep(Urgency urgency, long wallMs) {
+    /** The next step, which the caller must propose, or null if there is nothing to say after all. */
+    public @Nullable Step nextStep(Urgency urgency, long wallMs, long commitMs) {
         try {
             SiteSnapshot offered = site.claims.takeOffered();
             if (offered != null) {
-                return adopt(offered);
+                return launch(adopt(offered));
             }
             Owner owner = site.claims.nextOwner();
-            SiteRecord.Builder record = owner != null ? emptyRecord().setOwner(owner) : plan(urgency, wallMs);
-            return record == null ? null : step(record);
+            SiteRecord.Builder record = owner != null ? emptyRecord().setOwner(owner) : plan(urgency, wallMs, commitMs);
+            return record == null ? null : launch(step(record));
         } catch (RuntimeException e) {
             // Stopping would only hand the same site, and the same failure, to the next controller.
             LOG.error("Site {} could not be planned", site.id(), e);
@@ -89,7 +112,7 @@ public final class SiteLead {
     /** Refuses the waiting joins and channel changes, unplanned. Null if a departure is first in line. */
     public @Nullable Step refuseRequests() {
         SiteRecord.Builder record = emptyRecord();
-        for (SiteRequest request : site.session.requests.next(RequestQueue.MAX_REQUESTS)) {
+        for (SiteRequest request : site.session.requests.after(inFlight.throughSeq(), RequestQueue.MAX_REQUESTS)) {
             if (request.getChannel() == 0) {
                 break;
             }
@@ -101,7 +124,12 @@ public final class SiteLead {
                             .setReason(Reason.OVERLOAD));
         }
         host.node().counters().add(Counter.OVERLOAD_REFUSALS, record.getRefusalsCount());
-        return record.getRefusalsCount() == 0 ? null : step(record);
+        return record.getRefusalsCount() == 0 ? null : launch(step(record));
+    }
+
+    /** The oldest step in flight has been applied. */
+    public void onApplied() {
+        inFlight.onApplied();
     }
 
     /** Forgets the planner's state after a record that it got wrong, and waits a little. */
@@ -111,24 +139,55 @@ public final class SiteLead {
         retryAtMs = host.nowMs() + RETRY_AFTER_FAILURE_MS;
     }
 
-    private SiteRecord.@Nullable Builder plan(Urgency urgency, long wallMs) {
+    private boolean hasRoom(int mostInFlight, boolean mayGoAhead) {
+        return inFlight.size() < (mayGoAhead ? mostInFlight : 1);
+    }
+
+    private @Nullable Step launch(@Nullable Step step) {
+        if (step != null) {
+            inFlight.add(step);
+        }
+        return step;
+    }
+
+    private @Nullable Mend openMend() {
+        Mend mend = site.session.openMend();
+        return mend == null || inFlight.answersMend(mend.getId()) ? null : mend;
+    }
+
+    /** None if a record that rested on them would be stale on arrival, as it always would at a cut-off site. */
+    private Measurements measurements(long commitMs) {
+        Measurements measurements = site.measurements();
+        return site.isConnected() && Measurements.isUsable(measurements.oldestMs(), site.siteNowMs() + commitMs)
+                ? measurements
+                : unmeasured;
+    }
+
+    /** The same for the link state that a request carries. */
+    private SiteRequest usable(SiteRequest request, long commitMs) {
+        return request.getLink() == LinkState.NONE
+                        || Measurements.isUsable(request.getOldestMeasurementMs(), site.siteNowMs() + commitMs)
+                ? request
+                : request.toBuilder().clearLink().build();
+    }
+
+    private SiteRecord.@Nullable Builder plan(Urgency urgency, long wallMs, long commitMs) {
         Fleet fleet = host.node().fleet();
         Budget budget = wantedBudget(fleet, wallMs);
-        Mend mend = site.session.openMend();
+        Mend mend = openMend();
         if (mend != null) {
             host.node().counters().count(Counter.MENDS_PLANNED);
         }
-        List<SiteRequest> requests =
-                site.session.requests.next(urgency == Urgency.BUDGET ? REQUESTS_WITH_A_CUT : REQUESTS_PER_RECORD);
-        Work work = new Work(requests, budget.equals(site.ledger().budget()) ? null : budget, mend);
-        // A record for a cut-off site would be stale on arrival if it rested on any measurement.
-        Measurements measurements = site.isConnected() ? site.measurements() : new Measurements();
-        return planner.plan(site.ledger(), fleet.lineup(), measurements, work, site.siteNowMs());
+        List<SiteRequest> requests = site.session.requests.after(
+                inFlight.throughSeq(), urgency == Urgency.BUDGET ? REQUESTS_WITH_A_CUT : REQUESTS_PER_RECORD);
+        requests.replaceAll(request -> usable(request, commitMs));
+        Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
+        return planner.plan(inFlight.ledger(), fleet.lineup(), measurements(commitMs), work, site.siteNowMs());
     }
 
     private Budget wantedBudget(Fleet fleet, long wallMs) {
         Ledger ledger = site.ledger();
-        Budget budget = ledger.budget();
+        Budget budget = inFlight.budget();
         if (ledger.configVersion() == 0) {
             budget = declareAll(budget, fleet.restoredDeclarations(site.id()));
         }
@@ -149,7 +208,7 @@ public final class SiteLead {
         List<Declaration> ours = wantedBudget(fleet, 0).getDeclarationsList();
         Budget budget = Budgets.withBase(declareAll(adopted.budget(), ours), fleet.baseKbps(site.id()));
         planner = new SitePlanner();
-        SiteRecord.Builder record = planner.plan(adopted, fleet.lineup(), new Measurements(), Work.of(budget), 0);
+        SiteRecord.Builder record = planner.plan(adopted, fleet.lineup(), unmeasured, Work.of(budget), 0);
         if (record == null) {
             return null;
         }
@@ -171,9 +230,7 @@ public final class SiteLead {
     }
 
     private SiteRecord.Builder emptyRecord() {
-        return SiteRecord.newBuilder()
-                .setSite(site.id())
-                .setVersion(site.ledger().version() + 1);
+        return SiteRecord.newBuilder().setSite(site.id()).setVersion(inFlight.version() + 1);
     }
 
     private Step step(SiteRecord.Builder record) {

@@ -27,6 +27,7 @@ class OverloadTest {
     @Test
     void behindAStalledLogJoinsAreRefusedButCutsAndDeparturesPass() {
         IntStream.range(0, 4).forEach(site -> leader.hear(fromSite(site).addRequests(request(1, 1))));
+        leader.replica.runFor(Leadership.STALLED_MS);
         leader.hear(fromSite(4).addRequests(request(1, 1)).addRequests(request(2, 0)));
         leader.hear(fromSite(5).setDigest(Digest.newBuilder().setSeq(1).setLinkCapacityKbps(500)));
         assertThat(leader.proposed).extracting(SiteRecord::getSite).containsExactly(0, 1, 2, 3, 5);

@@ -1,0 +1,85 @@
+package tv.tiercast.controller.site;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * A site's records that its leader has proposed and not yet applied. The getters describe the site as it will be after
+ * them. Entries commit in order, so a record planned on top of these never takes effect without them.
+ */
+final class RecordsInFlight {
+    private final SiteLog log;
+    private final List<Step> steps = new ArrayList<>(2);
+    /** A copy of the ledger, made only when a record is planned on top of another. */
+    private @Nullable Ledger ahead;
+
+    RecordsInFlight(SiteLog log) {
+        this.log = log;
+    }
+
+    void add(Step step) {
+        steps.add(step);
+    }
+
+    /** The oldest has been applied. */
+    void onApplied() {
+        steps.remove(0);
+        if (steps.isEmpty() || (ahead != null && ahead.version() < log.ledger().version())) {
+            ahead = null;
+        }
+    }
+
+    int size() {
+        return steps.size();
+    }
+
+    /** Whether the last one brings another owner or another ledger, which no record can be planned for yet. */
+    boolean endsSession() {
+        Step last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
+        return last != null && (last.record().hasOwner() || last.encoded().hasAdopted());
+    }
+
+    long version() {
+        return log.ledger().version() + steps.size();
+    }
+
+    Budget budget() {
+        Budget budget = log.ledger().budget();
+        for (Step step : steps) {
+            budget = step.record().hasBudget() ? step.record().getBudget() : budget;
+        }
+        return budget;
+    }
+
+    long throughSeq() {
+        long seq = log.ledger().throughSeq();
+        for (Step step : steps) {
+            seq = Math.max(seq, step.record().getThroughSeq());
+        }
+        return seq;
+    }
+
+    boolean answersMend(long id) {
+        return steps.stream().anyMatch(step -> step.record().getMendId() >= id);
+    }
+
+    /** Throws what {@link Ledger#apply} throws. */
+    Ledger ledger() {
+        if (steps.isEmpty()) {
+            return log.ledger();
+        }
+        Ledger copy = ahead != null ? ahead : Ledger.fromSnapshot(log.ledger().snapshot());
+        ahead = copy;
+        for (Step step : steps) {
+            SiteRecord record = step.record();
+            if (record.getVersion() > copy.version()) {
+                copy.apply(record);
+            }
+        }
+        return copy;
+    }
+}
