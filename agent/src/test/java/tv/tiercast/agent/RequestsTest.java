@@ -70,6 +70,38 @@ class RequestsTest {
     }
 
     @Test
+    void aRequestMadeSoonAfterTheControllersFellSilentIsRefusedWithinASecond() {
+        Player viewer = rig.watching(1, 5);
+        SimNetwork.Partition cut = rig.cutOff();
+        rig.run(260);
+        viewer.ask(6);
+        assertThat(viewer.outcome(550).getReason()).isEqualTo(Reason.CUT_OFF);
+        cut.heal();
+        rig.run(5_000);
+        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(5);
+    }
+
+    @Test
+    void requestsAreRefusedAtOnceWhenEveryConnectionHasClosed() {
+        Player viewer = rig.watching(1, 5);
+        rig.cluster.kill();
+        rig.run(10);
+        viewer.ask(6);
+        assertThat(viewer.outcome(10).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    @Test
+    void aShortSilenceOfAllControllersOnlyDelaysARequest() {
+        Player viewer = rig.watching(1, 5);
+        rig.cluster.pause();
+        rig.run(300);
+        viewer.ask(6);
+        rig.run(300);
+        rig.cluster.resume();
+        assertThat(viewer.outcome(200).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
     void aLeaveAtACutOffSiteIsCarriedOutOnItsReturn() {
         Player viewer = rig.watching(1, 5);
         SimNetwork.Partition cut = rig.cutOff();

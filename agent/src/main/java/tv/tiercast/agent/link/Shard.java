@@ -9,8 +9,10 @@ import tv.tiercast.protocol.site.ShardPresence;
 
 /** How a lane reaches one shard: its replicas, the way to its leader, and whether it is served at all. */
 public final class Shard {
-    /** The promise is to notice within 2 s. */
-    private static final long CUT_OFF_AFTER_MS = 1_500;
+    /** Replicas that speak but have no leader get this long to elect one. The promise is to notice within 2 s. */
+    private static final long UNSERVED_CUT_OFF_MS = 1_500;
+    /** Long enough for every link to lose a segment, and then its first repeat. */
+    private static final long SILENT_CUT_OFF_MS = 750;
 
     /** A controller speaks every 100 ms. Silence is measured against the others, so our own pause blames nobody. */
     private static final long UNHEARD_AFTER_MS = 250;
@@ -18,6 +20,7 @@ public final class Shard {
     /** Reports are young enough for a commit of up to this long. */
     private static final long ALLOWED_COMMIT_MS = 350;
 
+    private static final long NEVER = Long.MAX_VALUE;
     private static final long FIRST_HEDGE_MS = 50;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
 
@@ -29,6 +32,7 @@ public final class Shard {
     private List<ControllerLink> relays = List.of();
     private @Nullable Route route;
     private long servedMs;
+    private long heardMs = NEVER;
     private double usualWaitMs;
 
     Shard(int number, long servedMs) {
@@ -56,7 +60,16 @@ public final class Shard {
     }
 
     public boolean cutOff(long nowMs) {
-        return nowMs - servedMs > CUT_OFF_AFTER_MS;
+        boolean lost = heardMs != NEVER && (route == null || nowMs - heardMs > SILENT_CUT_OFF_MS);
+        return lost || nowMs - servedMs > UNSERVED_CUT_OFF_MS;
+    }
+
+    /**
+     * Whether to send new requests. One that has been sent can no longer be refused, so they wait from the first doubt,
+     * which costs nothing if the doubt passes.
+     */
+    public boolean takesRequests(long nowMs) {
+        return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS;
     }
 
     /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
@@ -86,6 +99,9 @@ public final class Shard {
     }
 
     void heard(ControllerLink from, long nowMs) {
+        if (replicas.contains(from)) {
+            heardMs = nowMs;
+        }
         if (from.presence(number).getServed()) {
             servedMs = nowMs;
         }

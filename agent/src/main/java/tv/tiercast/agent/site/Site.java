@@ -190,7 +190,7 @@ public final class Site implements Standing {
     public boolean flowing() {
         return installer.inStep()
                 && gate.mend() == null
-                && !shard().cutOff(lane.clock().nowMs());
+                && shard().takesRequests(lane.clock().nowMs());
     }
 
     @Override
