@@ -26,8 +26,19 @@ public interface SessionHost {
     /** The open request was admitted or refused. The session is ready for another. */
     void onSettled(Answer answer);
 
-    /** Datagrams go to this agent from now on. */
+    /** Datagrams go to this agent from now on. See {@link AgentPair} for what becomes of the standby. */
     void onRedirect(Address agent);
+
+    /** Whether the host knows a standby agent's address. One that never does stays with its agent if that fails. */
+    default boolean hasStandby() {
+        return false;
+    }
+
+    /** The site's standby agent is at this address from now on. */
+    default void onStandby(Address standby) {}
+
+    /** Sends the start of {@link #buffer} to the standby, from the same port. */
+    default void sendToStandby(int length) {}
 
     /** A request is about to be sent for the first time. */
     default void onRequest(Request request) {}

@@ -47,6 +47,16 @@ public final class AgentLink {
         return link.peer().is(Identity.Role.AGENT, site);
     }
 
+    /** A claim names its agent's certificate on our word, never on the agent's. */
+    FromSite vouchFor(FromSite message) {
+        return message.hasAttach()
+                ? message.toBuilder()
+                        .setAttach(message.getAttach().toBuilder()
+                                .setCertificate(link.peer().certificate()))
+                        .build()
+                : message;
+    }
+
     /** Whether a message is more than routine digests and requests. Call it once for each, on the link's loop. */
     boolean isUrgent(FromSite message) {
         Digest digest = message.getDigest();

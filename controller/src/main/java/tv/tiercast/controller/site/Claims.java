@@ -42,7 +42,9 @@ final class Claims {
             reply(origin, ToSite.newBuilder().setError("the viewer address or the forwarder's epoch is out of range"));
             return;
         }
-        boolean vacant = !attach.getStandby() || !log.isOwned() || ownerSilentMs >= STANDBY_SILENCE_MS;
+        boolean vacant = !attach.getStandby()
+                || log.ledger().owner().getEpoch() <= attach.getFailedEpoch()
+                || ownerSilentMs >= STANDBY_SILENCE_MS;
         if (wantsIt) {
             boolean mayHoldMore = isAhead(message) || (attach.getTableUnread() && !log.isOwned());
             hold(new Claim(origin, message, host.nowMs(), vacant && !mayHoldMore));
@@ -93,8 +95,14 @@ final class Claims {
             return null;
         }
         Attach attach = claim.message.getAttach();
+        Owner present = log.ledger().owner();
+        boolean failover = attach.getStandby() && !present.getViewerAddress().equals(attach.getViewerAddress());
+        String replaced = present.getCertificate().isEmpty() ? present.getViewerAddress() : present.getCertificate();
         return Owner.newBuilder()
-                .setEpoch(Math.max(log.ledger().owner().getEpoch(), attach.getForwarderEpoch()) + 1)
+                .setCertificate(attach.getCertificate())
+                .setReplaced(failover ? replaced : "")
+                .setSinceWallMs(host.node().wallMs().getAsLong())
+                .setEpoch(Math.max(present.getEpoch(), attach.getForwarderEpoch()) + 1)
                 .setClockId(claim.message.getClockId())
                 .setViewerAddress(attach.getViewerAddress())
                 .build();
