@@ -8,6 +8,7 @@ class TiercastViewer {
   #url; #ticket; #player; #socket; #clock; #request; #timer;
   #heldNumber = 0;
   #ticks = 0;
+  #wallAheadMs = Date.now() - performance.now();
 
   constructor(agent, ticket, player) {
     this.#url = new URL("/v1/socket", agent.includes("://") ? agent : `ws://${agent}`);
@@ -38,7 +39,18 @@ class TiercastViewer {
     this.#socket.onmessage = event => this.#receive(JSON.parse(event.data));
   }
 
+  /** performance.now() may stand still while the device sleeps, so nothing is dated until the next welcome. */
+  #noticeSleep() {
+    const aheadMs = Date.now() - performance.now();
+    if (aheadMs - this.#wallAheadMs > 200 && this.#clock) {
+      this.#clock = null;
+      this.#hello();
+    }
+    this.#wallAheadMs = aheadMs;
+  }
+
   #everySecond() {
+    this.#noticeSleep();
     if (this.#socket.readyState === WebSocket.CLOSED) {
       this.#connect();
     } else if (this.#clock) {
@@ -73,6 +85,7 @@ class TiercastViewer {
   }
 
   #ask(request) {
+    this.#noticeSleep();
     this.#request = request;
     this.#sendRequest();
   }

@@ -21,18 +21,24 @@ REASONS.update(enumerate(
     "cut_off overload unknown_channel unplayable superseded too_old agent_changed site_full forwarder_down "
     "ticket_expired".split(), 20))
 RESYNC_S = 120
+HELLO_EVERY_S = 0.1
+
+
+def now():
+    """Seconds on a monotonic clock that runs on while the device sleeps, where there is one."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic()
 
 
 class Retry:
-    """Something to send now, and again with growing pauses."""
+    """Something to send when due, and again with growing pauses."""
 
-    def __init__(self, send):
-        self.send, self.due, self.pause = send, time.monotonic(), 0.03
+    def __init__(self, send, due=0):
+        self.send, self.due, self.pause = send, due, 0.03
 
     def poll(self):
-        if time.monotonic() >= self.due:
+        if now() >= self.due:
             self.send()
-            self.due, self.pause = time.monotonic() + self.pause, min(1, self.pause * 2)
+            self.due, self.pause = now() + self.pause, min(1, self.pause * 2)
 
 
 class Viewer:
@@ -55,11 +61,11 @@ class Viewer:
         return self.answer
 
     def run(self, seconds, done=lambda: False):
-        until = time.monotonic() + seconds
-        while not done() and time.monotonic() < until:
+        until = now() + seconds
+        while not done() and now() < until:
             self.send_what_is_due()
             dues = [until] + [retry.due for retry in (self.hello, self.request) if retry]
-            wait = min(dues + ([self.report_at] if self.clock_id is not None else [])) - time.monotonic()
+            wait = min(dues + ([self.report_at] if self.clock_id is not None else [])) - now()
             if select.select([self.socket], [], [], max(0, wait))[0]:
                 try:
                     self.hear(self.socket.recv(512))
@@ -67,12 +73,12 @@ class Viewer:
                     pass  # a malformed datagram is dropped, like a lost one
 
     def send_what_is_due(self):
-        if self.clock_id is None or time.monotonic() - self.welcomed_at > RESYNC_S:
+        if self.clock_id is None or now() - self.welcomed_at > RESYNC_S:
             self.greet()
         if self.clock_id is not None and self.channel is not None and not self.request:
             self.make_request()
-        if self.clock_id is not None and time.monotonic() >= self.report_at:
-            self.report_at = time.monotonic() + 1
+        if self.clock_id is not None and now() >= self.report_at:
+            self.report_at = now() + 1
             self.send(REPORT, self.report())
         for retry in (self.hello, self.request):
             if retry:
@@ -82,7 +88,8 @@ class Viewer:
         if not self.hello:
             self.nonce = secrets.randbits(64)
             body = nested(HELLO, nested(1, self.ticket.claims) + fixed64(2, self.nonce))
-            self.hello = Retry(lambda: self.socket.sendto(self.ticket.seal(body), self.agent))
+            self.hello = Retry(lambda: self.socket.sendto(self.ticket.seal(body), self.agent),
+                               due=self.welcomed_at + HELLO_EVERY_S)
 
     def make_request(self):
         self.request_id = max(self.site_us(), self.request_id + 1 if self.made_under == self.clock_id else 1)
@@ -102,7 +109,7 @@ class Viewer:
         welcomed = welcome is not None and self.hello and welcome.get(1, 0) == self.nonce
         if welcomed:
             self.hello = None
-            self.clock_id, self.welcome_ms, self.welcomed_at = welcome.get(2, 0), welcome.get(3, 0), time.monotonic()
+            self.clock_id, self.welcome_ms, self.welcomed_at = welcome.get(2, 0), welcome.get(3, 0), now()
         assignment = message.get(ASSIGNMENT)
         if assignment and assignment.get(1, 0) > self.held_number:
             self.held_number = assignment[1]
@@ -127,7 +134,7 @@ class Viewer:
         return number(1, self.site_us() // 1000) + number(2, self.bandwidth_kbps)
 
     def site_us(self):
-        return self.welcome_ms * 1000 + int((time.monotonic() - self.welcomed_at) * 1e6)
+        return self.welcome_ms * 1000 + int((now() - self.welcomed_at) * 1e6)
 
     def send(self, field, body):
         message = fixed64(1, self.clock_id) + number(2, self.held_number) + nested(field, body)

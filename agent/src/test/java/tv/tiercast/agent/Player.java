@@ -31,6 +31,7 @@ final class Player implements SessionHost {
     Answer settled;
     int bandwidthKbps = 50_000;
     int lossPpm;
+    long reportDelayMs;
     boolean reporting = true;
     boolean deaf;
     InetSocketAddress agent = Rig.AGENT.resolve();
@@ -141,7 +142,10 @@ final class Player implements SessionHost {
         if (reporting) {
             session.measured(nowUs(), bandwidthKbps, -1, lossPpm, 0);
             int length = session.writeReport(buffer);
-            if (length > 0) {
+            if (length > 0 && reportDelayMs > 0) {
+                byte[] late = Arrays.copyOf(buffer, length);
+                rig.homeLoop.schedule(reportDelayMs * 1_000, MICROSECONDS, () -> sendRaw(late));
+            } else if (length > 0) {
                 send(length);
             }
         }

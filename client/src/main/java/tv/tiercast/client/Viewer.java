@@ -24,6 +24,7 @@ import tv.tiercast.runtime.Platform;
 public final class Viewer {
     private static final int MAX_CHANNEL = 65_535;
     private static final int MAX_DEVICE_CHARS = 64;
+    private static final long LEAST_SLEEP_MS = 200;
     private static final Answer SUPERSEDED = Answer.newBuilder()
             .setOutcome(Answer.Outcome.REFUSED)
             .setReason(Reason.SUPERSEDED)
@@ -39,6 +40,7 @@ public final class Viewer {
     private final List<Wish> wishes = new ArrayList<>();
 
     private InetSocketAddress agent;
+    private long wallAheadMs;
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
 
@@ -54,6 +56,7 @@ public final class Viewer {
         this.platform = platform;
         this.listener = listener;
         this.loop = platform.newLoop("viewer");
+        this.wallAheadMs = platform.wallMs() - loop.nowMs();
         this.session = new ViewerSession(ticket, device, new Host());
         this.port = platform.network()
                 .bind(
@@ -99,12 +102,23 @@ public final class Viewer {
     }
 
     private void askNext() {
+        noticeSleep();
         if (!session.busy() && !wishes.isEmpty()) {
             session.request(wishes.get(0).channel(), nowUs());
         }
     }
 
+    /** The wall clock runs on through a sleep. If it has merely been set, that costs one Hello. */
+    private void noticeSleep() {
+        long aheadMs = platform.wallMs() - loop.nowMs();
+        if (aheadMs - wallAheadMs > LEAST_SLEEP_MS) {
+            session.onWake(nowUs());
+        }
+        wallAheadMs = aheadMs;
+    }
+
     private void report() {
+        noticeSleep();
         Measurement link = listener.measure();
         session.measured(nowUs(), link.bandwidthKbps(), link.receivedKbps(), link.lossPpm(), link.burstPackets());
         int length = session.writeReport(buffer);

@@ -26,10 +26,11 @@ import tv.tiercast.runtime.BadInputException;
 public final class ViewerSession {
     private static final long FIRST_RETRY_US = 30_000;
     private static final long LONGEST_RETRY_US = 960_000;
+    private static final long HINTED_HELLO_EVERY_US = 100_000;
     private static final long RESYNC_US = 200_000_000;
     private static final long SLOW_WELCOME_US = 500_000;
     private static final long RESYNC_AFTER_SLOW_WELCOME_US = 5_000_000;
-    /** Site time is taken to pass this much slower than ours (1 in 5,000), so drift never puts us ahead. */
+    /** Site time is taken to pass this much slower than ours (1 in 5,000), so usual drift does not put us ahead. */
     private static final long DRIFT_DIVISOR = 5_000;
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -53,6 +54,7 @@ public final class ViewerSession {
 
     private long nonce;
     private long helloSinceUs;
+    private long hintedHelloUs = Long.MIN_VALUE / 2;
     private long helloAtUs = NEVER;
 
     private int wantedChannel = NO_REQUEST;
@@ -119,6 +121,16 @@ public final class ViewerSession {
         measuredAtUs = NEVER;
     }
 
+    /** The device has slept, so its clock may have stood still. Nothing more is dated until site time is read again. */
+    public void onWake(long nowUs) {
+        forgetMeasurement();
+        if (welcomed) {
+            welcomed = false;
+            helloAtUs = NEVER;
+            greet(nowUs);
+        }
+    }
+
     /** Encodes the newest measurement for the caller to send. Returns its length, or 0 if it cannot be dated yet. */
     public int writeReport(byte[] into) {
         if (!datable()) {
@@ -150,7 +162,10 @@ public final class ViewerSession {
         ToViewer message = Datagrams.readToViewer(data, length);
         if (message != null && message.hasIdentify()) {
             host.onHint(message.getIdentify().getCause());
-            greet(nowUs);
+            if (helloAtUs == NEVER) {
+                greetNotBefore(hintedHelloUs + HINTED_HELLO_EVERY_US, nowUs);
+                hintedHelloUs = helloSinceUs;
+            }
         } else if (message != null && Datagrams.verify(key0, key1, data, length)) {
             onMessage(message, nowUs);
         }
@@ -180,13 +195,16 @@ public final class ViewerSession {
             return false;
         }
         long siteNowUs = welcome.getNowMs() * 1_000;
-        // No estimate is ever ahead, so of two for one clock the later is the better.
-        anchorSiteUs = welcomed && welcome.getClockId() == clockId ? Math.max(siteNowUs, siteUs(nowUs)) : siteNowUs;
+        long waitedUs = nowUs - helloSinceUs;
+        boolean slow = waitedUs > SLOW_WELCOME_US;
+        // A slewed clock can put the last estimate ahead. It is kept only where a slow Welcome explains that.
+        boolean keep = slow && welcomed && welcome.getClockId() == clockId && siteUs(nowUs) <= siteNowUs + waitedUs;
+        anchorSiteUs = keep ? Math.max(siteNowUs, siteUs(nowUs)) : siteNowUs;
         anchorUs = nowUs;
         clockId = welcome.getClockId();
         welcomed = true;
         helloAtUs = NEVER;
-        long pauseUs = nowUs - helloSinceUs > SLOW_WELCOME_US ? RESYNC_AFTER_SLOW_WELCOME_US : RESYNC_US;
+        long pauseUs = slow ? RESYNC_AFTER_SLOW_WELCOME_US : RESYNC_US;
         resyncAtUs = nowUs + pauseUs + Math.floorMod(nonce, pauseUs);
         return true;
     }
@@ -208,11 +226,11 @@ public final class ViewerSession {
         }
         requestMade = false;
         requestAtUs = NEVER;
-        if (answer.getReason() == Reason.AGENT_CHANGED) {
-            sendRequest(nowUs);
-        } else {
+        if (answer.getReason() != Reason.AGENT_CHANGED) {
             wantedChannel = NO_REQUEST;
             host.onSettled(answer);
+        } else if (welcomed) {
+            sendRequest(nowUs);
         }
     }
 
@@ -233,10 +251,20 @@ public final class ViewerSession {
     }
 
     private void greet(long nowUs) {
-        if (helloAtUs == NEVER) {
-            nonce = host.nonce();
-            helloSinceUs = nowUs;
-            resyncAtUs = NEVER;
+        greetNotBefore(nowUs, nowUs);
+    }
+
+    private void greetNotBefore(long atUs, long nowUs) {
+        if (helloAtUs != NEVER) {
+            return;
+        }
+        nonce = host.nonce();
+        helloSinceUs = Math.max(atUs, nowUs);
+        resyncAtUs = NEVER;
+        if (atUs > nowUs) {
+            helloAtUs = atUs;
+            host.wakeAt(atUs);
+        } else {
             sendHello(nowUs);
         }
     }

@@ -162,8 +162,31 @@ class ViewerSessionTest implements SessionHost {
         nowUs += 400_000_000;
         long beforeMs = report().getReport().getMeasuredMs();
         assertThat(last().hasHello()).isTrue();
-        welcome(11, beforeMs - 3_000);
-        assertThat(report().getReport().getMeasuredMs()).isEqualTo(beforeMs);
+        nowUs += 3_000_000;
+        welcome(11, beforeMs);
+        assertThat(report().getReport().getMeasuredMs()).isEqualTo(beforeMs + 2_999);
+    }
+
+    @Test
+    void setsItsEstimateBackWhenAWelcomeShowsThatItIsAhead() {
+        ask();
+        identify();
+        welcome(11, 59_700);
+        assertThat(report().getReport().getMeasuredMs()).isEqualTo(59_700);
+    }
+
+    @Test
+    void anAgentThatIsNeverSatisfiedGetsTenHellosASecond() {
+        hear(ToViewer.newBuilder().setAnswer(answer(ask(), Outcome.ADMITTED, Reason.REQUESTED)));
+        sent.clear();
+        for (int ms = 0; ms < 999; ms++) {
+            identify();
+            if (last().hasHello()) {
+                welcome(11, 60_000);
+            }
+            passMs(1);
+        }
+        assertThat(sent).filteredOn(FromViewer::hasHello).hasSize(10);
     }
 
     @Test

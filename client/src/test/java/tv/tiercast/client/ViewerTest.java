@@ -19,6 +19,7 @@ import tv.tiercast.protocol.viewer.Welcome;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import tv.tiercast.simulator.World;
 
@@ -29,8 +30,10 @@ class ViewerTest {
     private final Platform agent = world.machine("agent").boot();
     private final DatagramPort port = agent.network().bind(AGENT, agent.newLoop("agent"), this::admitAnything);
     private final List<Integer> channelsHeard = new ArrayList<>();
-    private final Viewer viewer = new Viewer(
-            world.machine("viewer").boot(), AGENT, TICKET, "tv", place -> channelsHeard.add(place.getChannel()));
+    private final Machine device = world.machine("viewer");
+    private final List<FromViewer> heard = new ArrayList<>();
+    private final Viewer viewer =
+            new Viewer(device.boot(), AGENT, TICKET, "tv", place -> channelsHeard.add(place.getChannel()));
     private int reports;
 
     @Test
@@ -59,8 +62,25 @@ class ViewerTest {
         assertThat(channelsHeard).containsExactly(5, 0);
     }
 
+    @Test
+    void afterASleepItReadsTheClockBeforeItAsksAndForgetsWhatItMeasured() {
+        world.runUntil("the join", Duration.ofSeconds(1), viewer.tune(5)::isDone);
+        world.runFor(Duration.ofMillis(1_500));
+        device.sleep();
+        world.runFor(Duration.ofSeconds(40));
+        device.wake();
+        heard.clear();
+        world.runUntil("the change", Duration.ofSeconds(1), viewer.tune(6)::isDone);
+
+        assertThat(heard.get(0).hasHello()).isTrue();
+        assertThat(heard)
+                .filteredOn(FromViewer::hasRequest)
+                .noneMatch(sent -> sent.getRequest().hasReport());
+    }
+
     private void admitAnything(InetSocketAddress from, byte[] data, int length) {
         FromViewer message = Datagrams.readFromViewer(data, length);
+        heard.add(message);
         ToViewer.Builder reply = ToViewer.newBuilder();
         if (message.hasHello()) {
             reply.setWelcome(Welcome.newBuilder()

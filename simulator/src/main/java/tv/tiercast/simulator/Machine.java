@@ -19,6 +19,7 @@ public final class Machine {
     private final @Nullable Identity identity;
     private final SplittableRandom random;
     private final SimDisk disk;
+    private final SimClock clock = new SimClock();
     private @Nullable SimProcess process;
     private @Nullable Function<Platform, ?> launcher;
     private @Nullable Object program;
@@ -98,6 +99,22 @@ public final class Machine {
         }
     }
 
+    /** A pause in which the monotonic clock stands still too. */
+    public void sleep() {
+        clock.setAsleep(true, world.timeline().nowNanos());
+        pause();
+    }
+
+    public void wake() {
+        clock.setAsleep(false, world.timeline().nowNanos());
+        resume();
+    }
+
+    /** The monotonic clock runs this much fast, or slow if it is negative. */
+    public void setClockRatePpm(double ppm) {
+        clock.setRatePpm(ppm, world.timeline().nowNanos());
+    }
+
     /** Started and not dead; it may be paused. */
     public boolean isRunning() {
         return process != null;
@@ -161,6 +178,10 @@ public final class Machine {
 
     Identity identity() {
         return requireNonNull(identity, () -> name + " has no certificate, so it cannot use links");
+    }
+
+    SimClock clock() {
+        return clock;
     }
 
     long wallOffsetMs() {

@@ -28,7 +28,7 @@ final class SimLoop implements Loop {
 
     @Override
     public long nowNanos() {
-        return process.clockOriginNanos() + timeline.taskNanos();
+        return process.clockOriginNanos() + clock().read(timeline.taskNanos());
     }
 
     @Override
@@ -47,6 +47,10 @@ final class SimLoop implements Loop {
             throw new IllegalArgumentException("a period must be positive");
         }
         return new SimTimer(task, unit.toNanos(period)).arm(unit.toNanos(period));
+    }
+
+    private SimClock clock() {
+        return process.machine().clock();
     }
 
     /** Hands over an event from outside the process. It runs at once if the loop is idle. */
@@ -118,6 +122,7 @@ final class SimLoop implements Loop {
         private final long periodNanos;
         private final Runnable fire = this::fire;
         private final Runnable due = this::due;
+        private long deadlineNanos;
         private boolean cancelled;
 
         SimTimer(Runnable task, long periodNanos) {
@@ -126,8 +131,10 @@ final class SimLoop implements Loop {
         }
 
         SimTimer arm(long delayNanos) {
+            long waitNanos = Math.min(Math.max(0, delayNanos), Long.MAX_VALUE / 4);
+            deadlineNanos = nowNanos() + waitNanos;
             // The same lateness for all keeps timers in the order of their deadlines.
-            timeline.at(timeline.taskNanos() + Math.min(Math.max(0, delayNanos), Long.MAX_VALUE / 2) + 1_000, due);
+            timeline.at(timeline.taskNanos() + clock().trueNanos(waitNanos) + 1_000, due);
             return this;
         }
 
@@ -143,7 +150,9 @@ final class SimLoop implements Loop {
         }
 
         private void fire() {
-            if (!cancelled) {
+            if (!cancelled && nowNanos() < deadlineNanos) {
+                arm(deadlineNanos - nowNanos()); // the clock has slowed or slept meanwhile
+            } else if (!cancelled) {
                 task.run();
                 if (periodNanos > 0) {
                     arm(periodNanos);

@@ -89,9 +89,10 @@ public final class DatagramDoor {
         Credential ticket = session == null ? null : session.sealerOf(data, length);
         if (session != null && ticket != null) {
             Sender sender = new Sender(from, site, viewer, ticket);
-            if (flat
+            boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)
-                    : reception.onMessage(session, ticket, message, sender, nowMs)) {
+                    : reception.onMessage(session, ticket, message, sender, nowMs);
+            if (taken && (!session.isOutOfStep() || message.hasConfirm())) {
                 return null;
             }
         }

@@ -9,4 +9,9 @@ public interface Endpoint {
 
     /** Differs when the viewer has changed address. Comparing it touches no other object. */
     long fingerprint();
+
+    /** Whether messages come and go on a connection, so that none is lost, overtaken or replayed. */
+    default boolean isLossless() {
+        return false;
+    }
 }

@@ -1,5 +1,8 @@
 package tv.tiercast.agent.viewer;
 
+import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
+import static tv.tiercast.agent.viewer.ClockSync.MAX_REPORT_LEAD_MS;
+
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.FromViewer;
@@ -13,9 +16,6 @@ import tv.tiercast.protocol.viewer.Welcome;
  * in site time, than the viewer's others of its kind, so a repeated, late or replayed one is harmless.
  */
 public final class Reception {
-    /** How far ahead of site time a viewer's clock may drift before it must say Hello again. */
-    static final long MAX_LEAD_MS = 40;
-
     /** A report this soon after a telling may have crossed it. */
     private static final long CROSSING_MS = 250;
 
@@ -43,8 +43,9 @@ public final class Reception {
         return keyring;
     }
 
-    public long clockId() {
-        return site.clockId();
+    /** The clock id that this viewer should use. */
+    public long clockId(Session session) {
+        return session.clock.clockId(site.clockId());
     }
 
     public @Nullable Session find(long viewer) {
@@ -65,10 +66,15 @@ public final class Reception {
         }
         Session session = sessions.findOrAdd(viewer);
         session.offer(ticket, from);
+        if (from.isLossless()) {
+            session.clock.onTold(nowMs);
+        } else {
+            session.clock.onHello(nowMs);
+        }
         ToViewer.Builder reply = ToViewer.newBuilder()
                 .setWelcome(Welcome.newBuilder()
                         .setNonce(nonce)
-                        .setClockId(site.clockId())
+                        .setClockId(clockId(session))
                         .setNowMs(nowMs));
         announcer.send(session, from, reply, nowMs);
     }
@@ -87,10 +93,10 @@ public final class Reception {
             return true;
         }
         Request request = message.getRequest();
-        long stampMs = request.getMadeUnder() == site.clockId()
+        long stampMs = request.getMadeUnder() == clockId(session)
                 ? Long.divideUnsigned(request.getId(), 1_000)
                 : message.getConfirm().getSentMs();
-        if (!isOurTime(message.getClockId(), stampMs, nowMs)) {
+        if (!session.clock.admits(site.clockId(), message.getClockId(), stampMs, MAX_LEAD_MS, nowMs)) {
             return false;
         }
         noteHeld(session, message.getHeldNumber());
@@ -107,7 +113,7 @@ public final class Reception {
         if (redirected(from)) {
             return true;
         }
-        if (!isOurTime(report.clockId, report.measuredMs, nowMs)) {
+        if (!session.clock.admits(site.clockId(), report.clockId, report.measuredMs, MAX_REPORT_LEAD_MS, nowMs)) {
             return false;
         }
         noteHeld(session, report.heldNumber);
@@ -137,9 +143,15 @@ public final class Reception {
     private void onRequest(Session session, Credential ticket, FromViewer message, Endpoint from, long nowMs) {
         Request request = message.getRequest();
         // A retry from before this clock may still bear a report that is dated on the old one.
-        boolean datedHere = request.getMadeUnder() == site.clockId();
+        boolean datedHere = request.getMadeUnder() == clockId(session);
         if (datedHere && request.hasReport() && request.getReport().getMeasuredMs() <= nowMs + MAX_LEAD_MS) {
             measure(session, scratch.set(message, request.getReport()), nowMs);
+        }
+        if (desk.isOverdue(session, request, nowMs)) {
+            session.clock.doubt(nowMs);
+            if (!from.isLossless() && session.clock.wasJustDoubted(nowMs)) {
+                return; // after a Hello its viewer will make it anew, which is better than a refusal
+            }
         }
         if (request.getChannel() == 0) {
             noteForgottenEnd(session, message.getHeldNumber(), Reason.LEFT);
@@ -159,10 +171,6 @@ public final class Reception {
         if (heldNumber < session.number && nowMs - session.toldMs > CROSSING_MS) {
             announcer.send(session, from, ToViewer.newBuilder(), nowMs);
         }
-    }
-
-    private boolean isOurTime(long clockId, long stampMs, long nowMs) {
-        return clockId == site.clockId() && stampMs >= 0 && stampMs <= nowMs + MAX_LEAD_MS;
     }
 
     /** The viewer may think that it is watching, though its session ended before this agent's memory of it begins. */
@@ -188,13 +196,13 @@ public final class Reception {
     }
 
     /** Returns whether it is the newest report. One that is too old for the filter is still a sign of life. */
-    private static boolean measure(Session session, FlatReport report, long nowMs) {
+    private boolean measure(Session session, FlatReport report, long nowMs) {
         if (report.measuredMs <= session.newestReportMs) {
             return false;
         }
         session.newestReportMs = report.measuredMs;
         session.filter.report(
-                Math.min(report.measuredMs, nowMs),
+                session.clock.date(report.clockId == clockId(session), report.measuredMs, nowMs),
                 nowMs,
                 report.bandwidthKbps,
                 report.receivedKbps,

@@ -30,9 +30,17 @@ final class RequestDesk {
 
     /** Whether it is newer than all that the viewer has asked before, and recent. Only such a request has effects. */
     boolean isNew(Session session, Request request, long nowMs) {
-        return request.getMadeUnder() == site.clockId()
-                && request.getId() > session.requests.newestId
-                && request.getId() / 1_000 >= nowMs - MAX_AGE_MS;
+        return isUnseen(session, request) && request.getId() / 1_000 >= nowMs - MAX_AGE_MS;
+    }
+
+    /** Whether it would be new but for its date. It was long on its way, or its viewer's clock has slept. */
+    boolean isOverdue(Session session, Request request, long nowMs) {
+        return isUnseen(session, request) && !isNew(session, request, nowMs);
+    }
+
+    private boolean isUnseen(Session session, Request request) {
+        return request.getMadeUnder() == session.clock.clockId(site.clockId())
+                && request.getId() > session.requests.newestId;
     }
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
@@ -57,12 +65,13 @@ final class RequestDesk {
     void onOld(Session session, Credential ticket, Request request, Endpoint from, long nowMs) {
         Ask ask = new Ask(session, request, ticket.priority(), nowMs);
         RequestHistory history = session.requests;
-        Ask unsettled = ask.madeUnder == site.clockId() ? history.unsettled(ask.id) : null;
+        boolean ours = ViewerClock.same(ask.madeUnder, site.clockId());
+        Ask unsettled = ours ? history.unsettled(ask.id) : null;
         if (unsettled != null && nowMs - unsettled.arrivedMs < RequestQueue.PENDING_AFTER_MS) {
             return;
         }
         Answer answer;
-        if (ask.madeUnder != site.clockId()) {
+        if (!ours) {
             answer = queue.inherit(ask);
         } else if (unsettled != null) {
             answer = ask.pending().build();
@@ -73,10 +82,13 @@ final class RequestDesk {
         announcer.send(session, from, ToViewer.newBuilder().setAnswer(answer), nowMs);
     }
 
-    private static Answer.Builder unseen(Ask ask) {
+    private Answer.Builder unseen(Ask ask) {
         RequestHistory history = ask.session.requests;
         if (history.mayHaveForgotten(ask.id)) {
             return ask.pending().setReason(Reason.TOO_OLD);
+        }
+        if (ask.madeUnder != ask.session.clock.clockId(site.clockId())) {
+            return ask.refused(Reason.AGENT_CHANGED); // its date cannot be trusted; a client asks again at once
         }
         return ask.refused(ask.id < history.newestId ? Reason.SUPERSEDED : Reason.TOO_OLD);
     }

@@ -13,6 +13,7 @@ public final class Session {
     static final int UNDIGESTED = -1;
 
     final long viewer;
+    final ClockSync clock = new ClockSync();
     final LinkFilter filter = new LinkFilter();
     final RequestHistory requests = new RequestHistory();
 
@@ -62,6 +63,16 @@ public final class Session {
     /** The ticket with this secret, if it is the one in use. */
     public @Nullable Credential holderOf(DatagramKey secret) {
         return credential != null && credential.hasKey(secret) ? credential : null;
+    }
+
+    /** The tier that it holds; 0 for none. */
+    public int kbps() {
+        return kbps;
+    }
+
+    /** Whether it should read the site's clock again. */
+    public boolean isOutOfStep() {
+        return clock.needsHello();
     }
 
     boolean isMember() {

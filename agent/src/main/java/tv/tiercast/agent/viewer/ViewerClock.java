@@ -3,11 +3,14 @@ package tv.tiercast.agent.viewer;
 /**
  * The clock ids that viewers see. The top 16 bits give the agent's epoch, so that whoever is asked about a request can
  * tell whether it was made under an earlier owner or a later one. They are 0 for an agent that does not own the site: it
- * takes a new id once it does, so nobody ever carries out a request made under the old one.
+ * takes a new id once it does, so nobody ever carries out a request made under the old one. Ten of the low
+ * bits count the readings that one viewer has taken of that clock; see {@link ClockSync}.
  */
 public final class ViewerClock {
     private static final int EPOCH_SHIFT = 48;
     private static final int EPOCHS = 0xFFFF;
+
+    private static final int READING_BITS = 0x7FE;
 
     private ViewerClock() {}
 
@@ -15,6 +18,15 @@ public final class ViewerClock {
     public static long id(long epoch, long random) {
         long top = epoch == 0 ? 0 : (epoch - 1) % EPOCHS + 1;
         return top << EPOCH_SHIFT | random >>> (Long.SIZE - EPOCH_SHIFT) | 1;
+    }
+
+    static long withReading(long id, int reading) {
+        return id ^ (reading << 1 & READING_BITS);
+    }
+
+    /** Whether the ids are readings of one clock. */
+    public static boolean same(long id, long other) {
+        return ((id ^ other) & ~READING_BITS) == 0;
     }
 
     static boolean ofAnOwner(long id) {

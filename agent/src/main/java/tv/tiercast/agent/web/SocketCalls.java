@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.viewer.Welcome;
 
 /** One player's WebSocket: JSON messages in, and answers and assignments out as they happen. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
@@ -20,7 +21,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     private WebDoor.@Nullable Visit visit;
     private boolean welcomeOwed;
     private boolean welcomed;
-    private long clockId;
+    private Welcome welcome = Welcome.getDefaultInstance();
     private long heldNumber;
     private long second;
     private int messagesInSecond;
@@ -53,11 +54,14 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
 
     @Override
     public void onMessage(ToViewer message) {
-        if (message.hasWelcome() && (welcomeOwed || message.getWelcome().getClockId() != clockId)) {
-            welcomeOwed = false;
-            welcomed = true;
-            clockId = message.getWelcome().getClockId();
-            send("welcome", PlayerJson.of(message.getWelcome()));
+        if (message.hasWelcome()) {
+            boolean news = welcomeOwed || message.getWelcome().getClockId() != welcome.getClockId();
+            welcome = message.getWelcome();
+            if (news) {
+                welcomeOwed = false;
+                welcomed = true;
+                send("welcome", PlayerJson.of(welcome));
+            }
         }
         if (message.getAssignment().getNumber() > heldNumber) {
             heldNumber = message.getAssignment().getNumber();
@@ -77,6 +81,11 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     @Override
     public void onRequest(RequestId id) {
         send("answer", PlayerJson.of(id.pending()));
+    }
+
+    @Override
+    public void onOutOfStep() {
+        send("welcome", PlayerJson.of(welcome));
     }
 
     /** A slip in one message is reported and forgiven, unless the sender is a stranger or a flood. */

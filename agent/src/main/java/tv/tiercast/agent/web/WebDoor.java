@@ -39,6 +39,9 @@ final class WebDoor {
         /** The lane has dealt with the call, and sent all that it could at once. */
         default void onTaken() {}
 
+        /** The call's dates are off, so the player should take the time from its Welcome. */
+        default void onOutOfStep() {}
+
         void onRejected(Rejection rejection);
     }
 
@@ -89,11 +92,14 @@ final class WebDoor {
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
-        FromViewer message = translate(visit, call, reception.clockId(), nowUs)
+        FromViewer message = translate(visit, call, reception.clockId(session), nowUs)
                 .setHeldNumber(heldNumber)
                 .build();
         if (!reception.onMessage(session, credential, message, mailbox, nowUs / 1_000)) {
             throw new Rejection(CONFLICT, "the call is dated on another clock, or ahead of this one; read it again");
+        }
+        if (session.isOutOfStep()) {
+            visit.executor.execute(visit.visitor::onOutOfStep);
         }
     }
 
@@ -159,6 +165,11 @@ final class WebDoor {
         @Override
         public long fingerprint() {
             return Long.MIN_VALUE;
+        }
+
+        @Override
+        public boolean isLossless() {
+            return true;
         }
     }
 }

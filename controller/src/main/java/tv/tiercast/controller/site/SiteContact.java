@@ -10,14 +10,18 @@ final class SiteContact {
     /** A site that has been silent for longer counts as cut off. */
     static final long SILENCE_MS = 1500;
 
-    /** The site's clock is assumed to lose at most 1 ms in this many against ours. */
-    private static final long DRIFT_DIVISOR = 1000;
+    /** The site's clock is assumed to lose at most 1 ms in this many against ours, when either is slewed. */
+    private static final long DRIFT_DIVISOR = 10;
+
+    /** A clock that stays further behind for this long has slept, and what was measured before has expired since. */
+    private static final long SLEPT_AFTER_MS = 5000;
 
     private boolean heard;
     private long heardMs;
     private long newestSiteMs;
     private long offsetMs;
     private long offsetAtMs;
+    private long behindSinceMs = Long.MAX_VALUE;
     private long haveVersion;
     private long installedVersion;
 
@@ -31,9 +35,13 @@ final class SiteContact {
     void onMessage(FromSite message, long nowMs) {
         // Delay only ever makes the site's clock look slow, so the highest offset is the truest.
         long seenOffsetMs = message.getNowMs() - nowMs;
-        if (!heard || seenOffsetMs >= offsetMs - (nowMs - offsetAtMs) / DRIFT_DIVISOR) {
+        behindSinceMs = Math.min(behindSinceMs, nowMs);
+        if (!heard
+                || seenOffsetMs >= offsetMs - Math.min(nowMs - offsetAtMs, SLEPT_AFTER_MS) / DRIFT_DIVISOR
+                || nowMs - behindSinceMs > SLEPT_AFTER_MS) {
             offsetMs = seenOffsetMs;
             offsetAtMs = nowMs;
+            behindSinceMs = Long.MAX_VALUE;
         }
         if (message.getNowMs() > newestSiteMs || !heard) {
             newestSiteMs = message.getNowMs();

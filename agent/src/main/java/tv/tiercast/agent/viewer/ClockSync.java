@@ -1,0 +1,113 @@
+package tv.tiercast.agent.viewer;
+
+/**
+ * How far one viewer's idea of site time can be trusted. Either side's clock may be slewed, and a device's stands still
+ * while it sleeps. A viewer that is out of step is asked for a Hello, and its Welcome then names a new <em>reading</em>
+ * of the site's clock. That makes any client start its estimate afresh, and shows which estimate a message is dated by.
+ */
+final class ClockSync {
+    /** A viewer that is further ahead of site time must say Hello again. */
+    static final long MAX_LEAD_MS = 40;
+
+    /** Up to this lead, which a slewed clock builds between two reports, the report still counts. */
+    static final long MAX_REPORT_LEAD_MS = 250;
+
+    /** Two clocks may differ in rate by one part in this many. It is the fastest that chrony slews. */
+    private static final long SLEW_DIVISOR = 12;
+
+    /** What our own clock, if it is the slow one, can fail to count of a measurement's 5 s. */
+    private static final long SLOW_CLOCK_MS = 5_000 / SLEW_DIVISOR;
+
+    /** A report this late was held up, or dated by a clock that has slept. Only a new reading can tell. */
+    private static final long LATE_MS = 1_000;
+
+    /** How long a reading, or the sight of a lead, stands. */
+    private static final long SETTLE_MS = 10_000;
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private int reading;
+    private long inStepMs = LONG_AGO;
+    private long formerInStepMs = LONG_AGO;
+    private long readMs = LONG_AGO;
+    private long aheadMs = LONG_AGO;
+    private long doubtedMs = LONG_AGO;
+    private boolean doubted;
+    private boolean adopted = true;
+
+    /** The clock id that this viewer should use. */
+    long clockId(long siteClockId) {
+        return ViewerClock.withReading(siteClockId, reading);
+    }
+
+    /** A Hello in a datagram. It may be a replay, so it starts a new reading only if the last one is in doubt. */
+    void onHello(long nowMs) {
+        if (inStepMs == LONG_AGO) {
+            inStepMs = nowMs;
+        } else if (doubted || nowMs - inStepMs > SETTLE_MS) {
+            reading++;
+            formerInStepMs = inStepMs;
+            readMs = nowMs;
+            onTold(nowMs);
+            adopted = false;
+        }
+    }
+
+    /** The viewer surely hears the time now, and takes it as it is. */
+    void onTold(long nowMs) {
+        inStepMs = nowMs;
+        doubted = false;
+        adopted = true;
+    }
+
+    /** Whether a message with this id and stamp can be taken. Either way, the viewer may now be {@link #needsHello}. */
+    boolean admits(long siteClockId, long clockId, long stampMs, long maxLeadMs, long nowMs) {
+        if (clockId != clockId(siteClockId)) {
+            return clockId == ViewerClock.withReading(siteClockId, reading - 1)
+                    && formerInStepMs != LONG_AGO
+                    && stampMs >= 0
+                    && stampMs <= nowMs + MAX_LEAD_MS;
+        }
+        adopted = true;
+        if (stampMs > nowMs + MAX_LEAD_MS) {
+            aheadMs = nowMs;
+            doubt(nowMs);
+        }
+        return stampMs >= 0 && stampMs <= nowMs + maxLeadMs;
+    }
+
+    /**
+     * The earliest site time at which the viewer's newest report can have been measured. A lead that has grown since the
+     * viewer was last seen in step could hide behind a delay.
+     */
+    long date(boolean onPresentReading, long stampMs, long nowMs) {
+        long sinceInStepMs = nowMs - (onPresentReading ? inStepMs : formerInStepMs);
+        if (onPresentReading && stampMs < readMs) {
+            return 0; // the viewer has dated it anew, and may have slept since it measured
+        }
+        if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
+            if (nowMs - stampMs < LATE_MS) {
+                inStepMs = nowMs;
+            } else if (nowMs - doubtedMs >= SETTLE_MS) {
+                doubt(nowMs);
+            }
+        }
+        return Math.min(stampMs, nowMs)
+                - sinceInStepMs / SLEW_DIVISOR
+                - (nowMs - aheadMs < SETTLE_MS ? SLOW_CLOCK_MS : 0);
+    }
+
+    void doubt(long nowMs) {
+        doubtedMs = doubted ? doubtedMs : nowMs;
+        doubted = true;
+    }
+
+    boolean needsHello() {
+        return doubted || !adopted;
+    }
+
+    /** Whether its Hello should be on the way. */
+    boolean wasJustDoubted(long nowMs) {
+        return doubted && nowMs - doubtedMs < LATE_MS;
+    }
+}

@@ -1,0 +1,120 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.simulator.Machine;
+
+/** Clocks that are slewed, or that stand still while their machine sleeps. */
+class ClocksTest {
+    private static final int FASTEST_SLEW_PPM = 83_333;
+
+    private final Rig rig = new Rig();
+    private final Player viewer = rig.watching(1, 5);
+    private final Machine home = rig.world.machines().stream()
+            .filter(machine -> machine.name().equals("home"))
+            .findFirst()
+            .orElseThrow();
+
+    @ParameterizedTest
+    @ValueSource(ints = {-FASTEST_SLEW_PPM, -5_000, FASTEST_SLEW_PPM})
+    void aViewerIsMeasuredAndServedWhileTheAgentsClockIsSlewed(int ppm) {
+        viewer.sent.clear();
+        rig.agent.setClockRatePpm(ppm);
+        for (int i = 0; i < 10; i++) {
+            rig.run(5_900);
+            assertThat(isMeasured()).isTrue();
+            assertThat(viewer.tune(6 + i).getOutcome()).isEqualTo(ADMITTED);
+        }
+        rig.agent.setClockRatePpm(0);
+        rig.run(300_000);
+
+        assertThat(rig.holdings).containsKey(1L);
+        assertThat(viewer.sent).as("datagrams in 360 s").hasSizeLessThan(600);
+    }
+
+    /** A client of 0.1.0 never sets its estimate back under one clock id. */
+    @Test
+    void aViewerThatIsAheadIsWelcomedUnderAnotherClockId() {
+        long before = clockIdInUse();
+        rig.agent.setClockRatePpm(-FASTEST_SLEW_PPM);
+        rig.run(3_600);
+        rig.agent.setClockRatePpm(0);
+        rig.run(3_000);
+        long after = clockIdInUse();
+        viewer.hints.clear();
+        rig.run(30_000);
+
+        assertThat(after).isNotEqualTo(before);
+        assertThat(clockIdInUse()).isEqualTo(after);
+        assertThat(viewer.hints).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40, 200})
+    void aDeviceThatHasSleptChangesChannelAtOnceAndIsMeasuredAgain(int seconds) {
+        sleep(home, seconds);
+
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(5_000);
+        assertThat(rig.controllers.siteNowMs() - rig.controllers.lastDigest.getOldestMeasurementMs())
+                .as("a full window")
+                .isGreaterThan(2_800);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1)))
+                .isGreaterThan(ScriptedControllers.JOIN_KBPS);
+    }
+
+    @Test
+    void aMeasurementFromBeforeASleepIsNotUsedAfterIt() {
+        viewer.reporting = false;
+        sleep(home, 40);
+
+        viewer.tune(6);
+        viewer.tune(7);
+        rig.run(600);
+
+        assertThat(isMeasured()).isFalse();
+    }
+
+    @Test
+    void viewersFindTheClockAgainAfterTheAgentHasSlept() {
+        sleep(rig.agent, 40);
+        rig.run(3_000);
+
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(600);
+        assertThat(isMeasured()).isTrue();
+    }
+
+    /** Unchecked, the viewer's lead would after a minute make them look prompt. */
+    @Test
+    void lateReportsCannotHideBehindASlew() {
+        viewer.reportDelayMs = 5_200;
+        rig.agent.setClockRatePpm(-FASTEST_SLEW_PPM);
+        rig.run(6_000);
+        for (int i = 0; i < 400; i++) {
+            assertThat(isMeasured()).isFalse();
+            rig.run(250);
+        }
+    }
+
+    private void sleep(Machine machine, int seconds) {
+        machine.sleep();
+        rig.run(seconds * 1_000L);
+        machine.wake();
+    }
+
+    private boolean isMeasured() {
+        return LinkState.isFresh(rig.controllers.measurements.link(1));
+    }
+
+    private long clockIdInUse() {
+        byte[] newest = viewer.sent.get(viewer.sent.size() - 1);
+        return Datagrams.readFromViewer(newest, newest.length).getClockId();
+    }
+}
