@@ -87,7 +87,9 @@ final class ForwarderWatch implements LinkHandler {
         silentBeats = 0;
         for (SimSite site : sites.values()) {
             setCapacity(site.number, site.uplink.readingKbps());
-            calls.addCalls(ForwarderCall.newBuilder().setSite(site.number).setWatch(Watch.getDefaultInstance()));
+            calls.addCalls(ForwarderCall.newBuilder()
+                    .setSite(site.number)
+                    .setWatch(Watch.newBuilder().setDecisions(true)));
         }
         inbox.add(() -> sites.values().forEach(site -> site.onForwarder(true)));
         flush();

@@ -16,10 +16,11 @@ final class ReportTrail {
         return new long[LENGTH];
     }
 
-    /** @param delayMs from measuring to sending, or {@link AgentPort#LOST} */
-    static void put(long[] trail, long measuredUs, int bandwidthKbps, int lossPpm, int delayMs) {
+    /** @param kbps what the link could carry or, for a paced viewer, what it received
+     * @param delayMs from measuring to sending, or {@link AgentPort#LOST} */
+    static void put(long[] trail, long measuredUs, int kbps, int lossPpm, int delayMs) {
         trail[slot(measuredUs)] = TAKEN
-                | (Math.min(MAX_KBPS, Math.max(0, bandwidthKbps)) << (2 * FIELD_BITS))
+                | (Math.min(MAX_KBPS, Math.max(0, kbps)) << (2 * FIELD_BITS))
                 | ((long) lossPpm << FIELD_BITS)
                 | Math.min(FIELD, delayMs + 1L);
     }
@@ -34,19 +35,37 @@ final class ReportTrail {
     }
 
     /** Those measured by {@code nowUs}, which may lie before the newest if the lane is behind. */
-    static RecentReports.Builder describe(long[] trail, long newestUs, long nowUs) {
+    static RecentReports.Builder describe(long[] trail, boolean paced, long newestUs, long nowUs) {
         RecentReports.Builder reports = RecentReports.newBuilder();
         for (int age = LENGTH - 1; age >= 0; age--) {
             long measuredUs = newestUs - age * Pacer.US_PER_SECOND;
             long entry = trail[slot(measuredUs)];
             if (entry != 0 && measuredUs <= nowUs) {
                 reports.addMeasuredAgoUs((int) Math.min(Integer.MAX_VALUE, nowUs - measuredUs))
-                        .addDelayMs((int) (entry & FIELD) - 1)
-                        .addBandwidthKbps((int) ((entry >>> (2 * FIELD_BITS)) & MAX_KBPS))
-                        .addLossPpm((int) ((entry >>> FIELD_BITS) & FIELD));
+                        .addDelayMs(delayMs(entry))
+                        .addBandwidthKbps(paced ? 0 : kbps(entry))
+                        .addLossPpm(lossPpm(entry));
             }
         }
         return reports;
+    }
+
+    static int kbps(long entry) {
+        return (int) ((entry >>> (2 * FIELD_BITS)) & MAX_KBPS);
+    }
+
+    static int lossPpm(long entry) {
+        return (int) ((entry >>> FIELD_BITS) & FIELD);
+    }
+
+    /** {@link AgentPort#LOST} also for a second in which nothing was measured. */
+    static int delayMs(long entry) {
+        return (int) (entry & FIELD) - 1;
+    }
+
+    /** The entry of so many seconds before the one in a slot. */
+    static long before(long[] trail, int slot, int seconds) {
+        return trail[(slot - seconds) & (LENGTH - 1)];
     }
 
     static int slot(long measuredUs) {

@@ -27,8 +27,6 @@ final class SimSite {
     /** By device. */
     final LastMileEvents[] lastMile;
 
-    int reportDelayMs;
-
     private final SiteKey key;
     private final int firstAudience;
     /** By index; null once a viewer has gone. */

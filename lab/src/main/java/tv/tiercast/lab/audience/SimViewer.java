@@ -39,6 +39,7 @@ final class SimViewer {
     private final ViewerSession session;
     private final long[] trail = ReportTrail.create();
     private InetSocketAddress agent;
+    private long bounds = TrailBounds.NONE;
     private int heldChannel;
     private int heldKbps;
     private int heldTier;
@@ -139,6 +140,7 @@ final class SimViewer {
     void sendMessage(int length) {
         if (session.busy() && !measurementWithheld) {
             ReportTrail.markSent(trail, measuredUs, Math.max(measuredUs, site.lane.inbox.nowUs()));
+            recordBounds();
         }
         site.port.sendMessage(agent, length);
     }
@@ -148,7 +150,7 @@ final class SimViewer {
     }
 
     void recordRecentReports(long number) {
-        site.record(event().setReports(ReportTrail.describe(trail, measuredUs, site.lane.inbox.nowUs())
+        site.record(event().setReports(ReportTrail.describe(trail, paced, measuredUs, site.lane.inbox.nowUs())
                 .setNumber(number)));
     }
 
@@ -179,14 +181,23 @@ final class SimViewer {
             site.lane.counts.countSecond(rank, picture(bandwidthKbps, ownLossPpm, dropped));
             int length = session.writeReport(site.lane.buffer);
             if (length > 0) {
-                delayMs = site.port.sendReport(agent, length, atUs, site.reportDelayMs);
+                delayMs = site.port.sendReport(agent, length, atUs, events.reportDelayMs());
             }
         }
-        ReportTrail.put(trail, atUs, reportedKbps, lossPpm, delayMs);
+        ReportTrail.put(trail, atUs, paced ? Math.min(heldKbps, bandwidthKbps) : bandwidthKbps, lossPpm, delayMs);
+        recordBounds();
         // Or a request would carry a fresh measurement past the delay.
-        measurementWithheld = site.reportDelayMs > 0;
+        measurementWithheld = events.reportDelayMs() > 0;
         if (measurementWithheld) {
             session.forgetMeasurement();
+        }
+    }
+
+    private void recordBounds() {
+        long next = TrailBounds.next(bounds, trail, measuredUs, paced, heldEnough ? heldKbps : TrailBounds.SHORT);
+        if (next != bounds) {
+            bounds = next;
+            site.record(event().setBounds(TrailBounds.describe(next, paced)));
         }
     }
 

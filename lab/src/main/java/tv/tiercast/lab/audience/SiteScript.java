@@ -83,14 +83,5 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
         for (int device = 0; device < site.lastMile.length; device++) {
             site.lastMile[device] = LastMileEvents.at(events, site.number, lineup.deviceName(device), nowS);
         }
-        double delayS = 0;
-        for (Event event : events) {
-            if (event.action() instanceof Action.DelayReports delay
-                    && event.isActive(nowS)
-                    && delay.sites().contains(site.number)) {
-                delayS = Math.max(delayS, delay.byS());
-            }
-        }
-        site.reportDelayMs = (int) Math.round(delayS * Pacer.MS_PER_SECOND);
     }
 }

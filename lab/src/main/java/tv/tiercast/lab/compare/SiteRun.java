@@ -11,7 +11,6 @@ import tv.tiercast.lab.compare.rules.Viewer;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.Population;
-import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -123,17 +122,11 @@ final class SiteRun implements SiteAudience.Listener {
     }
 
     private void startSecond() {
-        long delayMs = 0;
-        for (Event event : events) {
-            if (event.action() instanceof Action.DelayReports delay && event.isActive(second())) {
-                delayMs = Math.max(delayMs, (long) (delay.byS() * 1000));
-            }
-        }
         for (int device = 0; device < lastMileByDevice.length; device++) {
             lastMileByDevice[device] = LastMileEvents.at(events, site, lineup.deviceName(device), second());
         }
         for (Viewer viewer : viewers()) {
-            rule.measure(viewer, nowMs(), delayMs);
+            rule.measure(viewer, nowMs(), lastMileByDevice[viewer.device()].reportDelayMs());
             viewer.setLink(second(), lastMileByDevice[viewer.device()]);
         }
     }

@@ -45,10 +45,6 @@ public sealed interface Action {
             devices = List.copyOf(devices);
         }
 
-        public boolean hits(String device) {
-            return devices.isEmpty() || devices.contains(device);
-        }
-
         @Override
         public LastMile at(SiteSet others) {
             return new LastMile(others, devices, scale, lossPercent);
@@ -84,10 +80,15 @@ public sealed interface Action {
         }
     }
 
-    record DelayReports(SiteSet sites, double byS) implements OnSites {
+    /** For those devices or, if there are none, for all. */
+    record DelayReports(SiteSet sites, List<String> devices, double byS) implements OnSites {
+        public DelayReports {
+            devices = List.copyOf(devices);
+        }
+
         @Override
         public DelayReports at(SiteSet others) {
-            return new DelayReports(others, byS);
+            return new DelayReports(others, devices, byS);
         }
     }
 

@@ -45,7 +45,7 @@ final class EventReader {
         kind("tune", this::tune, "sites", "share", "channel", "over_s");
         kind("arrive", event -> flow(event, Way.ARRIVE, 100), "sites", "share", "over_s", "priority", "channel");
         kind("depart", event -> flow(event, Way.DEPART, 1), "sites", "share", "over_s", "priority", "channel");
-        kind("delay_reports", EventReader::delayReports, "sites", "by_s");
+        kind("delay_reports", this::delayReports, "sites", "devices", "by_s");
         kind("kill", this::kill, "node", "disk");
         kind("pause", event -> new Action.Pause(node(event)), "node");
         kind("isolate", this::isolate, "node", "from", "one_way");
@@ -95,13 +95,19 @@ final class EventReader {
         return new Action.Budget(sites(event), share, Action.Budget.Unit.SHARE_OF_NEED, by);
     }
 
-    private Action lastMile(YamlMap event) {
-        List<String> named = event.get("devices").map(YamlValue::oneOrMore).orElse(List.of()).stream()
+    private List<String> devices(YamlMap event) {
+        return event.get("devices").map(YamlValue::oneOrMore).orElse(List.of()).stream()
                 .filter(device -> !device.text().equals("all"))
                 .map(device -> device.oneOf(devices))
                 .toList();
+    }
+
+    private Action lastMile(YamlMap event) {
         return new Action.LastMile(
-                sites(event), named, event.number("scale", 1, 0, 1000), event.number("loss_percent", 0, 0, 100));
+                sites(event),
+                devices(event),
+                event.number("scale", 1, 0, 1000),
+                event.number("loss_percent", 0, 0, 100));
     }
 
     private Action tune(YamlMap event) {
@@ -113,8 +119,9 @@ final class EventReader {
         return new Action.Flow(sites(event), way, share, overS(event), priority(event), channel(event));
     }
 
-    private static Action delayReports(YamlMap event) {
-        return new Action.DelayReports(sites(event), event.require("by_s").number(0, 3600));
+    private Action delayReports(YamlMap event) {
+        return new Action.DelayReports(
+                sites(event), devices(event), event.require("by_s").number(0, 3600));
     }
 
     private Action kill(YamlMap event) {

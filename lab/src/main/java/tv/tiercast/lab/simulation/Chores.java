@@ -82,7 +82,6 @@ final class Chores {
     void changeConfig(int pick) {
         NetworkConfig next = edit(network, pick);
         network = next;
-        log.write(RunEvent.newBuilder().setNetwork(next));
         insist(
                 "the change of configuration",
                 node -> {
@@ -93,7 +92,7 @@ final class Chores {
                                                     .setVersion(now.getConfig().getVersion())
                                                     .build())
                             ? CompletableFuture.completedFuture(now.getRevision() != 0)
-                            : node.operator().updateSettings(SettingsEdits.withConfig(now, next));
+                            : node.operator().updateSettings(logged(SettingsEdits.withConfig(now, next)));
                 },
                 () -> {});
     }
@@ -101,11 +100,11 @@ final class Chores {
     /** Kills every controller and restores a backup taken just now. Returns what starts them again. */
     Runnable restoreCluster() {
         List<Runnable> restarts = fleet.founders().stream().map(Host::kill).toList();
-        fleet.createCluster(first.toBuilder()
+        fleet.createCluster(logged(first.toBuilder()
                 .setConfig(network.toBuilder().setVersion(RESTORED_VERSION))
                 .setTicketKeysVersion(RESTORED_VERSION)
                 .addAllRestoredDeclarations(seat.newestDeclarations())
-                .build());
+                .build()));
         return () -> restarts.forEach(Runnable::run);
     }
 
@@ -129,6 +128,12 @@ final class Chores {
                 "declaring a controller gone",
                 node -> node.cluster().declareGone(lost).thenApply(directory -> true),
                 () -> addSpare(() -> remove(lost, whenDone)));
+    }
+
+    /** The checker finds a record's catalog by its version. */
+    private Settings logged(Settings settings) {
+        log.write(RunEvent.newBuilder().setNetwork(settings.getConfig()));
+        return settings;
     }
 
     private void addSpare(Runnable then) {

@@ -54,7 +54,7 @@ class ScenarioTest {
                   - {at_s: 1, do: tune, share: 0.2, channel: any, over_s: 3}
                   - {at_s: 1, do: arrive, share: 2, priority: basic, channel: 7}
                   - {at_s: 1, do: depart, share: 0.5}
-                  - {at_s: 1, do: delay_reports, by_s: 6}
+                  - {at_s: 1, do: delay_reports, devices: phone, by_s: 6}
                   - {at_s: 1, do: kill, node: controller-2, disk: old}
                   - {at_s: 1, do: pause, node: all-controllers}
                   - {at_s: 1, do: isolate, node: leader-of-site-8, from: sites, one_way: true}
@@ -71,7 +71,7 @@ class ScenarioTest {
                         new Action.Tune(all, 0.2, Action.ANY_CHANNEL, 3),
                         new Action.Flow(all, Action.Flow.Way.ARRIVE, 2, 0, Priority.BASIC, 7),
                         new Action.Flow(all, Action.Flow.Way.DEPART, 0.5, 0, null, Action.ANY_CHANNEL),
-                        new Action.DelayReports(all, 6),
+                        new Action.DelayReports(all, List.of("phone"), 6),
                         new Action.Kill(NodeName.parse("controller-2"), Action.Kill.Disk.OLD),
                         new Action.Pause(NodeName.ALL_CONTROLLERS),
                         new Action.Isolate(
