@@ -120,7 +120,7 @@ class Evidence:
     def declared_kbps(self, ledger):
         """The operator's budget in a ledger that was read; -1 if it holds a declaration that was late or never sent."""
         sent = (self._sent.get((ledger["site"], d["sequence"]), -1) for d in ledger["budget"]["declarations"])
-        return min(sent, default=network.UPLINK_KBPS)
+        return min([network.UPLINK_KBPS, *sent])
 
     def outdated(self, declared):
         """Whether a newer declaration had been sent when this one was answered, as befalls the slower of two copies."""

@@ -1,5 +1,8 @@
 # Prometheus alert rules. Scrape every controller, under a job named "tiercast".
 # Each alert's runbook is the section of that name in docs/on-call.md.
+#
+# Every controller reports the whole fleet's region_* and alarm series, so any one scrape is enough. While
+# none succeeds, the last values stand for an hour.
 groups:
   - name: tiercast
     rules:
@@ -12,7 +15,9 @@ groups:
           runbook: docs/on-call.md#no_quorum
 
       - alert: TiercastBudgetPending
-        expr: count by (region) (tiercast_site_condition{condition="budget_pending"}) > 0
+        expr: >-
+          (max by (region) (tiercast_region_sites{condition="budget_pending"})
+          or max by (region) (last_over_time(tiercast_region_sites{condition="budget_pending"}[1h]) unless on () tiercast_shards_unserved)) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -20,7 +25,9 @@ groups:
           runbook: docs/on-call.md#budget_pending
 
       - alert: TiercastForwarderDown
-        expr: count by (region) (tiercast_site_condition{condition="forwarder_down"}) > 0
+        expr: >-
+          (max by (region) (tiercast_region_sites{condition="forwarder_down"})
+          or max by (region) (last_over_time(tiercast_region_sites{condition="forwarder_down"}[1h]) unless on () tiercast_shards_unserved)) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -28,7 +35,9 @@ groups:
           runbook: docs/on-call.md#forwarder_down
 
       - alert: TiercastSiteCutOff
-        expr: count by (region) (tiercast_site_condition{condition="cut_off"}) > 0
+        expr: >-
+          (max by (region) (tiercast_region_sites{condition="cut_off"})
+          or max by (region) (last_over_time(tiercast_region_sites{condition="cut_off"}[1h]) unless on () tiercast_shards_unserved)) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -36,7 +45,9 @@ groups:
           runbook: docs/on-call.md#site_cut_off
 
       - alert: TiercastViewersParked
-        expr: sum by (region) (tiercast_site_viewers_parked) > 0
+        expr: >-
+          (max by (region) (tiercast_region_viewers_parked)
+          or max by (region) (last_over_time(tiercast_region_viewers_parked[1h]) unless on () tiercast_shards_unserved)) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -73,3 +84,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} fails its {{ $labels.check }} check"
           runbook: docs/on-call.md#checks
+
+      - alert: TiercastScrapeFailing
+        expr: up{job="tiercast"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}"
+          runbook: docs/on-call.md#scrape
+
+      # Every alarm of `tiercast status` that has no rule above.
+      - alert: TiercastAlarm
+        expr: >-
+          max by (alarm, severity) (
+            tiercast_alarm{alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|lost_redundancy|load|clock|planner"}
+            or (last_over_time(tiercast_alarm{alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|lost_redundancy|load|clock|planner"}[1h])
+              unless on () tiercast_shards_unserved))
+        for: 1m
+        annotations:
+          summary: "tiercast status shows the alarm {{ $labels.alarm }}"
+          runbook: "docs/on-call.md#{{ $labels.alarm }}"

@@ -1,6 +1,7 @@
 package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
@@ -12,10 +13,12 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.simulator.SimNetwork;
 
 class RequestsTest {
@@ -99,6 +102,25 @@ class RequestsTest {
         rig.run(300);
         rig.cluster.resume();
         assertThat(viewer.outcome(200).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void whatACutOffSiteRefusedIsReportedOnItsReturnWithItsNodesVitals() {
+        Player watcher = rig.watching(1, 5);
+        SimNetwork.Partition cut = rig.cutOff();
+        rig.run(2_000);
+        assertThat(watcher.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+        cut.heal();
+        rig.run(8_000);
+        assertThat(rig.controllers.localRefusals)
+                .containsExactly(Refusal.newBuilder()
+                        .setViewer(1)
+                        .setChannel(6)
+                        .setReason(Reason.CUT_OFF)
+                        .build());
+        assertThat(rig.controllers.vitals)
+                .extracting(NodeVitals::getRole, NodeVitals::hasDiskFreeBytes)
+                .containsExactly(tuple("agent", false), tuple("forwarder", true));
     }
 
     @Test

@@ -34,6 +34,7 @@ import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -67,6 +68,8 @@ final class ScriptedControllers {
     boolean deafToStrangers;
     boolean mendsAreStale;
     Digest lastDigest = Digest.getDefaultInstance();
+    List<NodeVitals> vitals = List.of();
+    final Set<Refusal> localRefusals = new HashSet<>();
     SiteSnapshot adopted;
 
     final Loop loop;
@@ -126,6 +129,8 @@ final class ScriptedControllers {
         boolean owner = message.getClockId() == ledger.owner().getClockId();
         if (owner && message.hasDigest()) {
             lastDigest = message.getDigest();
+            lastDigest.getLocalRefusalsList().forEach(local -> localRefusals.add(local.getRefusal()));
+            vitals = lastDigest.getVitalsCount() == 0 ? vitals : lastDigest.getVitalsList();
             if (!measurements.accept(message.getClockId(), lastDigest)) {
                 send(link, ToSite.newBuilder().setWantFullDigest(true));
             }

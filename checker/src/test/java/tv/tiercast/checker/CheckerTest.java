@@ -69,6 +69,19 @@ class CheckerTest {
     }
 
     @Test
+    void noDeclarationLiftsASitePastItsUplink() {
+        assertThat(twoViewers().declares(1, 50_000, IN_FORCE).at(3).delivers().broken())
+                .isEmpty();
+        assertThat(twoViewers()
+                        .declares(1, 50_000, IN_FORCE)
+                        .at(3)
+                        .budget(50_000)
+                        .delivers()
+                        .broken())
+                .containsExactly("budget");
+    }
+
+    @Test
     void aLateDeclarationMustNotOverwriteANewerOne() {
         Story story = twoViewers()
                 .budget(9_000)

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.Partition;
 
@@ -59,6 +60,36 @@ class DeclarationTest {
         assertThat(cluster.declare(1, 0, declaration(1, 5000)).getState()).isEqualTo(State.SUPERSEDED);
         assertThat(cluster.declare(1, 0, declaration(2, 5000)).getState()).isEqualTo(State.SUPERSEDED);
         assertThat(cluster.declare(2, 0, declaration(2, CUT_KBPS))).isEqualTo(first);
+    }
+
+    @Test
+    void neverLiftsTheSitePastItsUplinkEvenIfThatShrinksLater() {
+        assertThat(cluster.declare(0, 0, declaration(1, 5 * TestCluster.BASE_KBPS))
+                        .getBudgetKbps())
+                .isEqualTo(TestCluster.BASE_KBPS);
+        cluster.configure(
+                network -> network.setSites(0, TestCluster.site(0).toBuilder().setUplinkKbps(CUT_KBPS)));
+        cluster.await("the smaller uplink to bind", () -> agent.ledger.budgetKbps() == CUT_KBPS);
+    }
+
+    @Test
+    void isRememberedForTheAuditTrailExactlyIfItTookEffect() {
+        assertThat(cluster.declare(0, 0, declaration(1, 0).setWithdrawn(true).setCall(11))
+                        .getNothingToWithdraw())
+                .isTrue();
+        cluster.declare(0, 0, declaration(3, CUT_KBPS).setCall(13));
+        cluster.declare(1, 0, declaration(3, CUT_KBPS).setCall(13));
+        cluster.declare(0, 0, declaration(2, CUT_KBPS).setCall(12));
+        assertThat(cluster.declare(0, 0, declaration(4, 0).setWithdrawn(true).setCall(14))
+                        .getNothingToWithdraw())
+                .isFalse();
+
+        cluster.controllers.forEach(controller -> controller.kill());
+        List.of(0, 1, 2).forEach(cluster::start);
+        cluster.await("a quorum", () -> cluster.isReady(0));
+        List<Long> calls = cluster.read(
+                0, 0, site -> site.declared().stream().map(Declaration::getCall).toList());
+        assertThat(calls).containsExactly(13L, 14L);
     }
 
     @Test

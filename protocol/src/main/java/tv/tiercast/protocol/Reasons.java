@@ -17,7 +17,7 @@ public final class Reasons {
             case PRIORITY -> "the room goes to a higher priority";
             case HOLD_DOWN -> "a hold-down after earlier moves";
             case CONSOLIDATION -> "sharing a group saves uplink";
-            case RECOVERY -> "budget came back";
+            case RECOVERY -> "the budget has room for it again";
             case TRIAL -> "a trial, as it cannot measure spare capacity";
             case CATALOG -> "the configuration changed";
             case LEFT -> "it left";

@@ -12,6 +12,9 @@ public final class SiteSet {
     public static final SiteSet ALL = of(IntStream.rangeClosed(0, MAX_SITE));
     public static final SiteSet NONE = of(IntStream.empty());
 
+    /** How many sites a text may name, repeats included. It bounds the time that reading takes. */
+    private static final int MAX_NAMED = 10 * (MAX_SITE + 1);
+
     private static final Pattern PART = Pattern.compile("(\\d{1,9})(?:\\s*-\\s*(\\d{1,9})(?:/([1-9]\\d{0,8}))?)?");
 
     private final BitSet sites;
@@ -32,6 +35,7 @@ public final class SiteSet {
             return NONE;
         }
         BitSet sites = new BitSet();
+        int named = 0;
         for (String part : text.split(",", -1)) {
             Matcher range = PART.matcher(part.strip());
             if (!range.matches()) {
@@ -42,6 +46,10 @@ public final class SiteSet {
             int step = range.group(3) == null ? 1 : Integer.parseInt(range.group(3));
             if (last < first || last > MAX_SITE) {
                 throw new BadInputException("sites '" + part + "' must rise and stay within 0-" + MAX_SITE);
+            }
+            named += (last - first) / step + 1;
+            if (named > MAX_NAMED) {
+                throw new BadInputException("a list may name at most " + MAX_NAMED + " sites, repeats included");
             }
             for (int site = first; site <= last; site += step) {
                 sites.set(site);

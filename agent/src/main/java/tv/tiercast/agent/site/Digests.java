@@ -113,6 +113,7 @@ final class Digests {
         digest.setSurveyedVersion(surveyedVersion);
         surveyDue = false;
         repeatDue = false;
+        audience.localRefusals().listNew(digest);
         if (seq % DIGESTS_PER_VITALS == 0) {
             listVitals(digest);
         }
@@ -133,6 +134,7 @@ final class Digests {
         if (!digest.getFull()) {
             audience.listAll(digest);
         }
+        audience.localRefusals().listAll(digest);
         listVitals(digest);
         return digest.build();
     }

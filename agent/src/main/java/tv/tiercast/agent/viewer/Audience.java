@@ -67,6 +67,10 @@ public final class Audience {
         }
     }
 
+    public LocalRefusals localRefusals() {
+        return queue.localRefusals;
+    }
+
     /** Moves requests along. */
     public void advance(long nowMs) {
         queue.advance(nowMs);

@@ -22,7 +22,7 @@ final class Routes {
     static List<Route<?, ?>> of(Backend backend, Fleet fleet, StatusCalls status, AuditLog audit) {
         SiteCalls sites = new SiteCalls(backend);
         ViewerCalls viewers = new ViewerCalls(backend);
-        BudgetCalls budgets = new BudgetCalls(backend, audit);
+        BudgetCalls budgets = new BudgetCalls(backend);
         TicketCalls tickets = new TicketCalls(backend, audit);
         TokenCalls tokens = new TokenCalls(backend, audit);
         MembershipCalls members = new MembershipCalls(backend, audit);

@@ -59,6 +59,19 @@ final class Alarms {
                 "too short of budget to show every channel: "
                         + status.getTotals().getParked() + " viewers are parked");
         sites("site_short", false, Condition.SHORT, "short of budget, with viewers below their goal");
+        long wallMs = System.currentTimeMillis();
+        view.states().stream()
+                .filter(site ->
+                        site.hasReadingDueFirst() && site.getReadingDueFirst().getOverdueWallMs() < wallMs)
+                .collect(Collectors.groupingBy(
+                        site -> site.getReadingDueFirst().getSource(),
+                        TreeMap::new,
+                        Collectors.mapping(SiteState::getSite, Collectors.toSet())))
+                .forEach((source, late) -> sites(
+                        "reading_overdue",
+                        false,
+                        site -> late.contains(site.getSite()),
+                        "held to the last " + source + ", which has not been renewed"));
         sites("no_agent", false, Condition.NO_AGENT, "never claimed by an agent");
     }
 
@@ -72,7 +85,6 @@ final class Alarms {
                         .mapToInt(SiteSummary::getSite)));
     }
 
-    @SuppressWarnings("UnusedMethod")
     private void sites(String name, boolean critical, Predicate<SiteState> affected, String what) {
         sites(
                 name,

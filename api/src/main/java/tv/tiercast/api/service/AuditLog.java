@@ -1,11 +1,13 @@
 package tv.tiercast.api.service;
 
-import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -18,13 +20,13 @@ import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.query.Query;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 
 /**
- * Changes the cluster's settings and records who did. A change and its entry are one update. Budgets
- * and membership live elsewhere, so their entries follow in a batch, off a cut's path; each is also
- * written to this controller's log.
+ * Changes the cluster's settings and records who did. A change and its entry are one update. A budget's entry is in
+ * the record that commits it: the trail is read from the shards too, and what they hold is copied here now and then.
  */
 public final class AuditLog {
     static final int KEPT_ENTRIES = 500;
@@ -32,22 +34,32 @@ public final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final int MAX_DETAIL_CHARS = 300;
     private static final int MAX_TRIES = 20;
-    private static final long BATCH_DELAY_MS = 2000;
-    private static final long TURN_MS = 300;
+    private static final long COPY_EVERY_S = 60;
+    private static final long TURN_S = 5;
 
     private final Backend backend;
-    private final ScheduledExecutorService timer;
-    private final Deque<AuditEntry> waiting = new ArrayDeque<>();
-    private boolean flushDue;
+    private final Shards shards;
 
+    /** Entries that found no quorum. */
+    private final Queue<AuditEntry> waiting = new ConcurrentLinkedQueue<>();
+
+    @SuppressWarnings("FutureReturnValueIgnored") // copyBudgets() catches what it can throw
     public AuditLog(Backend backend, ScheduledExecutorService timer) {
         this.backend = backend;
-        this.timer = timer;
+        this.shards = new Shards(backend);
+        // Controllers that start together take turns, so that only the first has anything to write.
+        timer.scheduleWithFixedDelay(
+                this::copyBudgets, COPY_EVERY_S + TURN_S * (backend.id() % 12), COPY_EVERY_S, TimeUnit.SECONDS);
     }
 
     public AuditTrail trail() {
+        Collection<Shards.Answer> answers = sweep();
+        List<AuditEntry> entries = merged(backend.access().getAuditList(), List.copyOf(waiting));
         return AuditTrail.newBuilder()
-                .addAllEntries(merged(backend.access().getAuditList(), waiting()))
+                .addAllEntries(merged(entries, BudgetAudit.entries(answers)))
+                .setIncomplete(
+                        answers.stream().filter(answer -> !answer.stale()).count()
+                                < backend.operator().shardCount())
                 .build();
     }
 
@@ -68,12 +80,16 @@ public final class AuditLog {
         return changed;
     }
 
-    void noteLater(String who, String action, Supplier<String> detail) {
-        timer.execute(() -> {
-            AuditEntry entry = entry(who, action, detail.get());
-            log(entry);
-            queue(List.of(entry));
-        });
+    /** Records what has happened outside the settings, before its caller is answered if there is a quorum. */
+    void note(String who, String action, String detail) {
+        AuditEntry entry = entry(who, action, detail);
+        log(entry);
+        if (waiting.size() < KEPT_ENTRIES) {
+            waiting.add(entry);
+        }
+        if (backend.cluster().status().directory().served()) {
+            save(List::of);
+        }
     }
 
     static Settings withAccess(Settings settings, Consumer<Access.Builder> edit) {
@@ -82,36 +98,26 @@ public final class AuditLog {
         return settings.toBuilder().setAccess(access.build().toByteString()).build();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // flush() catches what it can throw
-    private synchronized void queue(List<AuditEntry> entries) {
-        waiting.addAll(entries);
-        while (waiting.size() > KEPT_ENTRIES) {
-            waiting.removeFirst();
-        }
-        if (!flushDue && !waiting.isEmpty()) {
-            flushDue = true;
-            // The controllers that a hedged call reached take turns, so that only the first has anything to write.
-            timer.schedule(this::flush, BATCH_DELAY_MS + TURN_MS * (backend.id() % 4), TimeUnit.MILLISECONDS);
-        }
+    private Collection<Shards.Answer> sweep() {
+        return shards.sweep(page -> Query.newBuilder().setDeclared(page)).values();
     }
 
-    private synchronized List<AuditEntry> waiting() {
-        return List.copyOf(waiting);
+    private void copyBudgets() {
+        save(() -> BudgetAudit.entries(sweep()));
     }
 
-    private void flush() {
-        List<AuditEntry> batch = waiting();
-        boolean saved = false;
+    private void save(Supplier<List<AuditEntry>> budgets) {
         try {
-            update(settings -> withEntries(settings, batch));
-            saved = true;
+            List<AuditEntry> noted = List.copyOf(waiting);
+            List<AuditEntry> declared = budgets.get();
+            Set<AuditEntry> known = Set.copyOf(backend.access().getAuditList());
+            Settings saved = update(settings -> withEntries(withEntries(settings, noted), declared));
+            Backend.accessOf(saved).getAuditList().stream()
+                    .filter(entry -> entry.getCall() != 0 && !known.contains(entry))
+                    .forEach(AuditLog::log);
+            waiting.removeAll(noted);
         } catch (ApiException | OperationFailedException | BadInputException e) {
             LOG.debug("The audit trail will be tried again: {}", e.getMessage());
-        }
-        synchronized (this) {
-            waiting.removeAll(saved ? batch : List.of());
-            flushDue = false;
-            queue(List.of());
         }
     }
 
@@ -133,22 +139,25 @@ public final class AuditLog {
         });
     }
 
-    /** A hedged declaration reaches several controllers, and is recorded once. */
-    private static List<AuditEntry> merged(List<AuditEntry> kept, List<AuditEntry> more) {
-        Map<AuditEntry, AuditEntry> all = new LinkedHashMap<>();
-        Stream.concat(kept.stream(), more.stream())
-                .forEach(entry -> all.putIfAbsent(
-                        entry.getAction().equals("budget")
-                                ? entry.toBuilder().clearWallMs().build()
-                                : entry,
-                        entry));
+    /** A budget has one entry, which grows if the call takes effect at more sites. It does not return once pushed out. */
+    static List<AuditEntry> merged(List<AuditEntry> kept, List<AuditEntry> more) {
+        long fullSinceMs =
+                kept.size() < KEPT_ENTRIES ? Long.MIN_VALUE : kept.get(0).getWallMs();
+        Map<Object, AuditEntry> all = new LinkedHashMap<>();
+        Stream.concat(
+                        kept.stream(),
+                        more.stream().filter(entry -> entry.getCall() == 0 || entry.getWallMs() > fullSinceMs))
+                .forEach(entry -> all.merge(
+                        entry.getCall() == 0 ? entry : Long.valueOf(entry.getCall()),
+                        entry,
+                        (known, next) -> next.getSites() > known.getSites() ? next : known));
         return all.values().stream()
                 .skip(Math.max(0, all.size() - KEPT_ENTRIES))
                 .sorted(Comparator.comparingLong(AuditEntry::getWallMs))
                 .toList();
     }
 
-    private static AuditEntry entry(String who, String action, String detail) {
+    static AuditEntry entry(String who, String action, String detail) {
         String oneLine = detail.replaceAll("\\p{Cc}", " ");
         return AuditEntry.newBuilder()
                 .setWallMs(System.currentTimeMillis())

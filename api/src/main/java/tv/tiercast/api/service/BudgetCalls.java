@@ -1,13 +1,14 @@
 package tv.tiercast.api.service;
 
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import tv.tiercast.api.model.BudgetAnswer;
+import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetOutcome.State;
 import tv.tiercast.api.model.BudgetRequest;
 import tv.tiercast.api.model.Reading;
@@ -15,10 +16,10 @@ import tv.tiercast.api.model.ReadingsRequest;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
-import tv.tiercast.runtime.SiteSet;
 
 /** Declared budgets and pushed link readings. A cut's path: nothing here waits for anything but the shards. */
 public final class BudgetCalls {
@@ -26,15 +27,10 @@ public final class BudgetCalls {
     private static final long LONGEST_S = TimeUnit.DAYS.toSeconds(366);
     private static final long READING_VALID_S = 120;
 
-    /** Keeps readings apart from declarations, whose sources cannot contain a space. */
-    private static final String READING_PREFIX = "reading ";
-
     private final Backend backend;
-    private final AuditLog audit;
 
-    public BudgetCalls(Backend backend, AuditLog audit) {
+    public BudgetCalls(Backend backend) {
         this.backend = backend;
-        this.audit = audit;
     }
 
     public BudgetAnswer declare(BudgetRequest request, String who) {
@@ -42,54 +38,86 @@ public final class BudgetCalls {
         if (request.getBudgetsCount() == 0 && !request.getDryRun()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
+        long call = Hashing.farmHashFingerprint64()
+                .hashBytes(request.toBuilder()
+                        .setSequence(common.getSequence())
+                        .build()
+                        .toByteArray())
+                .asLong();
+        Declaration signed = common.toBuilder()
+                .setWho(who)
+                .setMadeWallMs(System.currentTimeMillis())
+                .build();
+        SiteIndex index = backend.index();
+        Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();
-        BudgetTargets.resolve(request.getBudgetsList(), backend.index())
-                .forEach((site, kbps) -> declarations.add(
-                        at(site, common.toBuilder().setKbps(kbps.orElse(0)).setWithdrawn(kbps.isEmpty()))));
-        BudgetAnswer.Builder answer = answerTo(common);
-        if (request.getDryRun()) {
-            declarations.forEach(each -> answer.addSitesBuilder()
-                    .setSite(each.getSite())
-                    .setState(State.DRY_RUN)
-                    .setBudgetKbps(each.getDeclaration().getKbps()));
-            return commit(List.of(), answer);
-        }
-        try {
-            return commit(declarations, answer);
-        } finally {
-            audit.noteLater(who, "budget", () -> describe(request, declarations));
-        }
+        BudgetTargets.resolve(request.getBudgetsList(), index).forEach((site, kbps) -> {
+            long uplinkKbps = index.site(site).getUplinkKbps();
+            if (kbps.orElse(0) > uplinkKbps) {
+                outcomes.put(
+                        site,
+                        refused(
+                                site,
+                                Units.mbps(kbps.orElse(0)) + " Mbit/s is more than the site's uplink of "
+                                        + Units.mbps(uplinkKbps) + " Mbit/s"));
+                return;
+            }
+            outcomes.put(
+                    site,
+                    outcome(site, State.DRY_RUN).setBudgetKbps(kbps.orElse(0)).build());
+            // A call's withdrawals are an entry of their own in the audit trail.
+            declarations.add(at(
+                    site,
+                    kbps.isPresent()
+                            ? signed.toBuilder().setCall(call).setKbps(kbps.getAsLong())
+                            : signed.toBuilder()
+                                    .setCall(call + 1)
+                                    .setWithdrawn(true)
+                                    .clearExpiresWallMs()));
+        });
+        return commit(common, request.getDryRun() ? List.of() : declarations, outcomes);
     }
 
-    /** A reading of zero is taken for a fault of the monitor: it would park a whole site that may be well. */
+    /** A wrong reading is refused alone: the others may be cuts. */
     public BudgetAnswer readings(ReadingsRequest request) {
         long validS = request.getValidS() == 0 ? READING_VALID_S : request.getValidS();
         Declaration common = common(request.getSource(), "monitoring", request.getSequence(), validS);
+        Declaration.Builder template = common.toBuilder()
+                .setSource(Budgets.readingOf(common.getSource()))
+                .setLinkReading(true);
+        if (!request.getLapse()) {
+            template.setOverdueWallMs(common.getExpiresWallMs()).clearExpiresWallMs();
+        }
         SiteIndex index = backend.index();
-        BudgetAnswer.Builder answer = answerTo(common);
-        List<SiteDeclaration> declarations = new ArrayList<>();
-        Set<Integer> seen = new HashSet<>();
-        for (Reading reading : request.getReadingsList()) {
-            String which = "readings[" + seen.size() + "]";
-            if (!reading.hasSite() || !reading.hasUplinkKbps() || reading.getUplinkKbps() < 0) {
-                throw new BadInputException(which + " needs site and uplink_kbps");
+        Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
+        Map<Integer, Long> lowestKbps = new LinkedHashMap<>();
+        for (int i = 0; i < request.getReadingsCount(); i++) {
+            Reading reading = request.getReadings(i);
+            if (!reading.hasSite()) {
+                throw new BadInputException("readings[" + i + "] needs site and uplink_kbps");
             }
-            SiteConfig site = index.site(reading.getSite());
-            if (!seen.add(site.getId())) {
-                throw new BadInputException(which + ": site " + site.getId() + " already has a reading in this call");
-            }
-            if (reading.getUplinkKbps() == 0) {
-                answer.addSitesBuilder().setSite(site.getId()).setState(State.IGNORED);
+            int number = reading.getSite();
+            SiteConfig site = index.find(number);
+            if (site == null) {
+                outcomes.put(number, refused(number, index.noSite(number)));
+            } else if (!reading.getDown() && (!reading.hasUplinkKbps() || reading.getUplinkKbps() < 0)) {
+                outcomes.put(number, refused(number, "a reading needs uplink_kbps, or \"down\": true"));
             } else {
-                declarations.add(at(
-                        site.getId(),
-                        common.toBuilder()
-                                .setSource(READING_PREFIX + common.getSource())
-                                .setLinkReading(true)
-                                .setKbps(Math.round((double) reading.getUplinkKbps() * site.getTvShare()))));
+                // A bare zero is taken for a fault of the poller: it would park a whole site that may be well.
+                outcomes.put(number, outcome(number, State.IGNORED).build());
+                if (reading.getDown() || reading.getUplinkKbps() > 0) {
+                    long kbps =
+                            reading.getDown() ? 0 : Math.round((double) reading.getUplinkKbps() * site.getTvShare());
+                    lowestKbps.merge(number, kbps, Math::min);
+                }
             }
         }
-        return commit(declarations, answer);
+        if (!outcomes.isEmpty() && outcomes.keySet().stream().allMatch(site -> index.find(site) == null)) {
+            throw ApiException.notFound(index.noSite(request.getReadings(0).getSite()));
+        }
+        List<SiteDeclaration> declarations = new ArrayList<>();
+        lowestKbps.forEach((site, kbps) -> declarations.add(at(site, template.setKbps(kbps))));
+        return commit(common, declarations, outcomes);
     }
 
     private Declaration common(String source, String usualSource, long sequence, long lastsS) {
@@ -106,17 +134,25 @@ public final class BudgetCalls {
                 .build();
     }
 
-    private BudgetAnswer commit(List<SiteDeclaration> declarations, BudgetAnswer.Builder answer) {
-        for (DeclarationOutcome outcome : Backend.await(backend.operator().declare(declarations))) {
-            answer.addSitesBuilder()
-                    .setSite(outcome.getSite())
-                    .setState(state(outcome.getState()))
-                    .setVersion(outcome.getVersion())
-                    .setBudgetKbps(outcome.getBudgetKbps())
-                    .setCommittedKbps(outcome.getCommittedKbps())
-                    .setError(outcome.getError());
+    /** The shards' answers replace those in {@code outcomes}, which has every site of the call in its order. */
+    private BudgetAnswer commit(
+            Declaration common, List<SiteDeclaration> declarations, Map<Integer, BudgetOutcome> outcomes) {
+        for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations))) {
+            outcomes.put(
+                    answer.getSite(),
+                    outcome(answer.getSite(), state(answer.getState()))
+                            .setVersion(answer.getVersion())
+                            .setBudgetKbps(answer.getBudgetKbps())
+                            .setCommittedKbps(answer.getCommittedKbps())
+                            .setError(answer.getError())
+                            .setNothingToWithdraw(answer.getNothingToWithdraw())
+                            .build());
         }
-        return answer.build();
+        return BudgetAnswer.newBuilder()
+                .setSource(common.getSource())
+                .setSequence(common.getSequence())
+                .addAllSites(outcomes.values())
+                .build();
     }
 
     private static State state(DeclarationOutcome.State state) {
@@ -129,8 +165,12 @@ public final class BudgetCalls {
         };
     }
 
-    private static BudgetAnswer.Builder answerTo(Declaration common) {
-        return BudgetAnswer.newBuilder().setSource(common.getSource()).setSequence(common.getSequence());
+    private static BudgetOutcome.Builder outcome(int site, State state) {
+        return BudgetOutcome.newBuilder().setSite(site).setState(state);
+    }
+
+    private static BudgetOutcome refused(int site, String error) {
+        return outcome(site, State.REFUSED).setError(error).build();
     }
 
     private static SiteDeclaration at(int site, Declaration.Builder declaration) {
@@ -138,21 +178,5 @@ public final class BudgetCalls {
                 .setSite(site)
                 .setDeclaration(declaration)
                 .build();
-    }
-
-    private static String describe(BudgetRequest request, List<SiteDeclaration> declarations) {
-        Declaration first = declarations.get(0).getDeclaration();
-        LongSummaryStatistics kbps = declarations.stream()
-                .map(SiteDeclaration::getDeclaration)
-                .filter(declaration -> !declaration.getWithdrawn())
-                .mapToLong(Declaration::getKbps)
-                .summaryStatistics();
-        String figure = kbps.getCount() == 0
-                ? "withdrawn"
-                : Units.mbps(kbps.getMin()) + (kbps.getMin() == kbps.getMax() ? "" : " to " + Units.mbps(kbps.getMax()))
-                        + " Mbit/s";
-        return first.getSource() + " #" + first.getSequence() + ": " + figure
-                + (request.getExpiresInS() == 0 ? "" : " for " + request.getExpiresInS() + " s") + " at sites "
-                + SiteSet.of(declarations.stream().mapToInt(SiteDeclaration::getSite));
     }
 }

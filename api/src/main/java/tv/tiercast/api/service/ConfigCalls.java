@@ -60,12 +60,16 @@ public final class ConfigCalls {
         Set<Integer> affected = new HashSet<>();
         for (SiteConfig site : present.all()) {
             SiteConfig kept = next.find(site.getId());
-            if (kept != null && (!sameLineup || Budgets.baseKbps(kept) != Budgets.baseKbps(site))) {
+            if (kept != null
+                    && (!sameLineup
+                            || Budgets.baseKbps(kept) != Budgets.baseKbps(site)
+                            || kept.getUplinkKbps() != site.getUplinkKbps())) {
                 affected.add(site.getId());
             }
         }
-        Replanner.NextBudget budget =
-                (site, now) -> Budgets.effectiveKbps(Budgets.withBase(now, Budgets.baseKbps(next.site(site))));
+        Replanner.NextBudget budget = (site, now) -> Budgets.effectiveKbps(Budgets.withUplink(
+                Budgets.withBase(now, Budgets.baseKbps(next.site(site))),
+                next.site(site).getUplinkKbps()));
         return ConfigPreview.newBuilder()
                 .setBaseVersion(present.config().getVersion())
                 .addAllChanges(NetworkDiff.between(present.config(), next.config()))

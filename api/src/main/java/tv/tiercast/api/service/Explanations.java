@@ -3,48 +3,32 @@ package tv.tiercast.api.service;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.api.model.Place;
 import tv.tiercast.api.model.SiteSummary;
-import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.lineup.Ladder;
-import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.ledger.Reason;
 
-/** A viewer's place and moves, in words for whoever is on call. */
+/** A viewer's moves, in words for whoever is on call. */
 final class Explanations {
     private Explanations() {}
 
-    static String place(Place place, int link, SiteSummary site) {
-        String budget = "The site has committed " + Units.mbps(site.getCommittedKbps()) + " of its "
-                + Units.mbps(site.getBudgetKbps()) + " Mbit/s";
-        if (place.getKbps() == 0) {
-            return place.getReason() == Reason.CATALOG
-                    ? "It is parked: the configuration no longer has a tier of its channel that its device can play."
-                    : "It is parked: the budget cannot carry even the lowest tier of every watched channel. " + budget
-                            + ". It resumes by itself, in priority order, when there is room.";
-        }
-        if (!LinkState.isFresh(link)) {
-            return "It has no measurement from the last 5 s, so it stays where it is unless the budget forces it down.";
-        }
-        if (place.getScore() < place.getGoal()) {
-            boolean scarce = site.getCondition() == SiteSummary.Condition.SHORT || site.getParked() > 0;
-            return scarce
-                    ? "It is below its goal, for lack of budget. " + budget + "."
-                    : "It is below its goal, and waits to be moved: moves up are held back until room has lasted.";
-        }
-        boolean limited = place.getTiersList().stream()
-                .anyMatch(tier -> tier.hasScore() && !tier.getOption() && tier.getScore() > place.getScore());
-        if (!limited) {
-            return "It is at its goal. A higher tier would only cost more uplink.";
-        }
-        if (LinkState.has(link, LinkState.HELD_DOWN)) {
-            return "It is at its goal for now. Its link has been failing, so a hold-down keeps it off higher tiers.";
-        }
-        return LinkState.has(link, LinkState.LOSSY)
-                ? "It is at its goal, given that it loses packets on higher tiers."
-                : "It is at its goal, given what its own link can carry.";
+    static String absent(boolean unsure) {
+        return unsure
+                ? "Nobody can tell whether it is watching: without a quorum, the newest part of its story may be missing."
+                : "It is not admitted now.";
+    }
+
+    /** What the state of its site adds to any explanation. */
+    static String caveat(SiteSummary site) {
+        return switch (site.getCondition()) {
+            case UNKNOWN ->
+                " Its site's shard has no quorum, so all this may be out of date. Joins and channel changes are refused meanwhile.";
+            case CUT_OFF, BUDGET_PENDING ->
+                " Its site is cut off, and refuses joins and channel changes. Those refusals are listed here once the site is back.";
+            case FORWARDER_DOWN -> " Its site's forwarder is down, so nobody there has a picture.";
+            default -> "";
+        };
     }
 
     /** @param previous the last event that was not a refusal */
@@ -71,6 +55,9 @@ final class Explanations {
                 : event.getKbps() == previous.getKbps()
                         ? "kept at "
                         : event.getKbps() > previous.getKbps() ? "up to " : "down to ";
+        if (event.getReason() == Reason.CONSOLIDATION && event.getKbps() > previous.getKbps()) {
+            cause = "it shares a group that the site carries for other viewers";
+        }
         return direction + rate + ": " + cause + measurement(event);
     }
 

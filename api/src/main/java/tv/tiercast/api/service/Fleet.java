@@ -19,7 +19,6 @@ import tv.tiercast.protocol.config.SiteConfig;
 /** Every site at a glance. However many consoles and scrapers ask, the shards are swept at most four times a second. */
 public final class Fleet {
     private static final long REUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long AMPLE_KBPS = 20_000;
     private static final Comparator<SiteSummary> WORST_FIRST = Comparator.comparingInt(SiteSummary::getConditionValue)
             .thenComparingInt(site -> -site.getParked())
             .thenComparingInt(site -> -site.getLowered())
@@ -126,8 +125,6 @@ public final class Fleet {
         if (state.getLowered() == 0) {
             return Condition.OK;
         }
-        // The planner spends all but crumbs of a budget that binds, and raises viewers only once room has lasted.
-        long spareKbps = state.getBudgetKbps() - state.getCommittedKbps();
-        return spareKbps > Math.max(state.getBudgetKbps() / 10, AMPLE_KBPS) ? Condition.RECOVERING : Condition.SHORT;
+        return state.getRecovering() ? Condition.RECOVERING : Condition.SHORT;
     }
 }

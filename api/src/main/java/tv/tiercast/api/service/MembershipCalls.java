@@ -3,7 +3,10 @@ package tv.tiercast.api.service;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.api.model.ControllerId;
@@ -28,22 +31,27 @@ public final class MembershipCalls {
 
     public Empty add(ControllerAddresses request, String who) {
         Member member = Members.of(request);
-        return done(backend.cluster().add(member), who, "controller add", member.id() + " at " + member.peerAddress());
+        return done(
+                () -> backend.cluster().add(member),
+                who,
+                "controller add",
+                member.id() + " at " + member.peerAddress());
     }
 
     public Empty drain(DrainRequest request, String who) {
         String action = request.getUndo() ? "controller undrain" : "controller drain";
-        return done(backend.cluster().drain(request.getId(), !request.getUndo()), who, action, "" + request.getId());
+        return done(
+                () -> backend.cluster().drain(request.getId(), !request.getUndo()), who, action, "" + request.getId());
     }
 
     public Empty gone(ControllerId request, String who) {
         requireOther(request);
-        return done(backend.cluster().declareGone(request.getId()), who, "controller gone", "" + request.getId());
+        return done(() -> backend.cluster().declareGone(request.getId()), who, "controller gone", "" + request.getId());
     }
 
     public Empty remove(ControllerId request, String who) {
         requireOther(request);
-        return done(backend.cluster().remove(request.getId()), who, "controller remove", "" + request.getId());
+        return done(() -> backend.cluster().remove(request.getId()), who, "controller remove", "" + request.getId());
     }
 
     /** Ledgers are left out: every site holds its own, and a restored cluster adopts them. */
@@ -55,10 +63,16 @@ public final class MembershipCalls {
         if (answers.size() < directory.shardCount()) {
             throw ApiException.unavailable("some shards did not answer, so the backup would lack their budgets");
         }
-        Settings.Builder settings = backend.settings().toBuilder().clearRestoredDeclarations();
+        List<AuditEntry> trail = audit.trail().getEntriesList();
+        Settings.Builder settings =
+                AuditLog.withAccess(
+                                backend.settings(),
+                                access -> access.clearAudit().addAllAudit(trail))
+                        .toBuilder()
+                        .clearRestoredDeclarations();
         answers.forEach(
                 answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()));
-        audit.noteLater(who, "backup", () -> "");
+        audit.note(who, "backup", "");
         ByteString bytes = settings.build().toByteString();
         return Backup.newBuilder()
                 .setFormat(JsonFiles.FORMAT)
@@ -83,9 +97,14 @@ public final class MembershipCalls {
         }
     }
 
-    private Empty done(CompletableFuture<Directory> change, String who, String action, String detail) {
-        Backend.await(change);
-        audit.noteLater(who, action, () -> detail);
+    private Empty done(Supplier<CompletableFuture<Directory>> change, String who, String action, String detail) {
+        Directory before = backend.directory();
+        Directory after = Backend.await(change.get());
+        if (!after.members().equals(before.members())
+                || !after.draining().equals(before.draining())
+                || !after.gone().equals(before.gone())) {
+            audit.note(who, action, detail);
+        }
         return Empty.getDefaultInstance();
     }
 }

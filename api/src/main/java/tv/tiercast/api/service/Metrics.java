@@ -11,7 +11,9 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -21,7 +23,10 @@ import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.runtime.keys.Credentials;
 
-/** This controller's Prometheus metrics. A site is reported only by its leader, so sums over controllers are right. */
+/**
+ * This controller's Prometheus metrics. A site is reported only by its leader, so sums over controllers are right.
+ * Regions and alarms are reported by every controller, so that alerts outlive a failed scrape.
+ */
 public final class Metrics {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -92,7 +97,40 @@ public final class Metrics {
                         .filter(site ->
                                 Objects.equals(view.servedBy().get(backend.shardOf(site.getSite())), backend.id()))
                         .toList());
+        addRegions(all, view.sites());
+        all.metricSnapshot(gauges(
+                "alarm",
+                "1 for each alarm of the cluster's status",
+                status.status().getAlarmsList().stream()
+                        .map(alarm -> Labels.of(
+                                "alarm", alarm.getName(), "severity", alarm.getCritical() ? "critical" : "warning"))
+                        .distinct()
+                        .toList(),
+                labels -> labels,
+                labels -> 1));
         return all.build();
+    }
+
+    private static void addRegions(MetricSnapshots.Builder all, List<SiteSummary> fleet) {
+        Map<Labels, Long> sites = new HashMap<>();
+        Map<Labels, Long> parked = new HashMap<>();
+        for (SiteSummary site : fleet) {
+            Labels region = Labels.of("region", site.getRegion());
+            sites.merge(region.add("condition", JsonWriter.label(site.getCondition())), 1L, Long::sum);
+            parked.merge(region, site.getStale() ? 0L : site.getParked(), Long::sum);
+        }
+        all.metricSnapshot(gauges(
+                        "region_sites",
+                        "The region's sites in each condition",
+                        List.copyOf(sites.entrySet()),
+                        Map.Entry::getKey,
+                        Map.Entry::getValue))
+                .metricSnapshot(gauges(
+                        "region_viewers_parked",
+                        "The region's viewers on the slate",
+                        List.copyOf(parked.entrySet()),
+                        Map.Entry::getKey,
+                        Map.Entry::getValue));
     }
 
     private static void addSites(MetricSnapshots.Builder all, List<SiteSummary> led) {

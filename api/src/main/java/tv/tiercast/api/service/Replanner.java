@@ -18,9 +18,11 @@ import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.WhatIfRequest;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
 
 /**
@@ -52,15 +54,28 @@ public final class Replanner {
         this.shards = new Shards(backend);
     }
 
-    /** The figures stand for the sites' whole budgets, whatever else is declared or measured. */
+    /** With a source, the figures are its declarations. Without, they stand for the sites' whole budgets. */
     public Impact whatIf(WhatIfRequest request) {
         SiteIndex index = backend.index();
         Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
         if (figures.isEmpty()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
-        NextBudget budget = (site, present) ->
-                figures.getOrDefault(site, OptionalLong.empty()).orElse(present.getBaseKbps());
+        NextBudget budget = (site, present) -> {
+            OptionalLong kbps = figures.getOrDefault(site, OptionalLong.empty());
+            Budget beside = request.getSource().isEmpty() ? Budgets.of(present.getBaseKbps()) : present;
+            Declaration declaration = Declaration.newBuilder()
+                    .setSource(request.getSource())
+                    .setSequence(Long.MAX_VALUE)
+                    .setKbps(kbps.orElse(0))
+                    .setWithdrawn(kbps.isEmpty())
+                    .build();
+            long declaredKbps = Budgets.effectiveKbps(Budgets.take(beside, declaration));
+            // Without a source, the question may be what a larger uplink would do.
+            return request.getSource().isEmpty()
+                    ? declaredKbps
+                    : Math.min(declaredKbps, index.site(site).getUplinkKbps());
+        };
         return impact(index, figures.keySet(), index.lineup(), budget, request.getEverySite());
     }
 
@@ -83,7 +98,12 @@ public final class Replanner {
             while (copies.size() < COPIES_AHEAD && toCopy.hasNext()) {
                 copies.add(shards.copy(toCopy.next().getSite(), false));
             }
-            done.add(new SiteReplan(site, copies.remove().get().reply().getCopy(), index.lineup(), lineup, budget));
+            Shards.Answer copy = copies.remove().get();
+            if (copy.stale()) {
+                throw ApiException.unavailable(
+                        "site " + site.getSite() + " has no leader with a quorum, so its audience is unknown");
+            }
+            done.add(new SiteReplan(site, copy.reply().getCopy(), index.lineup(), lineup, budget));
         }
         return summarise(done, order);
     }

@@ -5,8 +5,10 @@ import java.util.TreeMap;
 import tv.tiercast.api.model.Cohort;
 import tv.tiercast.api.model.Site;
 import tv.tiercast.api.model.SiteRequest;
+import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.controller.query.ViewerFit;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -88,18 +90,12 @@ public final class SiteCalls {
         SortedMap<Priority, Tally> byPriority = new TreeMap<>();
         SortedMap<String, Tally> byDevice = new TreeMap<>();
         for (int slot = 0; slot < ledger.size(); slot++) {
-            Standing standing = Standing.of(
-                    lineup,
-                    ledger.channel(slot),
-                    ledger.kbps(slot),
-                    ledger.device(slot),
-                    ledger.priority(slot),
-                    links[slot]);
+            ViewerFit fit = ViewerFit.of(lineup, ledger, slot, links[slot]);
             boolean parked = ledger.kbps(slot) == 0;
             byPriority
                     .computeIfAbsent(ledger.priority(slot), key -> new Tally())
-                    .add(standing, parked);
-            byDevice.computeIfAbsent(ledger.device(slot), key -> new Tally()).add(standing, parked);
+                    .add(fit, parked);
+            byDevice.computeIfAbsent(ledger.device(slot), key -> new Tally()).add(fit, parked);
         }
         byPriority.forEach((priority, tally) -> site.addByPriority(tally.toCohort(Priorities.label(priority))));
         byDevice.forEach((device, tally) -> site.addByDevice(tally.toCohort(device)));
@@ -111,11 +107,11 @@ public final class SiteCalls {
         private int parked;
         private double scores;
 
-        void add(Standing standing, boolean isParked) {
+        void add(ViewerFit fit, boolean isParked) {
             viewers++;
-            atGoal += !isParked && standing.atGoal() ? 1 : 0;
+            atGoal += fit.obstacle() == ViewerFit.Obstacle.NONE ? 1 : 0;
             parked += isParked ? 1 : 0;
-            scores += standing.score();
+            scores += fit.score();
         }
 
         Cohort toCohort(String name) {
@@ -124,7 +120,7 @@ public final class SiteCalls {
                     .setViewers(viewers)
                     .setAtGoal(atGoal)
                     .setParked(parked)
-                    .setMeanScore(Standing.rounded(scores / viewers))
+                    .setMeanScore(Units.roundedScore(scores / viewers))
                     .build();
         }
     }

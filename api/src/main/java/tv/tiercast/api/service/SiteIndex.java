@@ -55,9 +55,13 @@ final class SiteIndex {
     SiteConfig site(int number) {
         SiteConfig site = byNumber.get(number);
         if (site == null) {
-            throw ApiException.notFound("there is no site " + Integer.toUnsignedString(number) + "; " + known());
+            throw ApiException.notFound(noSite(number));
         }
         return site;
+    }
+
+    String noSite(int number) {
+        return "there is no site " + Integer.toUnsignedString(number) + "; " + known();
     }
 
     SiteConfig site(String numberOrName) {

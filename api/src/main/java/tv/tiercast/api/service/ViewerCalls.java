@@ -9,20 +9,24 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Tier;
 import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.model.ViewerRequest;
+import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.controller.query.ViewerFit;
 import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.TierConfig;
-import tv.tiercast.protocol.ledger.Change;
 
 /** Finds a viewer and tells its story. */
 public final class ViewerCalls {
-    private record Found(ViewerTrace trace, boolean stale) {}
+    /** @param unsure how many of the shards that were asked gave no answer, or one without a quorum */
+    private record Found(ViewerTrace trace, boolean stale, int unsure) {}
 
     private final Backend backend;
     private final Shards shards;
@@ -46,69 +50,86 @@ public final class ViewerCalls {
             previous = event.getRefused() ? previous : event;
         }
         if (!trace.hasPlace()) {
-            return viewer.setExplanation("It is not admitted now.").build();
+            return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + Explanations.caveat(site))
+                    .build();
         }
-        Place place = place(trace, index);
-        return viewer.setPlace(place)
-                .setExplanation(Explanations.place(place, trace.getLink(), site))
+        SiteCopy copy = shards.copy(site.getSite(), false).get().reply().getCopy();
+        Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
+        int slot = ledger.slotOf(request.getViewer());
+        if (slot == Ledger.NONE) {
+            return viewer.setExplanation(Explanations.absent(found.stale()) + Explanations.caveat(site))
+                    .build();
+        }
+        int link = SiteCalls.linksBySlot(copy, ledger)[slot];
+        PlaceExplanation why = new PlaceExplanation(index.lineup(), ledger, slot, link);
+        return viewer.setPlace(place(index, ledger, slot, link))
+                .setExplanation(why.words() + Explanations.caveat(site))
                 .build();
     }
 
     private Found find(ViewerRequest request, SiteIndex index) {
         FindViewer.Builder find = FindViewer.newBuilder().setViewer(request.getViewer());
-        String missing = "viewer " + request.getViewer() + " is not admitted or remembered at ";
         if (!request.getSite().isEmpty()) {
             int site = index.site(request.getSite()).getId();
-            return newest(List.of(shards.about(site, Query.newBuilder().setViewer(find.setSite(site)))))
-                    .orElseThrow(() -> ApiException.notFound(missing + "site " + site));
+            List<Shards.Answer> answers =
+                    List.of(shards.about(site, Query.newBuilder().setViewer(find.setSite(site))));
+            return newest(answers, 1).orElseThrow(() -> missing(request, "site " + site, unsure(answers, 1)));
         }
-        Optional<Found> admitted =
-                newest(shards.sweep(page -> Query.newBuilder().setViewer(find.setMembers(page)))
-                        .values());
+        int asked = backend.operator().shardCount();
+        Optional<Found> admitted = newest(
+                shards.sweep(page -> Query.newBuilder().setViewer(find.setMembers(page)))
+                        .values(),
+                asked);
         if (admitted.isPresent()) {
             return admitted.get();
         }
         Collection<Shards.Answer> stories = shards.sweep(
                         page -> Query.newBuilder().setViewer(find.setStories(page)))
                 .values();
-        int silent = backend.operator().shardCount() - stories.size();
-        return newest(stories)
-                .orElseThrow(() -> silent == 0
-                        ? ApiException.notFound(missing + "any site")
-                        : ApiException.unavailable(
-                                missing + "any site that answered, but " + silent + " shards did not"));
+        return newest(stories, asked).orElseThrow(() -> missing(request, "any site", unsure(stories, asked)));
+    }
+
+    private static ApiException missing(ViewerRequest request, String where, int unsure) {
+        String viewer = "viewer " + request.getViewer();
+        return unsure == 0
+                ? ApiException.notFound(viewer + " is not admitted or remembered at " + where)
+                : ApiException.unavailable("nothing is known of " + viewer + ", and it may be watching: "
+                        + (unsure == 1 ? "a shard has" : unsure + " shards have")
+                        + " no quorum; see 'tiercast status'");
+    }
+
+    private static int unsure(Collection<Shards.Answer> answers, int asked) {
+        return asked - (int) answers.stream().filter(answer -> !answer.stale()).count();
     }
 
     /** A viewer with tickets for several sites is shown where it last did something. */
-    private static Optional<Found> newest(Collection<Shards.Answer> answers) {
+    private static Optional<Found> newest(Collection<Shards.Answer> answers, int asked) {
         return answers.stream()
-                .flatMap(answer ->
-                        answer.reply().getViewersList().stream().map(trace -> new Found(trace, answer.stale())))
+                .flatMap(answer -> answer.reply().getViewersList().stream()
+                        .map(trace -> new Found(trace, answer.stale(), unsure(answers, asked))))
                 .max(Comparator.comparingLong(found -> found.trace().getEventsList().stream()
                         .mapToLong(ViewerEvent::getWallMs)
                         .max()
                         .orElse(0)));
     }
 
-    private static Place place(ViewerTrace trace, SiteIndex index) {
-        Change at = trace.getPlace();
+    private static Place place(SiteIndex index, Ledger ledger, int slot, int link) {
         Lineup lineup = index.lineup();
-        int link = trace.getLink();
-        Standing standing = Standing.of(lineup, at.getChannel(), at.getKbps(), at.getDevice(), at.getPriority(), link);
+        ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
         Place.Builder place = Place.newBuilder()
-                .setChannel(at.getChannel())
-                .setChannelName(index.channelName(at.getChannel()))
-                .setKbps(at.getKbps())
-                .setAddress(at.getKbps() == 0 ? "" : GroupAddress.format(at.getAddress(), at.getSource()))
-                .setNumber(trace.getNumber())
-                .setPriority(at.getPriority())
-                .setDevice(at.getDevice())
-                .setReason(at.getReason())
-                .setScore(Standing.rounded(standing.score()))
-                .setGoal(Standing.rounded(standing.goal()))
+                .setChannel(ledger.channel(slot))
+                .setChannelName(index.channelName(ledger.channel(slot)))
+                .setKbps(ledger.kbps(slot))
+                .setAddress(ledger.kbps(slot) == 0 ? "" : GroupAddress.format(ledger.address(slot)))
+                .setNumber(ledger.number(slot))
+                .setPriority(ledger.priority(slot))
+                .setDevice(ledger.device(slot))
+                .setReason(ledger.reason(slot))
+                .setScore(Units.roundedScore(fit.score()))
+                .setGoal(Units.roundedScore(fit.goal()))
                 .setLink(LinkState.describe(link));
-        Ladder ladder = lineup.ladder(at.getChannel());
-        int device = lineup.device(at.getDevice());
+        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        int device = lineup.device(ledger.device(slot));
         for (int tier = 0; ladder != null && device >= 0 && tier < ladder.size(); tier++) {
             TierConfig config = ladder.config().getTiers(tier);
             Tier.Builder row = place.addTiersBuilder()
@@ -116,7 +137,7 @@ public final class ViewerCalls {
                     .setHeight(config.getHeight())
                     .setFps(config.getFps());
             if ((ladder.playable(device) & (1 << tier)) != 0) {
-                row.setScore(Standing.rounded(ladder.score(device, tier, Standing.loss(link))))
+                row.setScore(Units.roundedScore(ladder.score(device, tier, ViewerFit.loss(link))))
                         .setOption((ladder.options(device, LinkState.ceilingKbps(link)) & (1 << tier)) != 0);
             }
         }

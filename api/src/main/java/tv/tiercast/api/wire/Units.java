@@ -10,4 +10,8 @@ public final class Units {
     public static String mbps(long kbps) {
         return BigDecimal.valueOf(kbps, 3).stripTrailingZeros().toPlainString();
     }
+
+    public static double roundedScore(double score) {
+        return (double) Math.round(score * 100) / 100;
+    }
 }

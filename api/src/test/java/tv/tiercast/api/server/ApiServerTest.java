@@ -166,7 +166,8 @@ class ApiServerTest {
         assertThat(states("/v1/budgets", declare.formatted(6, 1, 6000))).containsExactly("pending");
         ThreeControllers.await(() -> budgetKbps(1) == 800_000);
         assertThat(cluster.get("/v1/audit").json().findValuesAsText("detail"))
-                .containsOnlyOnce("storm #5: 7 Mbit/s at sites 1");
+                .containsOnlyOnce("storm #5: 7 Mbit/s at sites 1")
+                .noneMatch(detail -> detail.startsWith("storm #4"));
     }
 
     @Test
@@ -181,8 +182,8 @@ class ApiServerTest {
     }
 
     @Test
-    void aReadingOnlyLowersAZeroIsIgnoredAndSilenceEndsIt() throws Exception {
-        String push = "{'valid_s': %d, 'readings': [{'site': 2, 'uplink_kbps': %d}]}";
+    void aReadingOnlyLowersAZeroIsIgnoredAndSilenceEndsItIfAsked() throws Exception {
+        String push = "{'valid_s': %d, 'lapse': true, 'readings': [{'site': 2, 'uplink_kbps': %d}]}";
         states("/v1/link-readings", push.formatted(600, 99_000_000));
         assertThat(budgetKbps(2)).isEqualTo(5_000_000);
         states("/v1/link-readings", push.formatted(600, 4000));
@@ -191,6 +192,54 @@ class ApiServerTest {
         assertThat(budgetKbps(2)).isEqualTo(2000);
         states("/v1/link-readings", push.formatted(1, 4000));
         ThreeControllers.await(() -> budgetKbps(2) == 5_000_000);
+    }
+
+    @Test
+    void aDeadPollersReadingStandsWithAnAlarmUntilItIsWithdrawn() throws Exception {
+        String batch =
+                "{'source': 'snmp', 'valid_s': 1, 'readings': [{'site': 77, 'uplink_kbps': 5}, {'site': 1}, {'site': 2, 'down': true}]}";
+        assertThat(states("/v1/link-readings", batch)).containsExactly("refused", "refused", "pending");
+        ThreeControllers.await(() -> cluster.get("/v1/status").body().contains("reading_overdue"));
+        assertThat(budgetKbps(2)).isZero();
+
+        String preview = "{'source': '%s', 'budgets': [{'site': 2, 'kbps': 9000}]}";
+        assertThat(cluster.call("POST", "/v1/whatif", preview.formatted("operator"))
+                        .json()
+                        .at("/by_site/0/budget_kbps")
+                        .asLong(-1))
+                .isZero();
+        assertThat(cluster.call("POST", "/v1/whatif", preview.formatted(""))
+                        .json()
+                        .at("/by_site/0/budget_kbps")
+                        .asLong())
+                .isEqualTo(9000);
+
+        String withdrawal = "{'source': 'snmp', 'sequence': 1, 'budgets': [{'sites': '1-2', 'withdraw': true}]}";
+        for (int repeat = 0; repeat < 2; repeat++) {
+            assertThat(cluster.call("POST", "/v1/budgets", withdrawal).json().findValuesAsText("nothing_to_withdraw"))
+                    .containsExactly("true", "false");
+        }
+        assertThat(budgetKbps(2)).isEqualTo(5_000_000);
+        assertThat(cluster.get("/v1/audit").json().findValuesAsText("detail"))
+                .containsOnlyOnce("snmp #1: withdrawn at sites 2");
+    }
+
+    @Test
+    void aBudgetAboveTheUplinkIsRefusedAndNotAudited() {
+        JsonNode answer = cluster.call(
+                        "POST", "/v1/budgets", "{'source': 'typo', 'budgets': [{'site': 0, 'kbps': 250000000}]}")
+                .json();
+        assertThat(answer.at("/sites/0/state").asText()).isEqualTo("refused");
+        assertThat(answer.at("/sites/0/error").asText()).contains("more than the site's uplink");
+        assertThat(budgetKbps(0)).isEqualTo(1_600_000);
+        assertThat(cluster.get("/v1/audit").body()).doesNotContain("typo");
+    }
+
+    @Test
+    void megabytesOfRangesAreRefused() {
+        Response response = cluster.call(
+                "POST", "/v1/whatif", "{'budgets': [{'kbps': 5, 'sites': '" + "0-99999,".repeat(500_000) + "0'}]}");
+        assertThat(response.body()).contains("at most 1000000 sites, repeats included");
     }
 
     @Test

@@ -118,6 +118,11 @@ final class ThreeControllers implements AutoCloseable {
         return new Response(response.statusCode(), response.body(), response.headers());
     }
 
+    void stop(int id) {
+        servers.get(id).close();
+        platforms.get(id).close();
+    }
+
     @Override
     public void close() {
         servers.forEach(ApiServer::close);

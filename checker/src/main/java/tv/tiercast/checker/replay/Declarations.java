@@ -26,9 +26,11 @@ public final class Declarations {
 
     private final Map<String, List<Sent>> bySource = new TreeMap<>();
     private long baseKbps;
+    private long uplinkKbps;
 
-    void raiseBase(long kbps) {
-        baseKbps = Math.max(baseKbps, kbps);
+    void allow(long baseKbps, long uplinkKbps) {
+        this.baseKbps = Math.max(this.baseKbps, baseKbps);
+        this.uplinkKbps = Math.max(this.uplinkKbps, uplinkKbps);
     }
 
     void onSent(Declaration declaration, long atUs) {
@@ -83,6 +85,6 @@ public final class Declarations {
             }
             surelyAtMost = Math.min(surelyAtMost, atMost);
         }
-        return Math.min(surelyAtMost, highest);
+        return Math.min(uplinkKbps, Math.min(surelyAtMost, highest));
     }
 }

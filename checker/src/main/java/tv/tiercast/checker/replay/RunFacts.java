@@ -96,7 +96,8 @@ public final class RunFacts {
 
     private void allowBases(NetworkConfig network) {
         for (SiteConfig site : network.getSitesList()) {
-            declarations(site.getId()).raiseBase((long) Math.ceil(site.getUplinkKbps() * site.getTvShare()));
+            declarations(site.getId())
+                    .allow((long) Math.ceil(site.getUplinkKbps() * site.getTvShare()), site.getUplinkKbps());
         }
     }
 

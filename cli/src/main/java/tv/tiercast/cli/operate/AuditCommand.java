@@ -10,18 +10,21 @@ import tv.tiercast.cli.Screen;
 public final class AuditCommand extends ClientCommand {
     @Override
     int run(OperatorClient client) {
-        return show(
-                client.call(Endpoints.AUDIT),
-                (trail, screen) -> screen.table(
-                        "WHEN|WHO|ACTION|DETAIL",
-                        trail.getEntriesList(),
-                        entry -> List.of(
-                                Screen.time(entry.getWallMs()),
-                                entry.getWho(),
-                                entry.getAction()
-                                        + (entry.getConfigVersion() == 0
-                                                ? ""
-                                                : " (version " + entry.getConfigVersion() + ")"),
-                                entry.getDetail())));
+        return show(client.call(Endpoints.AUDIT), (trail, screen) -> {
+            screen.table(
+                    "WHEN|WHO|ACTION|DETAIL",
+                    trail.getEntriesList(),
+                    entry -> List.of(
+                            Screen.time(entry.getWallMs()),
+                            entry.getWho(),
+                            entry.getAction()
+                                    + (entry.getConfigVersion() == 0
+                                            ? ""
+                                            : " (version " + entry.getConfigVersion() + ")"),
+                            entry.getDetail()));
+            if (trail.getIncomplete()) {
+                screen.line("INCOMPLETE: some shards gave no sure answer, so the newest entries may be missing.");
+            }
+        });
     }
 }

@@ -22,7 +22,8 @@ import tv.tiercast.runtime.SiteSet;
             "",
             "Each source has one declaration per site, and the lowest of all sources holds. 'in force' means that the"
                     + " site has applied it. 'pending' means that it is committed, and that the site, which is cut"
-                    + " off, applies it on its return. Any other outcome exits with 1."
+                    + " off, applies it on its return. Any other outcome exits with 1, and so does a"
+                    + " withdrawal that finds nothing to withdraw. A budget above the site's uplink is refused."
         },
         footerHeading = "%nExamples:%n",
         footer = {
@@ -36,7 +37,9 @@ public final class BudgetCommand extends ClientCommand {
     @Mixin
     private BudgetFigure figure;
 
-    @Option(names = "--withdraw", description = "Withdraw this source's declaration, in place of MBPS.")
+    @Option(
+            names = "--withdraw",
+            description = "Withdraw this source's declaration and link reading, in place of MBPS.")
     private boolean withdraw;
 
     @Option(names = "--for", paramLabel = "TIME", description = "Withdraw it after this long, such as 90s, 15m or 2h.")
@@ -67,26 +70,36 @@ public final class BudgetCommand extends ClientCommand {
                 .addBudgets(figure.entry())
                 .build()));
         show(answer, BudgetCommand::print);
-        return answer.getSitesList().stream()
-                        .allMatch(site -> site.getState() == State.IN_FORCE || site.getState() == State.PENDING)
-                ? 0
-                : 1;
+        boolean committed = answer.getSitesList().stream()
+                .allMatch(site -> site.getState() == State.IN_FORCE || site.getState() == State.PENDING);
+        return committed && !answer.getSitesList().stream().allMatch(BudgetOutcome::getNothingToWithdraw) ? 0 : 1;
     }
 
     private static void print(BudgetAnswer answer, Screen screen) {
         if (answer.getSitesCount() <= SHOWN_SITES) {
-            answer.getSitesList().forEach(site -> screen.line("site " + site.getSite() + ": " + outcome(site)));
+            answer.getSitesList()
+                    .forEach(site -> screen.line("site " + site.getSite() + ": " + outcome(answer.getSource(), site)));
             return;
         }
         answer.getSitesList().stream()
-                .collect(Collectors.groupingBy(BudgetOutcome::getState, TreeMap::new, Collectors.toList()))
-                .forEach((state, sites) -> screen.line(Screen.words(state) + " at " + Screen.count(sites.size())
-                        + " sites: " + SiteSet.of(sites.stream().mapToInt(BudgetOutcome::getSite))));
+                .collect(Collectors.groupingBy(
+                        site -> site.getNothingToWithdraw() ? "nothing to withdraw" : Screen.words(site.getState()),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .forEach((state, sites) -> screen.line(state + " at " + Screen.count(sites.size())
+                        + " sites: " + SiteSet.of(sites.stream().mapToInt(BudgetOutcome::getSite))
+                        + (sites.get(0).getError().isEmpty()
+                                ? ""
+                                : " (site " + sites.get(0).getSite() + ": "
+                                        + sites.get(0).getError() + ")")));
     }
 
-    private static String outcome(BudgetOutcome site) {
+    private static String outcome(String source, BudgetOutcome site) {
         String figures = "budget " + Screen.mbps(site.getBudgetKbps()) + " Mbit/s, "
                 + Screen.mbps(site.getCommittedKbps()) + " committed";
+        if (site.getNothingToWithdraw()) {
+            return "nothing to withdraw: source '" + source + "' has no declaration or reading there; " + figures;
+        }
         return switch (site.getState()) {
             case IN_FORCE -> "in force; " + figures;
             case PENDING -> "pending until the site is back in touch; " + figures;

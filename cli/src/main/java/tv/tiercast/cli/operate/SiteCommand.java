@@ -44,7 +44,9 @@ public final class SiteCommand extends ClientCommand {
         screen.line(Screen.site(summary.getSite(), summary.getName())
                         + (summary.getRegion().isEmpty() ? "" : " in " + summary.getRegion()) + ": "
                         + Screen.words(summary.getCondition())
-                        + (summary.getStale() ? " (STALE: its shard has no quorum)" : ""))
+                        + (summary.getStale()
+                                ? " (STALE: its shard has no quorum, and these figures may be far out of date)"
+                                : ""))
                 .line("Budget     " + Screen.mbps(summary.getBudgetKbps()) + " Mbit/s (normally "
                         + Screen.mbps(summary.getNormalKbps()) + ")");
         printDeclarations(site.getBudget(), screen);
@@ -68,10 +70,13 @@ public final class SiteCommand extends ClientCommand {
     private static void printDeclarations(Budget budget, Screen screen) {
         for (Declaration declared : budget.getDeclarationsList()) {
             if (!declared.getWithdrawn()) {
+                boolean overdue =
+                        declared.getOverdueWallMs() != 0 && declared.getOverdueWallMs() < System.currentTimeMillis();
                 screen.line("           " + Screen.mbps(declared.getKbps()) + " from " + declared.getSource()
                         + (declared.getExpiresWallMs() == 0
                                 ? ""
-                                : ", until " + Screen.time(declared.getExpiresWallMs())));
+                                : ", until " + Screen.time(declared.getExpiresWallMs()))
+                        + (overdue ? ", OVERDUE since " + Screen.time(declared.getOverdueWallMs()) : ""));
             }
         }
         if (budget.hasLinkKbps()) {

@@ -1,5 +1,6 @@
 package tv.tiercast.cli.operate;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,11 +26,19 @@ public final class WhatIfCommand extends ClientCommand {
     @Option(names = "--every-site", description = EVERY_SITE)
     private boolean everySite;
 
+    @Option(
+            names = "--source",
+            paramLabel = "NAME",
+            description =
+                    "Preview this source's declaration, or without MBPS its withdrawal, beside all else that binds the sites.")
+    private @Nullable String source;
+
     @Override
     int run(OperatorClient client) {
         WhatIfRequest request = WhatIfRequest.newBuilder()
                 .addBudgets(figure.entry())
                 .setEverySite(everySite)
+                .setSource(source == null ? "" : source)
                 .build();
         return show(client.call(Endpoints.WHAT_IF, request), ImpactReport::print);
     }

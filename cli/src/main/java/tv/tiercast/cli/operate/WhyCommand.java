@@ -65,7 +65,9 @@ public final class WhyCommand extends ClientCommand {
                             viewer.getEventsList(),
                             event -> List.of(
                                     Screen.time(event.getRecord().getWallMs()),
-                                    event.getRecord().getVersion(),
+                                    event.getRecord().getVersion() == 0
+                                            ? ""
+                                            : event.getRecord().getVersion(),
                                     event.getExplanation()));
         }
     }

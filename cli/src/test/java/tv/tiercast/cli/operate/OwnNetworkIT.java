@@ -110,6 +110,10 @@ class OwnNetworkIT {
                 .isLessThanOrEqualTo(4000)
                 .isEqualTo(foreseen.at("/by_site/0/committed_kbps").asInt());
         tiercast.run("why", 25).says("below its goal, for lack of budget");
+        tiercast.run("status").says("(?s)Version .*: the forwarder of sites 0-3.*site_short: 2 sites are short");
+        tiercast.start("budget", "--region", "south", "--withdraw", "--source", "nobody")
+                .ends(1)
+                .says("nothing to withdraw");
 
         tiercast.run("budget", "--region", "south", "--withdraw").says("site 3: in force; budget 100.0 Mbit/s");
         cluster.awaitStatus(status -> status.getTotals().getLowered() == 0);

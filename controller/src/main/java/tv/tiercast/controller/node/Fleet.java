@@ -28,6 +28,7 @@ public final class Fleet {
     private final Settings settings;
     private final Lineup lineup;
     private final Int2LongOpenHashMap baseKbps;
+    private final Int2LongOpenHashMap uplinkKbps;
     private final Map<Integer, List<Declaration>> restored;
 
     /** Reuses whatever has not changed since {@code previous}. */
@@ -45,11 +46,14 @@ public final class Fleet {
         if (previous != null && previous.lineup.version() == config.getVersion()) {
             this.lineup = previous.lineup;
             this.baseKbps = previous.baseKbps;
+            this.uplinkKbps = previous.uplinkKbps;
         } else {
             this.lineup = Lineup.of(config);
             this.baseKbps = new Int2LongOpenHashMap(config.getSitesCount());
+            this.uplinkKbps = new Int2LongOpenHashMap(config.getSitesCount());
             for (SiteConfig site : config.getSitesList()) {
                 baseKbps.put(site.getId(), Budgets.baseKbps(site));
+                uplinkKbps.put(site.getId(), site.getUplinkKbps());
             }
         }
     }
@@ -59,6 +63,7 @@ public final class Fleet {
         this.settings = whole.settings;
         this.lineup = whole.lineup;
         this.restored = whole.restored;
+        this.uplinkKbps = whole.uplinkKbps;
         this.baseKbps = new Int2LongOpenHashMap(new int[] {site}, new long[] {whole.baseKbps(site)});
     }
 
@@ -101,6 +106,10 @@ public final class Fleet {
     /** Nothing for a site that has been taken out of the configuration. */
     public long baseKbps(int site) {
         return baseKbps.get(site);
+    }
+
+    public long uplinkKbps(int site) {
+        return uplinkKbps.get(site);
     }
 
     public List<Declaration> restoredDeclarations(int site) {

@@ -1,8 +1,10 @@
 package tv.tiercast.controller.operator;
 
+import java.util.Collection;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a {@link QueryHandler} may read of one site. */
@@ -22,6 +24,9 @@ public interface SiteView {
 
     /** What its agent and its forwarder last said of themselves; empty while it is cut off. */
     List<NodeVitals> vitals();
+
+    /** The newest of the operators' declarations that took effect, oldest first. */
+    Collection<Declaration> declared();
 
     /** The last few minutes, oldest first. */
     List<LoadSample> series();

@@ -1,13 +1,18 @@
 package tv.tiercast.controller.query;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -15,21 +20,23 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**
  * Answers the queries of query.proto. It runs on a shard's loop, where budget cuts wait for it, so it
- * only copies, and it takes one site, or one page of sites, at a time.
+ * only copies and counts, and it takes one site, or one page of sites, at a time.
  */
 public final class Queries implements QueryHandler {
     private static final int SITES_PER_PAGE = 128;
     private static final int STORIES_PER_PAGE = 64;
+    private static final int JUDGED_VIEWERS_PER_PAGE = 10_000;
+    private static final int DECLARATIONS_PER_PAGE = 4096;
 
     @Override
     public byte[] answer(ShardView shard, byte[] bytes) {
         Query query = parse(bytes);
         Reply.Builder reply = Reply.newBuilder();
         switch (query.getKindCase()) {
-            case OVERVIEW ->
-                page(shard, query.getOverview(), SITES_PER_PAGE, reply, site -> reply.addStates(state(site)));
-            case STATE -> one(shard, query.getState(), site -> reply.addStates(state(site)));
-            case COPY -> one(shard, query.getCopy(), site -> reply.setCopy(copy(site, query.getWithSeries())));
+            case OVERVIEW -> overview(shard, query.getOverview(), reply);
+            case STATE -> one(shard, query.getState(), site -> reply.addStates(state(shard, site)));
+            case COPY -> one(shard, query.getCopy(), site -> reply.setCopy(copy(shard, site, query.getWithSeries())));
+            case DECLARED -> declared(shard, query.getDeclared(), reply);
             case VIEWER -> find(shard, query.getViewer(), reply);
             case DECLARATIONS ->
                 page(shard, query.getDeclarations(), SITES_PER_PAGE, reply, site -> declarations(site, reply));
@@ -54,21 +61,54 @@ public final class Queries implements QueryHandler {
     }
 
     private static void page(ShardView shard, Page page, int size, Reply.Builder reply, Consumer<SiteView> visit) {
+        page(shard, page, size, site -> 1, reply, visit);
+    }
+
+    /** Visits sites until their weights add up to {@code size}. */
+    private static void page(
+            ShardView shard,
+            Page page,
+            int size,
+            ToIntFunction<SiteView> weight,
+            Reply.Builder reply,
+            Consumer<SiteView> visit) {
         int visited = 0;
         for (SiteView site : shard.sites()) {
             if (site.ledger().site() < page.getFromSite()) {
                 continue;
             }
-            if (visited++ == size) {
+            if (visited >= size) {
                 reply.setNextSite(site.ledger().site());
                 return;
             }
+            visited += weight.applyAsInt(site);
             visit.accept(site);
         }
     }
 
+    private static void overview(ShardView shard, Page page, Reply.Builder reply) {
+        ToIntFunction<SiteView> weight = site -> JUDGED_VIEWERS_PER_PAGE / SITES_PER_PAGE
+                + (mayBeShort(shard, site) ? site.ledger().size() : 0);
+        page(shard, page, JUDGED_VIEWERS_PER_PAGE, weight, reply, site -> reply.addStates(state(shard, site)));
+    }
+
+    private static void declared(ShardView shard, Page page, Reply.Builder reply) {
+        Map<Long, DeclaredAt.Builder> byCall = new LinkedHashMap<>();
+        page(shard, page, DECLARATIONS_PER_PAGE, site -> 1 + site.declared().size(), reply, site -> {
+            for (Declaration declaration : site.declared()) {
+                DeclaredAt.Builder call = byCall.computeIfAbsent(
+                        declaration.getCall(),
+                        unused -> DeclaredAt.newBuilder().setFirst(declaration).setLeastKbps(declaration.getKbps()));
+                call.setLeastKbps(Math.min(call.getLeastKbps(), declaration.getKbps()))
+                        .setMostKbps(Math.max(call.getMostKbps(), declaration.getKbps()))
+                        .addSites(site.ledger().site());
+            }
+        });
+        byCall.values().forEach(reply::addDeclared);
+    }
+
     private static void find(ShardView shard, FindViewer find, Reply.Builder reply) {
-        Consumer<SiteView> trace = site -> trace(site, find.getViewer(), reply);
+        Consumer<SiteView> trace = site -> trace(shard, site, find.getViewer(), reply);
         switch (find.getAmongCase()) {
             case MEMBERS ->
                 page(shard, find.getMembers(), SITES_PER_PAGE, reply, site -> {
@@ -81,7 +121,7 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private static void trace(SiteView site, long viewer, Reply.Builder reply) {
+    private static void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
         Ledger ledger = site.ledger();
         int slot = ledger.slotOf(viewer);
         List<ViewerEvent> events = site.story(viewer);
@@ -89,7 +129,7 @@ public final class Queries implements QueryHandler {
             return;
         }
         ViewerTrace.Builder trace =
-                reply.addViewersBuilder().setSite(state(site)).addAllEvents(events);
+                reply.addViewersBuilder().setSite(state(shard, site)).addAllEvents(events);
         if (slot != Ledger.NONE) {
             trace.setNumber(ledger.number(slot))
                     .setLink(isFresh(site) ? site.measurements().link(viewer) : LinkState.NONE)
@@ -111,10 +151,10 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private static SiteCopy copy(SiteView site, boolean withSeries) {
+    private static SiteCopy copy(ShardView shard, SiteView site, boolean withSeries) {
         SiteSnapshot ledger = site.ledger().snapshot();
         SiteCopy.Builder copy = SiteCopy.newBuilder()
-                .setState(state(site))
+                .setState(state(shard, site))
                 .setLedger(ledger)
                 .addAllSeries(withSeries ? site.series() : List.of());
         boolean fresh = isFresh(site);
@@ -128,15 +168,28 @@ public final class Queries implements QueryHandler {
         return site.measurements().isFresh(site.ledger().owner().getClockId(), site.siteNowMs());
     }
 
-    private static SiteState state(SiteView site) {
+    private static boolean mayBeShort(ShardView shard, SiteView site) {
+        return Shortage.isPossible(
+                site.ledger(),
+                shard.lineup().cache(HighestTier.class, HighestTier::of).kbps());
+    }
+
+    private static SiteState state(ShardView shard, SiteView site) {
         Ledger ledger = site.ledger();
         SiteView.Contact contact = site.contact();
-        return SiteState.newBuilder()
-                .setSite(ledger.site())
+        Shortage shortage =
+                mayBeShort(shard, site) ? Shortage.of(shard.lineup(), ledger, site.measurements()) : Shortage.NONE;
+        SiteState.Builder state = SiteState.newBuilder();
+        ledger.budget().getDeclarationsList().stream()
+                .filter(reading -> !reading.getWithdrawn() && reading.getOverdueWallMs() != 0)
+                .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
+                .ifPresent(state::setReadingDueFirst);
+        return state.setSite(ledger.site())
                 .setVersion(ledger.version())
                 .setViewers(ledger.size())
                 .setParked(ledger.parked())
-                .setLowered(ledger.lowered())
+                .setLowered(shortage.lowered())
+                .setRecovering(shortage.lowered() > 0 && !shortage.binding())
                 .setGroups(ledger.groups().carried())
                 .setBudgetKbps(ledger.budgetKbps())
                 .setCommittedKbps(ledger.loadKbps())
@@ -149,5 +202,14 @@ public final class Queries implements QueryHandler {
                 .setInstalledVersion(contact.installedVersion())
                 .addAllVitals(site.vitals())
                 .build();
+    }
+
+    private record HighestTier(int kbps) {
+        static HighestTier of(Lineup lineup) {
+            return new HighestTier(lineup.ladders().stream()
+                    .mapToInt(ladder -> ladder.kbps(ladder.size() - 1))
+                    .max()
+                    .orElse(0));
+        }
     }
 }

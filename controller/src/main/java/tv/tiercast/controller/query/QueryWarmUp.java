@@ -11,6 +11,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -35,7 +36,8 @@ public final class QueryWarmUp {
                 Query.newBuilder().setOverview(page),
                 Query.newBuilder().setCopy(0).setWithSeries(true),
                 Query.newBuilder().setViewer(find.setMembers(page)),
-                Query.newBuilder().setDeclarations(page));
+                Query.newBuilder().setDeclarations(page),
+                Query.newBuilder().setDeclared(page));
         Queries handler = new Queries();
         for (int round = 0; round < ROUNDS; round++) {
             queries.forEach(query -> handler.answer(shard, query.build().toByteArray()));
@@ -92,6 +94,11 @@ public final class QueryWarmUp {
         @Override
         public List<ViewerEvent> story(long viewer) {
             return List.of(ViewerEvent.newBuilder().setVersion(1).build());
+        }
+
+        @Override
+        public List<Declaration> declared() {
+            return ledger.budget().getDeclarationsList();
         }
 
         @Override

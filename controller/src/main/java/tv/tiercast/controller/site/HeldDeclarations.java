@@ -60,13 +60,9 @@ final class HeldDeclarations {
     Budget addTo(Budget budget) {
         Budget next = budget;
         for (int i = 0; i < held.size(); i++) {
-            next = declareIfRoom(next, held.get(i).declaration);
+            next = Budgets.take(next, held.get(i).declaration);
         }
         return next;
-    }
-
-    static Budget declareIfRoom(Budget budget, Declaration declaration) {
-        return Budgets.hasRoomFor(budget, declaration.getSource()) ? Budgets.declare(budget, declaration) : budget;
     }
 
     /** Answers those whose outcome is now known, and forgets those that nobody waits for any more. */
@@ -100,7 +96,7 @@ final class HeldDeclarations {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (committed == null || committed.getSequence() < one.declaration.getSequence()) {
-            return host.isLeading() && !Budgets.hasRoomFor(budget, one.declaration.getSource())
+            return host.isLeading() && Budgets.take(budget, one.declaration).equals(budget)
                     ? outcome(State.ERROR)
                             .setError("the site already has " + Budgets.MAX_SOURCES + " live declarations")
                     : null;
@@ -113,13 +109,15 @@ final class HeldDeclarations {
             one.committedAtMs = host.nowMs();
         }
         if (contact.installedVersion() >= one.version) {
-            return outcome(State.IN_FORCE);
+            return outcome(State.IN_FORCE).setNothingToWithdraw(committed.getFoundNothing());
         }
         // Only the leader gives up, since a follower may be the one that is cut off from the site.
         boolean hopeless = !contact.isConnected(host.nowMs())
                 || contact.forwarderDown()
                 || host.nowMs() - one.committedAtMs >= CONFIRM_MS;
-        return host.isLeading() && hopeless ? outcome(State.PENDING) : null;
+        return host.isLeading() && hopeless
+                ? outcome(State.PENDING).setNothingToWithdraw(committed.getFoundNothing())
+                : null;
     }
 
     /** A call that was hedged to two controllers has its expiry worked out twice, so that is not compared. */

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
@@ -165,6 +167,11 @@ public final class Site implements SiteView {
     @Override
     public List<ViewerEvent> story(long viewer) {
         return reports.story(viewer, log.story(viewer));
+    }
+
+    @Override
+    public Collection<Declaration> declared() {
+        return log.declared.all();
     }
 
     @Override

@@ -198,7 +198,10 @@ public final class SiteLead {
         if (capacity != null) {
             budget = Budgets.withLink(budget, capacity);
         }
-        return Budgets.expire(site.declarations.addTo(budget), wallMs);
+        budget = Budgets.expire(site.declarations.addTo(budget), wallMs);
+        // Settings that trail the ledger's may name the wrong uplink, but a new declaration must not go without one.
+        boolean mayCap = fleet.lineup().version() >= ledger.configVersion() || !budget.equals(ledger.budget());
+        return mayCap ? Budgets.withUplink(budget, fleet.uplinkKbps(site.id())) : budget;
     }
 
     /** Takes the site's ledger in place of ours, keeping the declarations that it has not heard of. */
@@ -207,6 +210,7 @@ public final class SiteLead {
         Ledger adopted = Ledger.fromSnapshot(snapshot);
         List<Declaration> ours = wantedBudget(fleet, 0).getDeclarationsList();
         Budget budget = Budgets.withBase(declareAll(adopted.budget(), ours), fleet.baseKbps(site.id()));
+        budget = Budgets.withUplink(budget, fleet.uplinkKbps(site.id()));
         planner = new SitePlanner();
         SiteRecord.Builder record = planner.plan(adopted, fleet.lineup(), unmeasured, Work.of(budget), 0);
         if (record == null) {
@@ -224,7 +228,7 @@ public final class SiteLead {
     private static Budget declareAll(Budget budget, List<Declaration> declarations) {
         Budget next = budget;
         for (Declaration declaration : declarations) {
-            next = HeldDeclarations.declareIfRoom(next, declaration);
+            next = Budgets.hasRoomFor(next, declaration.getSource()) ? Budgets.declare(next, declaration) : next;
         }
         return next;
     }

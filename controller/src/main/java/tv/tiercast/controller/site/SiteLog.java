@@ -9,6 +9,7 @@ import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** The replicated part of a site: its ledger, and what follows from the records applied to it. */
@@ -17,6 +18,7 @@ public final class SiteLog {
 
     private final RecordTail tail = new RecordTail();
     private final ViewerHistory history = new ViewerHistory();
+    final DeclarationHistory declared = new DeclarationHistory();
     private final LongArrayList formerClockIds = new LongArrayList();
     private Ledger ledger;
     private long logIndex;
@@ -35,6 +37,7 @@ public final class SiteLog {
         formerClockIds.addAll(image.getFormerClockIdsList());
         image.getTailList().forEach(tail::add);
         history.load(image);
+        image.getDeclaredList().forEach(declared::keep);
     }
 
     /** Returns false if a snapshot already held the step. Throws what {@link Ledger#apply} throws. */
@@ -47,6 +50,7 @@ public final class SiteLog {
         SiteRecord record = decoded.record();
         Ledger target = step.hasAdopted() ? Ledger.fromSnapshot(step.getAdopted()) : ledger;
         long clockIdBefore = target.owner().getClockId();
+        Budget budgetBefore = ledger.budget();
         target.apply(record);
         ledger = target;
         if (step.hasAdopted()) {
@@ -57,6 +61,7 @@ public final class SiteLog {
         }
         if (record.hasBudget() || step.hasAdopted()) {
             budgetVersion = record.getVersion();
+            declared.add(budgetBefore, ledger.budget());
         }
         mendId = Math.max(mendId, record.getMendId());
         tail.add(step.getRecord());
@@ -75,6 +80,7 @@ public final class SiteLog {
                 .setLedger(ledger.snapshot())
                 .setBudgetVersion(budgetVersion)
                 .setMendId(mendId)
+                .addAllDeclared(declared.all())
                 .addAllFormerClockIds(formerClockIds)
                 .addAllTail(tail.toSave());
         history.save(image);

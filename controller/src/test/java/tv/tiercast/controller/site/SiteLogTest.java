@@ -11,6 +11,7 @@ import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -81,6 +82,32 @@ class SiteLogTest {
                         .setKbps(400)
                         .setFreeKbps(30)
                         .build());
+    }
+
+    @Test
+    void declarationsOutliveASnapshotAndOnlyOldOnesAreThinnedOut() {
+        SiteLog log = new SiteLog(0);
+        for (int version = 1; version <= 100; version++) {
+            log.apply(version, declared(version, version));
+        }
+        SiteLog restored = new SiteLog(Formats.image(log.encode()));
+        assertThat(restored.declared.all()).hasSize(100);
+        restored.apply(101, declared(101, 3_600_000));
+        assertThat(restored.declared.all())
+                .extracting(Declaration::getCall)
+                .hasSize(16)
+                .endsWith(100L, 101L);
+    }
+
+    private static Step declared(long version, long wallMs) {
+        Declaration.Builder declaration = Declaration.newBuilder()
+                .setSource("noc")
+                .setSequence(version)
+                .setCall(version)
+                .setMadeWallMs(wallMs);
+        return step(SiteRecord.newBuilder()
+                .setVersion(version)
+                .setBudget(Budgets.declare(Budgets.of(1), declaration.build())));
     }
 
     @Test

@@ -11,6 +11,10 @@ public final class Budgets {
     /** Sources remembered per site, withdrawn ones included. */
     public static final int MAX_SOURCES = 64;
 
+    // An operator's sources cannot contain a space, which keeps these apart from them.
+    private static final String READING_PREFIX = "reading ";
+    private static final String UPLINK = "the uplink";
+
     private Budgets() {}
 
     public static Budget of(long baseKbps) {
@@ -37,6 +41,11 @@ public final class Budgets {
             }
         }
         return Math.min(linkKbps, declaredKbps == Long.MAX_VALUE ? budget.getBaseKbps() : declaredKbps);
+    }
+
+    /** The name under which a source's link reading is kept, beside its declaration. */
+    public static String readingOf(String source) {
+        return READING_PREFIX + source;
     }
 
     /** The newest declaration of a source, withdrawn or not. */
@@ -76,6 +85,32 @@ public final class Budgets {
         return next.addDeclarations(declaration).build();
     }
 
+    /**
+     * Takes a new declaration as {@link #declare} does, if there is room for it. A withdrawal also ends the source's
+     * link reading, and notes if there was nothing to end. The reading keeps its sequence, so the next one counts.
+     */
+    public static Budget take(Budget budget, Declaration declaration) {
+        Declaration before = find(budget, declaration.getSource());
+        if (before != null && before.getSequence() >= declaration.getSequence()) {
+            return budget;
+        }
+        Budget next = budget;
+        Declaration taken = declaration;
+        if (declaration.getWithdrawn()) {
+            int reading = indexOf(budget, readingOf(declaration.getSource()));
+            if (reading >= 0 && !budget.getDeclarations(reading).getWithdrawn()) {
+                next = budget.toBuilder()
+                        .setDeclarations(
+                                reading,
+                                budget.getDeclarations(reading).toBuilder().setWithdrawn(true))
+                        .build();
+            } else if (before == null || before.getWithdrawn()) {
+                taken = declaration.toBuilder().setFoundNothing(true).build();
+            }
+        }
+        return hasRoomFor(next, taken.getSource()) ? declare(next, taken) : budget;
+    }
+
     public static Budget withdraw(Budget budget, String source, long sequence) {
         return declare(
                 budget,
@@ -113,6 +148,30 @@ public final class Budgets {
         return budget.getBaseKbps() == baseKbps
                 ? budget
                 : budget.toBuilder().setBaseKbps(baseKbps).build();
+    }
+
+    /**
+     * Keeps declarations from lifting a site past its uplink. While one would, the uplink is listed as a link reading,
+     * so that every release works out the same figure from the same record.
+     */
+    public static Budget withUplink(Budget budget, long uplinkKbps) {
+        boolean needed = false;
+        for (Declaration declaration : budget.getDeclarationsList()) {
+            needed |=
+                    !declaration.getWithdrawn() && !declaration.getLinkReading() && declaration.getKbps() > uplinkKbps;
+        }
+        int index = indexOf(budget, UPLINK);
+        if (index < 0 ? !needed : needed && budget.getDeclarations(index).getKbps() == uplinkKbps) {
+            return budget;
+        }
+        Budget.Builder next = budget.toBuilder();
+        if (index >= 0) {
+            next.removeDeclarations(index);
+        }
+        if (needed) {
+            next.addDeclarationsBuilder().setSource(UPLINK).setLinkReading(true).setKbps(uplinkKbps);
+        }
+        return next.build();
     }
 
     /** Sets or clears the link monitor's reading. */

@@ -58,6 +58,36 @@ class BudgetsTest {
         assertThat(Budgets.find(next, "s3")).isNull();
     }
 
+    @Test
+    void noDeclarationLiftsASitePastItsUplinkYetOldRecordsMeanWhatTheyDid() {
+        Budget asStoredBefore =
+                Budgets.declare(base, declaration("a", 1, 250_000).build());
+        assertThat(Budgets.effectiveKbps(asStoredBefore)).isEqualTo(250_000);
+
+        Budget capped = Budgets.withUplink(asStoredBefore, 1200);
+        assertThat(Budgets.effectiveKbps(capped)).isEqualTo(1200);
+        assertThat(Budgets.withUplink(capped, 1200)).isSameAs(capped);
+        assertThat(Budgets.effectiveKbps(Budgets.withUplink(capped, 5000))).isEqualTo(5000);
+        assertThat(Budgets.withUplink(capped, 300_000)).isEqualTo(asStoredBefore);
+        assertThat(Budgets.withUplink(base, 1200)).isSameAs(base);
+    }
+
+    @Test
+    void aWithdrawalEndsTheSourcesReadingButNeverALaterOne() {
+        Declaration.Builder reading =
+                declaration(Budgets.readingOf("snmp"), 1, 300).setLinkReading(true);
+        Declaration withdrawal = declaration("snmp", 900, 0).setWithdrawn(true).build();
+        Budget withdrawn = Budgets.take(Budgets.take(base, reading.build()), withdrawal);
+        assertThat(Budgets.effectiveKbps(withdrawn)).isEqualTo(1000);
+        assertThat(Budgets.find(withdrawn, "snmp")).isEqualTo(withdrawal);
+        assertThat(Budgets.take(withdrawn, reading.build())).isSameAs(withdrawn);
+
+        Budget polledAgain = Budgets.take(withdrawn, reading.setSequence(2).build());
+        assertThat(Budgets.effectiveKbps(Budgets.take(polledAgain, withdrawal))).isEqualTo(300);
+        assertThat(Budgets.take(base, withdrawal).getDeclarations(0).getFoundNothing())
+                .isTrue();
+    }
+
     private static Declaration.Builder declaration(String source, long sequence, long kbps) {
         return Declaration.newBuilder().setSource(source).setSequence(sequence).setKbps(kbps);
     }

@@ -13,6 +13,7 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.lab.audience.BudgetSchedule;
+import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -31,13 +32,15 @@ final class DeclarationPlayer {
     DeclarationPlayer(Scenario scenario, Map<Integer, Long> needKbps, OperatorSeat seat, RunLog log) {
         this.seat = seat;
         this.log = log;
+        Population population = new Population(scenario);
         scenario.allSites().stream().forEach(site -> {
             for (BudgetSchedule.Step step : BudgetSchedule.of(scenario, site, needKbps.getOrDefault(site, 0L))) {
                 if (step.by() == Action.Budget.By.OPERATOR && step.atUs() <= scenario.durationS() * 1e6) {
                     Declaration.Builder declaration = Declaration.newBuilder()
                             .setSource(SOURCE)
                             .setSequence(step.atUs() + 1)
-                            .setKbps(step.kbps().orElse(0))
+                            // The API refuses more than the uplink.
+                            .setKbps(Math.min(step.kbps().orElse(0), population.uplinkKbps(site)))
                             .setWithdrawn(step.kbps().isEmpty());
                     byOffsetUs
                             .computeIfAbsent(step.atUs(), at -> new ArrayList<>())

@@ -40,7 +40,11 @@ record HttpSeat(OperatorClient operator, OperatorClient observer) implements Ope
     private static DeclarationOutcome outcome(BudgetOutcome site) {
         return DeclarationOutcome.newBuilder()
                 .setSite(site.getSite())
-                .setState(DeclarationOutcome.State.valueOf(site.getState().name()))
+                .setState(
+                        site.getState() == BudgetOutcome.State.REFUSED
+                                ? DeclarationOutcome.State.ERROR
+                                : DeclarationOutcome.State.valueOf(
+                                        site.getState().name()))
                 .build();
     }
 

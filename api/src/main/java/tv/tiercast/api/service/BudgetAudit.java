@@ -1,0 +1,60 @@
+package tv.tiercast.api.service;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import tv.tiercast.api.model.AuditEntry;
+import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.query.DeclaredAt;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.runtime.SiteSet;
+
+/** Turns what the shards remember of declarations into one entry of the audit trail for each call. */
+final class BudgetAudit {
+    private BudgetAudit() {}
+
+    /** Oldest first. */
+    static List<AuditEntry> entries(Collection<Shards.Answer> answers) {
+        return answers.stream()
+                .flatMap(answer -> answer.reply().getDeclaredList().stream())
+                .collect(Collectors.groupingBy(part -> part.getFirst().getCall()))
+                .values()
+                .stream()
+                .map(BudgetAudit::entry)
+                .sorted(Comparator.comparingLong(AuditEntry::getWallMs).thenComparing(AuditEntry::getDetail))
+                .toList();
+    }
+
+    private static AuditEntry entry(List<DeclaredAt> parts) {
+        Declaration first = parts.stream()
+                .map(DeclaredAt::getFirst)
+                .min(Comparator.comparingLong(Declaration::getMadeWallMs))
+                .orElseThrow();
+        SiteSet sites = SiteSet.of(
+                parts.stream().flatMap(part -> part.getSitesList().stream()).mapToInt(site -> site));
+        LongSummaryStatistics kbps = parts.stream()
+                .flatMapToLong(part -> LongStream.of(part.getLeastKbps(), part.getMostKbps()))
+                .summaryStatistics();
+        String figure = first.getWithdrawn()
+                ? "withdrawn"
+                : Units.mbps(kbps.getMin()) + (kbps.getMin() == kbps.getMax() ? "" : " to " + Units.mbps(kbps.getMax()))
+                        + " Mbit/s";
+        String until = first.getExpiresWallMs() == 0
+                ? ""
+                : " until " + Instant.ofEpochMilli(first.getExpiresWallMs()).truncatedTo(ChronoUnit.SECONDS);
+        return AuditLog.entry(
+                        first.getWho(),
+                        "budget",
+                        first.getSource() + " #" + first.getSequence() + ": " + figure + until + " at sites " + sites)
+                .toBuilder()
+                .setWallMs(first.getMadeWallMs())
+                .setCall(first.getCall())
+                .setSites(sites.size())
+                .build();
+    }
+}

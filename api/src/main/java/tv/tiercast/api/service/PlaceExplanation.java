@@ -1,0 +1,95 @@
+package tv.tiercast.api.service;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Locale;
+import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.query.ViewerFit;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+
+/** Why a viewer has the picture that it has, worked out from its tier, its goal, its link and the budget as they are now. */
+record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link) {
+    /** Below "fair", on the scale from 1 to 5. */
+    private static final double POOR_SCORE = 3;
+
+    String words() {
+        ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
+        if (ledger.kbps(slot) == 0 && fit.obstacle() != ViewerFit.Obstacle.NO_TIER) {
+            return parked();
+        }
+        double minScore = lineup.minScore(ledger.rank(slot));
+        String below = "It is below its goal, which needs " + fit.goalKbps() + " kbit/s";
+        String unmeasured =
+                "It has no measurement from the last 5 s, so it stays where it is unless the budget forces it down.";
+        String present = switch (fit.obstacle()) {
+            case NO_TIER ->
+                "It is parked: the configuration no longer has a tier of its channel that its device can play.";
+            case UNMEASURED -> unmeasured;
+            case NONE ->
+                ViewerFit.reaches(fit.score(), minScore)
+                        ? "It is at its goal. A higher tier would only cost more uplink."
+                        : "Its picture is " + (fit.score() < POOR_SCORE ? "poor" : "below the minimum") + " ("
+                                + score(fit.score()) + " against " + score(minScore) + "), " + limit(fit, minScore)
+                                + " More budget would not help.";
+            case BUDGET -> below + ", for lack of budget. " + budget() + ".";
+            case GROUP_LIMIT ->
+                below + ": its channel already has the " + lineup.maxGroups() + " groups that max_groups allows.";
+            case DELAY ->
+                LinkState.isFresh(link)
+                        ? below + ", and waits to be moved: moves up are held back until room has lasted."
+                        : unmeasured;
+        };
+        boolean alsoLimited = fit.goalKbps() > 0 && LinkState.isFresh(link) && !ViewerFit.reaches(fit.goal(), minScore);
+        return alsoLimited ? present + " Its goal is only " + score(fit.goal()) + ", " + limit(fit, minScore) : present;
+    }
+
+    private String parked() {
+        Ladder ladder = ladder();
+        int lowestKbps = ladder.kbps(Integer.numberOfTrailingZeros(ladder.playable(device())));
+        return lowestKbps <= ledger.budgetKbps() - ledger.loadKbps()
+                ? "It is parked, and waits its turn: there is room for its lowest tier again, and viewers resume by themselves, in priority order."
+                : "It is parked: the budget cannot carry even the lowest tier of every watched channel. " + budget()
+                        + ". It resumes by itself, in priority order, when there is room.";
+    }
+
+    /** Why its goal is below the minimum score. Of its line's speed, its loss and the ladder, it names what costs most. */
+    private String limit(ViewerFit fit, double minScore) {
+        Ladder ladder = ladder();
+        int options = ladder.options(device(), LinkState.ceilingKbps(link));
+        double ifFaster = ladder.goal(device(), ladder.playable(device()), ViewerFit.loss(link), minScore);
+        double ifClean = ladder.goal(device(), options, 0, minScore);
+        if (ViewerFit.reaches(fit.goal(), Math.max(ifFaster, ifClean))) {
+            return "because its channel has no better tier for its device.";
+        }
+        if (ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY)) {
+            return "because its own line loses packets.";
+        }
+        if (LinkState.has(link, LinkState.HELD_DOWN)) {
+            return "because its own line has been failing, so a hold-down keeps it off higher tiers for now.";
+        }
+        if (LinkState.has(link, LinkState.TRIAL)) {
+            return "because it cannot measure its line's spare capacity, and so tries one tier at a time.";
+        }
+        return "because its own line is too slow: it carries no tier above " + LinkState.ceilingKbps(link) + " kbit/s.";
+    }
+
+    private String budget() {
+        return "The site has committed " + Units.mbps(ledger.loadKbps()) + " of its " + Units.mbps(ledger.budgetKbps())
+                + " Mbit/s";
+    }
+
+    private Ladder ladder() {
+        return requireNonNull(lineup.ladder(ledger.channel(slot)));
+    }
+
+    private int device() {
+        return lineup.device(ledger.device(slot));
+    }
+
+    private static String score(double score) {
+        return String.format(Locale.ROOT, "%.2f", score);
+    }
+}

@@ -1,0 +1,63 @@
+package tv.tiercast.api.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.api.model.Alarm;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.model.Status;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+class AlarmsTest {
+    @Test
+    void anyNodesDiskAndAShortSiteRaiseAlarms() {
+        Status.Builder status = Status.newBuilder();
+        status.addControllersBuilder().setId(0).setReachable(true);
+        status.addControllersBuilder().setId(1).setReachable(true);
+        status.addControllersBuilder().setId(2);
+        Fleet.View view = new Fleet.View(
+                List.of(SiteSummary.newBuilder()
+                        .setSite(4)
+                        .setCondition(SiteSummary.Condition.SHORT)
+                        .build()),
+                Map.of(),
+                List.of(site(4, 9000), site(5, 0), site(6, 0)),
+                0);
+        List<Alarm> alarms = Alarms.of(
+                status.build(), view, Map.of(0, disk(9000).build(), 1, disk(500).build(), 2, disk(0).build()));
+        assertThat(alarms)
+                .extracting(
+                        alarm -> (alarm.getCritical() ? "! " : "") + alarm.getDetail() + " [" + alarm.getSites() + "]")
+                .containsExactly(
+                        "! controller 2, when last heard: its disk is full, with 0 MiB free []",
+                        "! the forwarder of site 5: its disk is full, with 0 MiB free; likewise at 1 more [5,6]",
+                        "1 site is short of budget, with viewers below their goal [4]",
+                        "controller 1: its disk is nearly full, with 500 MiB free []");
+    }
+
+    @Test
+    void aStoppedShardNamesWhatItWaitsFor() {
+        List<Integer> replicas = List.of(0, 1, 2);
+        assertThat(StoppedShards.waitingFor(replicas, List.of(0), Map.of())).startsWith("1 of controllers 1, 2");
+        assertThat(StoppedShards.waitingFor(
+                        replicas,
+                        List.of(0, 1),
+                        Map.of(1, NodeVitals.newBuilder().addAwaited(2).build())))
+                .startsWith("controller 2, which controller 1 must hear from");
+        assertThat(StoppedShards.waitingFor(replicas, replicas, Map.of())).startsWith("an election");
+    }
+
+    private static SiteState site(int number, long freeMib) {
+        return SiteState.newBuilder()
+                .setSite(number)
+                .addVitals(disk(freeMib).setRole("forwarder"))
+                .build();
+    }
+
+    private static NodeVitals.Builder disk(long freeMib) {
+        return NodeVitals.newBuilder().setDiskFreeBytes(freeMib << 20);
+    }
+}

@@ -1,0 +1,39 @@
+# promtool test rules cli/src/test/alerts-test.yaml
+rule_files: [../dist/monitoring/alerts.yaml]
+tests:
+  - name: a site's alert outlives the scrape of its leader, and then of every controller
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tiercast",instance="c0"}', values: 1 1 0x8}
+      - {series: 'tiercast_region_sites{instance="c0",region="north",condition="cut_off"}', values: 2 2 stale}
+      - {series: 'tiercast_region_sites{instance="c1",region="north",condition="cut_off"}', values: 2x4 stale}
+      - {series: 'tiercast_shards_unserved{instance="c1"}', values: 0x4 stale}
+      - {series: 'tiercast_alarm{instance="c1",alarm="disk",severity="critical"}', values: 1x4 stale}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: TiercastSiteCutOff
+        exp_alerts: &cut_off
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: 2 sites are cut off from the controllers, runbook: "docs/on-call.md#site_cut_off"}
+      - {eval_time: 8m, alertname: TiercastSiteCutOff, exp_alerts: *cut_off}
+      - eval_time: 8m
+        alertname: TiercastAlarm
+        exp_alerts:
+          - exp_labels: {severity: critical, alarm: disk}
+            exp_annotations: {summary: "tiercast status shows the alarm disk", runbook: "docs/on-call.md#disk"}
+      - eval_time: 4m
+        alertname: TiercastScrapeFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tiercast, instance: c0}
+            exp_annotations: {summary: Prometheus cannot scrape c0, runbook: "docs/on-call.md#scrape"}
+
+  - name: a controller that is no longer scraped does not keep an alert firing
+    interval: 1m
+    input_series:
+      - {series: 'tiercast_region_sites{instance="c0",region="north",condition="cut_off"}', values: 2 2 stale}
+      - {series: 'tiercast_region_sites{instance="c1",region="north",condition="cut_off"}', values: 2 2 2 0x4}
+      - {series: 'tiercast_shards_unserved{instance="c1"}', values: 0x7}
+      - {series: 'tiercast_alarm{instance="c0",alarm="disk",severity="critical"}', values: 1 1 stale}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TiercastSiteCutOff, exp_alerts: []}
+      - {eval_time: 4m, alertname: TiercastAlarm, exp_alerts: []}

@@ -1,0 +1,41 @@
+package tv.tiercast.controller.query;
+
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.Measurements;
+
+/**
+ * How far a site's budget keeps its viewers from their goals.
+ *
+ * @param lowered viewers that have a picture but are below their goal, however they came to be there
+ * @param binding the budget has no room for some of them; otherwise they only wait to be raised
+ */
+record Shortage(int lowered, boolean binding) {
+    static final Shortage NONE = new Shortage(0, false);
+
+    /** Tells in constant time whether it is worth looking at every viewer. */
+    static boolean isPossible(Ledger ledger, int highestTierKbps) {
+        return ledger.lowered() > 0 || ViewerFit.roomKbps(ledger) < highestTierKbps;
+    }
+
+    /** The last links heard of count however old they are: this decides nothing, and a cut-off site stays as it was. */
+    static Shortage of(Lineup lineup, Ledger ledger, Measurements measurements) {
+        int blocked = 0;
+        int delayed = 0;
+        boolean recovering = false;
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            if (ledger.kbps(slot) > 0) {
+                ViewerFit.Obstacle obstacle = ViewerFit.of(lineup, ledger, slot, measurements.link(ledger.viewer(slot)))
+                        .obstacle();
+                if (obstacle == ViewerFit.Obstacle.BUDGET) {
+                    blocked++;
+                } else if (obstacle == ViewerFit.Obstacle.DELAY) {
+                    delayed++;
+                    recovering |= ViewerFit.wasLoweredForBudget(ledger, slot);
+                }
+            }
+        }
+        // At a site with room, a viewer whose link has just improved waits too, but not for budget.
+        return blocked > 0 || recovering ? new Shortage(blocked + delayed, blocked > 0) : NONE;
+    }
+}

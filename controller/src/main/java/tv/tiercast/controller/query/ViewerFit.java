@@ -1,0 +1,96 @@
+package tv.tiercast.controller.query;
+
+import tv.tiercast.core.ledger.Groups;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.quality.Quality;
+import tv.tiercast.protocol.ledger.Reason;
+
+/**
+ * How one viewer fares at present, and what keeps it from its goal.
+ *
+ * @param goalKbps the lowest tier that would put it at its goal; 0 if it is there, or has no tier to play
+ */
+public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKbps) {
+    /** Scores within this of the goal count as reaching it. */
+    private static final double ROUNDING = 1e-6;
+
+    public enum Obstacle {
+        NONE,
+        /** The configuration has no tier of its channel that its device can play. */
+        NO_TIER,
+        /** Nobody knows whether its link could carry more. */
+        UNMEASURED,
+        /** The budget has no room for a group that would put it at its goal. */
+        BUDGET,
+        /** Its channel already has {@code max_groups} groups. */
+        GROUP_LIMIT,
+        /** There is room, and the move is yet to come. */
+        DELAY
+    }
+
+    public static ViewerFit of(Lineup lineup, Ledger ledger, int slot, int link) {
+        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        int device = lineup.device(ledger.device(slot));
+        double minScore = lineup.minScore(ledger.rank(slot));
+        if (ladder == null || device < 0 || ladder.playable(device) == 0) {
+            return new ViewerFit(Quality.WORST, minScore, Obstacle.NO_TIER, 0);
+        }
+        double loss = loss(link);
+        int options = ladder.options(device, LinkState.ceilingKbps(link));
+        boolean showing = (ladder.playable(device) & ladder.bitOf(ledger.kbps(slot))) != 0;
+        double score = showing ? ladder.score(device, ladder.tierOf(ledger.kbps(slot)), loss) : Quality.WORST;
+        double goal = ladder.goal(device, options, loss, minScore);
+        if (showing && reaches(score, goal)) {
+            return new ViewerFit(score, goal, Obstacle.NONE, 0);
+        }
+        int goalKbps = 0;
+        boolean carried = false;
+        for (int tier = ladder.size() - 1; tier >= 0; tier--) {
+            if ((options & 1 << tier) != 0 && reaches(ladder.score(device, tier, loss), goal)) {
+                goalKbps = ladder.kbps(tier);
+                carried |= ledger.groups().find(ladder.number(), goalKbps) != Ledger.NONE;
+            }
+        }
+        Obstacle obstacle;
+        if (!LinkState.isFresh(link) && !wasLoweredForBudget(ledger, slot)) {
+            obstacle = Obstacle.UNMEASURED;
+        } else if (carried) {
+            obstacle = Obstacle.DELAY;
+        } else if (goalKbps > roomKbps(ledger)) {
+            obstacle = Obstacle.BUDGET;
+        } else {
+            boolean atLimit = carriedTiers(ledger.groups(), ladder.number()) >= lineup.maxGroups();
+            obstacle = atLimit ? Obstacle.GROUP_LIMIT : Obstacle.DELAY;
+        }
+        return new ViewerFit(score, goal, obstacle, goalKbps);
+    }
+
+    public static boolean reaches(double score, double goal) {
+        return score >= goal - ROUNDING;
+    }
+
+    /** As a fraction. */
+    public static double loss(int link) {
+        return LinkState.lossPpm(link) / 1e6;
+    }
+
+    /** The free uplink, less the hundredth of the budget that a site may hold back. */
+    public static long roomKbps(Ledger ledger) {
+        return Math.max(0, ledger.budgetKbps() - ledger.budgetKbps() / 100 - ledger.loadKbps());
+    }
+
+    static boolean wasLoweredForBudget(Ledger ledger, int slot) {
+        return ledger.reason(slot) == Reason.BUDGET || ledger.reason(slot) == Reason.PRIORITY;
+    }
+
+    private static int carriedTiers(Groups groups, int channel) {
+        int count = 0;
+        for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
+            count += groups.kbps(group) > 0 ? 1 : 0;
+        }
+        return count;
+    }
+}
