@@ -115,11 +115,6 @@
         <version>0.27</version>
       </dependency>
       <dependency>
-        <groupId>io.lindstrom</groupId>
-        <artifactId>mpd-parser</artifactId>
-        <version>0.9</version>
-      </dependency>
-      <dependency>
         <groupId>org.immutables</groupId>
         <artifactId>value-annotations</artifactId>
         <version>2.12.3</version>

@@ -27,10 +27,6 @@
       <groupId>io.lindstrom</groupId>
       <artifactId>m3u8-parser</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.lindstrom</groupId>
-      <artifactId>mpd-parser</artifactId>
-    </dependency>
     <!-- The playlist parser's classes bear these annotations, and javac warns without them. -->
     <dependency>
       <groupId>org.immutables</groupId>

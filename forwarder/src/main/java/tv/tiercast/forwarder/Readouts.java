@@ -94,14 +94,14 @@ final class Readouts {
         Handoff leaver = topLeavers.get(key);
         if (leaver != null) {
             topRank = leaver.rank();
-            counter.setAddress(leaver.address());
+            counter.setAddress(leaver.address()).setSource(leaver.source());
         }
         Groups groups = fanout.ledger().groups();
         int group = GroupKey.find(fanout.ledger(), key);
         if (group != Ledger.NONE) {
             members += groups.members(group);
             topRank = Math.min(topRank, groups.topRank(group));
-            counter.setAddress(groups.address(group));
+            counter.setAddress(groups.address(group)).setSource(groups.source(group));
         }
         return counter.setMembers(members).setPrecedence(Priorities.ofRank(topRank));
     }

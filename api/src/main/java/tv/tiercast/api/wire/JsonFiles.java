@@ -1,32 +1,27 @@
 package tv.tiercast.api.wire;
 
 import com.google.protobuf.Message;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.TextFile;
 import tv.tiercast.runtime.keys.SecretFiles;
 
 /** JSON files that hold secrets and carry a {@code format} number: profiles, founding lists and backups. */
 public final class JsonFiles {
     public static final int FORMAT = 1;
 
+    private static final int MAX_MIB = 256;
+
     private JsonFiles() {}
 
     public static <B extends Message.Builder> B read(Path file, B into) {
         try {
-            JsonReader.read(file, Files.readString(file), into);
+            JsonReader.read(file, TextFile.read(file, MAX_MIB), into);
         } catch (BadInputException e) {
             // Another format may have other fields, and its number, which comes first, explains more.
             if (formatOf(into) == 0 || formatOf(into) == FORMAT) {
                 throw e;
             }
-        } catch (CharacterCodingException e) {
-            throw new BadInputException(file + ": is not UTF-8 text", e);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
         if (formatOf(into) != FORMAT) {
             throw new BadInputException(

@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.BadInputException;
 
@@ -46,6 +47,7 @@ final class Scalars {
     }
 
     private static double finite(String text) {
+        require(text.length() <= Written.MAX_NUMBER_CHARS);
         double value = Double.parseDouble(text);
         require(Double.isFinite(value));
         return value;

@@ -9,6 +9,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tv.tiercast.cli.Warnings;
 import tv.tiercast.config.table.CatalogTable;
 import tv.tiercast.config.table.ViewerTable;
 import tv.tiercast.core.lineup.BuiltIn;
@@ -64,7 +65,9 @@ public final class PlanCommand implements Runnable {
         long budgetKbps = (long) (Ranges.check("--budget-mbps", budgetMbps, 0, 1e7) * 1000 + 1e-6);
         Lineup lineup = lineup();
         PlanReport report = new PlanReport(
-                lineup, ViewerTable.read(viewers, lineup, Ranges.check("--headroom", headroom, 1, 10)), budgetKbps);
+                lineup,
+                ViewerTable.read(viewers, lineup, Ranges.check("--headroom", headroom, 1, 10), new Warnings(spec)),
+                budgetKbps);
         spec.commandLine().getOut().println(json ? report.toJson() : report.toText());
     }
 
@@ -75,7 +78,7 @@ public final class PlanCommand implements Runnable {
             List<String> devices =
                     network.getDevicesList().stream().map(DeviceConfig::getName).toList();
             NetworkConfig empty = network.build();
-            for (CatalogTable.Channel channel : CatalogTable.read(catalog, devices)) {
+            for (CatalogTable.Channel channel : CatalogTable.read(catalog, devices, new Warnings(spec))) {
                 try {
                     Ladder.check(channel.config(), empty);
                 } catch (BadInputException e) {

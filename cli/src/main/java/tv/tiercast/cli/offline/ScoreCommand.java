@@ -8,6 +8,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tv.tiercast.config.field.TierFields;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Codec;
@@ -54,9 +55,19 @@ public final class ScoreCommand implements Runnable {
     private double fps;
 
     @Option(
+            names = "--width",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "Its width, if it is wider than 16:9.")
+    private int width;
+
+    @Option(names = "--interlaced", description = "Each frame is two fields: 1080i50 has --fps 25.")
+    private boolean interlaced;
+
+    @Option(
             names = "--source-fps",
             paramLabel = "N",
-            description = "The channel's highest frame rate; --fps unless given.")
+            description = "The channel's highest frame or field rate; this tier's unless given.")
     private @Nullable Double sourceFps;
 
     @Option(names = "--complexity", paramLabel = "K", description = "0.6 for a studio, 1 in general, 2 for sport.")
@@ -78,12 +89,14 @@ public final class ScoreCommand implements Runnable {
         if (known == null) {
             throw new BadInputException("--codec must be h264 or hevc, not '" + codec + "'");
         }
+        double perSecond = Ranges.check("--fps", fps, 1, Ladder.MAX_FPS) * (interlaced ? 2 : 1);
         Quality.Video video = new Quality.Video(
                 known,
                 Ranges.check("--kbps", kbps, 1, Ladder.MAX_KBPS),
+                (int) Ranges.check("--width", width, 0, TierFields.MAX_WIDTH),
                 (int) Ranges.check("--height", height, 1, Ladder.MAX_LINES),
-                Ranges.check("--fps", fps, 1, Ladder.MAX_FPS),
-                Ranges.check("--source-fps", sourceFps == null ? fps : sourceFps, 1, Ladder.MAX_FPS),
+                perSecond,
+                sourceFps == null ? perSecond : Ranges.check("--source-fps", sourceFps, 1, Ladder.MAX_FPS),
                 Ranges.check("--complexity", complexity, 0.01, 100));
         double score = Quality.withLoss(
                 Quality.score(screen(), video),

@@ -15,6 +15,7 @@ import tv.tiercast.api.model.ConfigVersion;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.cli.Screen;
+import tv.tiercast.cli.Warnings;
 import tv.tiercast.config.network.NetworkExport;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -52,7 +53,7 @@ public final class ConfigCommand {
 
         @Override
         public void run() {
-            NetworkConfig network = NetworkFile.readAsWritten(file);
+            NetworkConfig network = NetworkFile.readAsWritten(file, new Warnings(spec));
             int tiers = network.getChannelsList().stream()
                     .mapToInt(ChannelConfig::getTiersCount)
                     .sum();
@@ -76,7 +77,7 @@ public final class ConfigCommand {
 
         @Override
         int run(OperatorClient client) {
-            return show(preview(client, fromFile(file, client)), ConfigChangeCommand::print);
+            return show(preview(client, fromFile(file, client, spec)), ConfigChangeCommand::print);
         }
     }
 
@@ -90,7 +91,7 @@ public final class ConfigCommand {
 
         @Override
         ConfigChange.Builder change(OperatorClient client) {
-            return fromFile(file, client);
+            return fromFile(file, client, spec);
         }
     }
 
@@ -155,8 +156,8 @@ public final class ConfigCommand {
     }
 
     /** Connects while the file is read: each takes a good part of a second in a new JVM. */
-    private static ConfigChange.Builder fromFile(Path file, OperatorClient client) {
+    private static ConfigChange.Builder fromFile(Path file, OperatorClient client, CommandSpec spec) {
         client.connect();
-        return ConfigChange.newBuilder().setConfig(NetworkFile.readAsWritten(file));
+        return ConfigChange.newBuilder().setConfig(NetworkFile.readAsWritten(file, new Warnings(spec)));
     }
 }

@@ -7,6 +7,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.api.setup.ClusterInit;
+import tv.tiercast.cli.Warnings;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -45,7 +46,8 @@ public final class InitCommand implements Runnable {
 
     @Override
     public void run() {
-        NetworkConfig config = network == null ? BuiltIn.network(BuiltIn.CHANNELS) : NetworkFile.read(network);
+        NetworkConfig config =
+                network == null ? BuiltIn.network(BuiltIn.CHANNELS) : NetworkFile.read(network, new Warnings(spec));
         ClusterInit.init(keys, data, shards, config);
         spec.commandLine()
                 .getOut()

@@ -1,109 +1,178 @@
 package tv.tiercast.config.network;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tv.tiercast.config.field.TierFields;
+import tv.tiercast.config.field.Written;
+import tv.tiercast.config.manifest.DashTracks;
+import tv.tiercast.config.manifest.HlsTracks;
+import tv.tiercast.config.manifest.Track;
+import tv.tiercast.config.yaml.YamlMap;
+import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Pictures;
+import tv.tiercast.core.quality.Codec;
+import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.runtime.BadInputException;
 
-/** Collects a manifest's video tracks as tiers, under the rules that HLS and DASH share. */
+/** Makes a channel's tiers from the tracks of its manifest, and from what the channel adds to them. */
 final class ManifestLadder {
-    private static final int MAX_BYTES = 8 << 20;
+    /** RTP, UDP, IPv4 and Ethernet add 58 bytes to a payload of 1,316, which is 4.4%. */
+    static final double USUAL_OVERHEAD_PERCENT = 4.5;
 
-    // By the first part of an RFC 6381 codec string. Dolby Vision rides on these same encoders.
-    private static final Map<String, String> VIDEO_CODECS = Map.ofEntries(
-            Map.entry("avc1", "h264"),
-            Map.entry("avc3", "h264"),
-            Map.entry("dva1", "h264"),
-            Map.entry("dvav", "h264"),
-            Map.entry("hvc1", "hevc"),
-            Map.entry("hev1", "hevc"),
-            Map.entry("dvh1", "hevc"),
-            Map.entry("dvhe", "hevc"),
-            Map.entry("av01", "av1"),
-            Map.entry("dav1", "av1"),
-            Map.entry("vp09", "vp9"),
-            Map.entry("vp9", "vp9"),
-            Map.entry("vvc1", "vvc"),
-            Map.entry("vvi1", "vvc"));
+    private static final int MAX_LISTED_TRACKS = 30;
 
+    private final YamlMap channel;
     private final Path file;
-    private final OptionalDouble usualFps;
-    private final SortedMap<Integer, TierConfig> tiers = new TreeMap<>();
+    private final List<Track> tracks;
+    private final Consumer<String> warnings;
+    private final Map<Track, TierConfig.Builder> tiers = new LinkedHashMap<>();
 
-    /** @param usualFps for tracks that state no frame rate */
-    ManifestLadder(Path file, OptionalDouble usualFps) {
-        this.file = file;
-        this.usualFps = usualFps;
-    }
-
-    String text() {
-        try {
-            if (Files.size(file) > MAX_BYTES) {
-                throw new BadInputException(file + ": is larger than " + (MAX_BYTES >> 20) + " MiB");
+    ManifestLadder(YamlMap channel, List<DeviceConfig> devices, double overheadPercent, Consumer<String> warnings) {
+        this.channel = channel;
+        this.warnings = warnings;
+        this.file = NetworkFile.existing(channel.require(channel.has("hls") ? "hls" : "dash"));
+        this.tracks = channel.has("hls")
+                ? HlsTracks.read(file)
+                : DashTracks.read(
+                        file, channel.get("period").map(YamlValue::text).orElse(null));
+        List<String> leftOut = new ArrayList<>();
+        for (Track track : chosen(leftOut)) {
+            TierConfig.Builder tier = tier(track, overheadPercent);
+            if (devices.stream().noneMatch(device -> Pictures.canPlay(device, tier.build()))) {
+                leftOut.add(track.describe() + ", as no device can play it"
+                        + (tier.getHdr().isEmpty() ? "" : " (it needs one with 'hdr: [" + tier.getHdr() + "]')"));
+            } else if (tiers.keySet().stream().noneMatch(other -> isTwin(other, track))) {
+                tiers.put(track, tier);
             }
-            String text = Files.readString(file);
-            return text.startsWith("\uFEFF") ? text.substring(1) : text;
-        } catch (CharacterCodingException e) {
-            throw new BadInputException(file + ": is not UTF-8 text", e);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        }
+        checkCount(leftOut);
+        // A group is known by its rate, so the second of two tracks at one rate is charged 1 kbit/s more.
+        int below = 0;
+        for (TierConfig.Builder tier : tiers()) {
+            below = tier.setKbps(Math.max(tier.getKbps(), below + 1)).getKbps();
         }
     }
 
-    static Optional<String> videoCodec(List<String> codecs) {
-        return codecs.stream()
-                .map(codec -> codec.strip().toLowerCase(Locale.ROOT).replaceFirst("\\..*", ""))
-                .flatMap(name -> Stream.ofNullable(VIDEO_CODECS.get(name)))
-                .findFirst();
+    /** By rising rate. */
+    List<TierConfig.Builder> tiers() {
+        return tiers.values().stream()
+                .sorted(Comparator.comparingInt(TierConfig.Builder::getKbps))
+                .toList();
     }
 
-    /** @param bitsPerSecond the peak, audio included; it is rounded up, so that a budget is never undercharged */
-    void add(int line, long bitsPerSecond, long height, @Nullable Double fps, List<String> codecs) {
-        if (bitsPerSecond <= 0 || bitsPerSecond > Ladder.MAX_KBPS * 1000L) {
-            throw error(line, "a track's bandwidth must be above 0 and at most " + Ladder.MAX_KBPS + " kbit/s");
-        }
-        if (height <= 0 || height > Ladder.MAX_LINES) {
-            throw error(line, "this video track needs a resolution of 1 to " + Ladder.MAX_LINES + " lines");
-        }
-        double framesPerSecond = fps != null ? fps : usualFps.orElse(0);
-        if (!(framesPerSecond >= 1 && framesPerSecond <= Ladder.MAX_FPS)) {
-            throw error(line, "this video track has no usable frame rate; add one, or give its channel 'fps'");
-        }
-        TierConfig tier = TierConfig.newBuilder()
-                .setKbps((int) ((bitsPerSecond + 999) / 1000))
-                .setHeight((int) height)
-                .setFps(framesPerSecond)
-                .setCodec(videoCodec(codecs)
-                        .orElseThrow(() -> error(line, "this video track names no known video codec")))
-                .build();
-        TierConfig twin = tiers.put(tier.getKbps(), tier);
-        if (twin != null && !twin.equals(tier)) {
-            throw error(
-                    line, "a different track also has " + tier.getKbps() + " kbit/s; a channel's rates must differ");
-        }
+    /** The tiers of the tracks with that rate in the manifest, or else with that id. Tracks left out have none. */
+    List<TierConfig.Builder> named(String name, YamlValue place) {
+        return tracksNamed(name, place).stream()
+                .filter(tiers::containsKey)
+                .map(tiers::get)
+                .toList();
     }
 
-    SortedMap<Integer, TierConfig> tiers() {
+    private List<Track> tracksNamed(String name, YamlValue place) {
+        List<Track> named = tracks.stream()
+                .filter(track -> name.equals(String.valueOf(track.kbps())))
+                .toList();
+        if (named.isEmpty()) {
+            named = tracks.stream().filter(track -> name.equals(track.id())).toList();
+        }
+        if (named.isEmpty()) {
+            throw place.error("no track has the id or rate " + Written.quoted(name) + "; the tracks are " + listed());
+        }
+        return named;
+    }
+
+    /** The main picture's tracks, or those that the channel chooses. Naming a track overrules its role. */
+    private List<Track> chosen(List<String> leftOut) {
+        List<Track> main =
+                tracks.stream().filter(track -> track.aside() == null).toList();
+        if (!channel.has("tracks")) {
+            tracks.stream()
+                    .filter(track -> track.aside() != null)
+                    .forEach(track -> leftOut.add(track.describe() + ", as " + track.aside()));
+            return main;
+        }
+        List<Track> chosen = new ArrayList<>();
+        for (YamlValue choice : channel.require("tracks").oneOrMore()) {
+            String codec = Codec.spelling(choice.text());
+            List<Track> inCodec =
+                    main.stream().filter(track -> codec(track).equals(codec)).toList();
+            chosen.addAll(inCodec.isEmpty() ? tracksNamed(choice.text(), choice) : inCodec);
+        }
+        return tracks.stream().filter(chosen::contains).toList();
+    }
+
+    private TierConfig.Builder tier(Track track, double overheadPercent) {
+        // Rounded up, so that a budget is never undercharged.
+        double kbps = Math.ceil((double) track.bitsPerSecond() * (100 + overheadPercent) / 100_000);
+        require(
+                kbps > 0 && kbps <= Ladder.MAX_KBPS,
+                track,
+                "a track's bandwidth must be above 0 and at most " + Ladder.MAX_KBPS + " kbit/s");
+        TierConfig.Builder tier = TierConfig.newBuilder().setKbps((int) kbps).setCodec(codec(track));
+        Track.Format format = track.format();
+        if (!format.sound() && !(format.height() == 0 && TierFields.isSound(tier.getCodec()))) {
+            require(
+                    format.height() > 0
+                            && format.height() <= Ladder.MAX_LINES
+                            && format.width() <= TierFields.MAX_WIDTH,
+                    track,
+                    "this video track needs a resolution of 1 to " + Ladder.MAX_LINES + " lines");
+            double fps = format.fps() > 0 ? format.fps() : channel.number("fps", 0, 1, Ladder.MAX_FPS);
+            require(
+                    fps >= 1 && fps <= Ladder.MAX_FPS,
+                    track,
+                    "this video track has no usable frame rate; add one, or give its channel 'fps'");
+            tier.setWidth((int) Math.max(0, format.width()))
+                    .setHeight((int) format.height())
+                    .setFps(fps)
+                    .setInterlaced(format.interlaced())
+                    .setHdr(format.hdr());
+        }
+        require(!tier.getCodec().isEmpty(), track, "this track names no known codec; give its channel 'codec'");
+        return tier;
+    }
+
+    private String codec(Track track) {
+        return track.format().codec().isEmpty()
+                ? Codec.spelling(channel.text("codec", ""))
+                : track.format().codec();
+    }
+
+    /** The same track from a second origin. */
+    private static boolean isTwin(Track a, Track b) {
+        return a.kbps() == b.kbps() && a.format().equals(b.format());
+    }
+
+    private void checkCount(List<String> leftOut) {
+        String omissions = leftOut.stream().limit(MAX_LISTED_TRACKS).collect(Collectors.joining("; "));
         if (tiers.isEmpty()) {
-            throw error(1, "there is no video track to make a tier of");
+            throw channel.error(
+                    file + " has no track to make a tier of" + (leftOut.isEmpty() ? "" : ". Left out: " + omissions));
         }
-        return tiers;
+        if (tiers.size() > Ladder.MAX_TIERS) {
+            throw channel.error(file + " has " + tiers.size() + " tracks, and a channel at most " + Ladder.MAX_TIERS
+                    + " tiers. Choose some with 'tracks', by codec, id or rate, from " + listed());
+        }
+        if (!leftOut.isEmpty()) {
+            warnings.accept(file + ": left out " + omissions);
+        }
     }
 
-    BadInputException error(int line, String problem) {
-        return BadInputException.at(file, line, problem);
+    private String listed() {
+        return tracks.stream().limit(MAX_LISTED_TRACKS).map(Track::describe).collect(Collectors.joining(", "));
+    }
+
+    private void require(boolean condition, Track track, String problem) {
+        if (!condition) {
+            throw BadInputException.at(file, track.line(), problem);
+        }
     }
 }

@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import tv.tiercast.config.field.TierFields;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -15,19 +15,19 @@ import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
-/** The rules that hold for a whole network, whether it came from files or through the API. */
+/** The rules that hold for a whole network, whether it came from files or through the API. See also {@link AddressPlan}. */
 public final class NetworkCheck {
     public static final long MAX_UPLINK_KBPS = 2_000_000_000L;
     public static final int MAX_NAME_CHARS = 100;
 
     private static final Pattern LIKE_SITE_NUMBERS = Pattern.compile("(?i)all|none|[\\d\\s,/-]+");
+    private static final String HDR_RULE = "the kinds of hdr are " + String.join(", ", TierFields.HDR_KINDS);
 
     private final Map<Integer, SiteConfig> sitesById = new HashMap<>();
     private final Set<String> siteNames = new HashSet<>();
     private final Set<String> deviceNames = new HashSet<>();
     private final Set<Integer> channelNumbers = new HashSet<>();
     private final Set<String> channelNames = new HashSet<>();
-    private final Map<Long, String> groupsByAddress = new HashMap<>();
 
     /** Throws {@link BadInputException} for a wrong network. */
     public static Lineup check(NetworkConfig network) {
@@ -64,6 +64,8 @@ public final class NetworkCheck {
     void device(DeviceConfig device) {
         name("a device's name", device.getName());
         require(deviceNames.add(device.getName()), "device " + device.getName() + " is defined twice");
+        require(deviceNames.size() <= Lineup.MAX_DEVICES, "there can be at most " + Lineup.MAX_DEVICES + " devices");
+        require(TierFields.HDR_KINDS.containsAll(device.getHdrList()), "device " + device.getName() + ": " + HDR_RULE);
     }
 
     /** Checks one more channel, by itself and against those before it, and the devices. */
@@ -79,13 +81,10 @@ public final class NetworkCheck {
                     .forEach(device -> require(
                             deviceNames.contains(device),
                             group + " has a score for '" + device + "', which is not a device"));
-            if (tier.getAddress() == 0) {
-                continue;
-            }
-            String address = GroupAddress.format(tier.getAddress());
-            require(tier.getAddress() >>> 44 == 0xE, group + ": " + address + " is not a multicast address");
-            String other = groupsByAddress.put(tier.getAddress(), group);
-            require(other == null, group + ": " + address + " is already the address of " + other);
+            require(tier.getHdr().isEmpty() || TierFields.HDR_KINDS.contains(tier.getHdr()), group + ": " + HDR_RULE);
+            require(
+                    tier.getWidth() <= TierFields.MAX_WIDTH,
+                    group + " is wider than " + TierFields.MAX_WIDTH + " pixels");
         }
     }
 

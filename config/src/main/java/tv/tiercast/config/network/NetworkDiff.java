@@ -74,7 +74,7 @@ public final class NetworkDiff {
                 old.getTiersList(),
                 next.getTiersList(),
                 TierConfig::getKbps,
-                tier -> what + ", tier " + tier.getKbps() + " kbit/s at " + GroupAddress.format(tier.getAddress()),
+                tier -> what + ", tier " + tier.getKbps() + " kbit/s at " + GroupAddress.of(tier),
                 this::fields);
     }
 
@@ -91,6 +91,9 @@ public final class NetworkDiff {
     private static String text(Message message, FieldDescriptor field) {
         if (message instanceof TierConfig tier && field.getNumber() == TierConfig.ADDRESS_FIELD_NUMBER) {
             return GroupAddress.format(tier.getAddress());
+        }
+        if (message instanceof TierConfig tier && field.getNumber() == TierConfig.SOURCE_FIELD_NUMBER) {
+            return tier.getSource() == 0 ? "any" : GroupAddress.formatSource(tier.getSource());
         }
         if (message instanceof TierConfig tier && field.isMapField()) {
             return new TreeMap<>(tier.getScoresMap()).toString();

@@ -1,5 +1,6 @@
 package tv.tiercast.config.network;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class NetworkExport {
         root.put("min_score", minScore);
         root.put("max_groups", network.getPolicy().getMaxGroups());
         root.put("loss_events_constant", network.getPolicy().getLossEventsConstant());
+        putUnless(false, root, "require_addresses", network.getPolicy().getRequireAddresses());
         root.put(
                 "devices",
                 network.getDevicesList().stream().map(NetworkExport::device).toList());
@@ -51,7 +53,10 @@ public final class NetworkExport {
         fields.put("site", site.getId());
         putUnless("", fields, "name", site.getName());
         putUnless("", fields, "region", site.getRegion());
-        fields.put("uplink_mbps", number((double) site.getUplinkKbps() / 1000));
+        BigDecimal mbps = BigDecimal.valueOf(site.getUplinkKbps(), 3);
+        // Three decimals could be read as thousands.
+        fields.put(
+                "uplink_mbps", mbps.stripTrailingZeros().scale() == 3 ? mbps.setScale(4) : number(mbps.doubleValue()));
         fields.put("tv_share", number(site.getTvShare()));
         return fields;
     }
@@ -63,6 +68,7 @@ public final class NetworkExport {
         fields.put("screen_lines", device.getScreenLines());
         putUnless(List.of(), fields, "codecs", new ArrayList<>(device.getCodecsList()));
         putUnless(0, fields, "max_height", device.getMaxHeight());
+        putUnless(List.of(), fields, "hdr", new ArrayList<>(device.getHdrList()));
         return fields;
     }
 
@@ -80,10 +86,13 @@ public final class NetworkExport {
     private static Map<String, Object> tier(TierConfig tier) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("kbps", tier.getKbps());
-        fields.put("height", tier.getHeight());
-        fields.put("fps", number(tier.getFps()));
+        putUnless(0, fields, "width", tier.getWidth());
+        putUnless(0, fields, "height", tier.getHeight());
+        putUnless(0L, fields, "fps", number(tier.getFps()));
+        putUnless(false, fields, "interlaced", tier.getInterlaced());
+        putUnless("", fields, "hdr", tier.getHdr());
         fields.put("codec", tier.getCodec());
-        fields.put("address", GroupAddress.format(tier.getAddress()));
+        fields.put("address", GroupAddress.of(tier).toString());
         putUnless(Map.of(), fields, "scores", new TreeMap<>(tier.getScoresMap()));
         return fields;
     }

@@ -3,8 +3,10 @@ package tv.tiercast.config.network;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import tv.tiercast.config.field.TierFields;
 import tv.tiercast.config.table.CatalogTable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
@@ -24,19 +26,42 @@ public final class NetworkFile {
 
     private final NetworkCheck check = new NetworkCheck();
     private final NetworkConfig.Builder network = NetworkConfig.newBuilder();
+    private final YamlMap root;
+    private final AddressPlan addresses;
+    private final Consumer<String> warnings;
 
-    private NetworkFile() {}
+    private NetworkFile(YamlMap root, Consumer<String> warnings) {
+        this.root = root;
+        this.warnings = warnings;
+        this.addresses =
+                new AddressPlan(network.setPolicy(policy(root)).getPolicy().getRequireAddresses());
+    }
 
-    /** For a new cluster: every tier has an address. Errors name file and line. */
+    /** For a caller that has nobody to show warnings to. */
     public static NetworkConfig read(Path file) {
-        return TierAddresses.fill(readAsWritten(file), NetworkConfig.getDefaultInstance());
+        return read(file, warning -> {});
+    }
+
+    /** For a new cluster: every tier has an address. Errors and warnings name file and line. */
+    public static NetworkConfig read(Path file, Consumer<String> warnings) {
+        return TierAddresses.fill(readAsWritten(file, warnings), NetworkConfig.getDefaultInstance());
     }
 
     /** For a running cluster, which chooses the addresses that are left out; see {@link TierAddresses}. */
-    public static NetworkConfig readAsWritten(Path file) {
+    public static NetworkConfig readAsWritten(Path file, Consumer<String> warnings) {
         YamlMap root = YamlMap.load(file)
-                .allow("sites", "catalog", "channels", "devices", "min_score", "max_groups", "loss_events_constant");
-        NetworkConfig network = new NetworkFile().read(root);
+                .allow(
+                        "sites",
+                        "catalog",
+                        "list_tiers",
+                        "channels",
+                        "devices",
+                        "min_score",
+                        "max_groups",
+                        "loss_events_constant",
+                        "packet_overhead_percent",
+                        "require_addresses");
+        NetworkConfig network = new NetworkFile(root, warnings).read();
         located(root::error, () -> NetworkCheck.check(TierAddresses.fill(network, NetworkConfig.getDefaultInstance())));
         return network;
     }
@@ -50,31 +75,52 @@ public final class NetworkFile {
         }
     }
 
-    private NetworkConfig read(YamlMap root) {
-        network.setPolicy(policy(root));
+    private NetworkConfig read() {
         if (root.has("devices")) {
             root.list("devices").forEach(device -> addDevice(device.map()));
         } else {
             network.addAllDevices(BuiltIn.devices()).getDevicesList().forEach(check::device);
         }
-        SiteSection.read(root.require("sites"), (site, place) -> {
-            located(place, () -> check.site(site));
-            network.addSites(site);
-        });
+        SiteSection.read(
+                root.require("sites"),
+                (site, place) -> {
+                    located(place::error, () -> check.site(site));
+                    network.addSites(site);
+                },
+                warnings);
+        if (root.has("list_tiers")
+                && root.get("catalog")
+                        .map(YamlValue::path)
+                        .filter(ChannelList::isOne)
+                        .isEmpty()) {
+            throw root.require("list_tiers").error("'list_tiers' is for a 'catalog' that is an .m3u list");
+        }
         root.get("catalog").ifPresent(this::addCatalog);
-        root.list("channels").forEach(channel -> addChannel(ChannelSection.read(channel.map()), channel::error));
+        double overheadPercent = root.number("packet_overhead_percent", ManifestLadder.USUAL_OVERHEAD_PERCENT, 0, 100);
+        for (YamlValue channel : root.list("channels")) {
+            addChannel(
+                    ChannelSection.read(channel.map(), network.getDevicesList(), overheadPercent, warnings),
+                    channel::error);
+        }
         return network.build();
     }
 
     private void addCatalog(YamlValue catalog) {
-        if (catalog.text().equals(BUILT_IN)) {
-            BuiltIn.network(BuiltIn.CHANNELS).getChannelsList().forEach(channel -> addChannel(channel, catalog::error));
-            return;
-        }
         List<String> devices =
                 network.getDevicesList().stream().map(DeviceConfig::getName).toList();
-        CatalogTable.read(existing(catalog), devices)
-                .forEach(channel -> addChannel(channel.config(), channel.row()::error));
+        if (catalog.text().equals(BUILT_IN)) {
+            if (network.getPolicy().getRequireAddresses()) {
+                throw catalog.error("the built-in catalog's addresses are invented, and require_addresses is set");
+            }
+            BuiltIn.network(BuiltIn.CHANNELS).getChannelsList().forEach(channel -> addChannel(channel, catalog::error));
+        } else if (ChannelList.isOne(catalog.path())) {
+            ChannelList list = new ChannelList(existing(catalog), root.list("list_tiers"), devices, warnings);
+            list.read()
+                    .forEach(channel -> addChannel(channel.config(), problem -> list.error(channel.line(), problem)));
+        } else {
+            CatalogTable.read(existing(catalog), devices, warnings)
+                    .forEach(channel -> addChannel(channel.config(), channel.row()::error));
+        }
     }
 
     /** The file that a value names; an error at that line if there is none. */
@@ -86,8 +132,11 @@ public final class NetworkFile {
     }
 
     private void addChannel(ChannelConfig channel, Function<String, BadInputException> place) {
+        Consumer<String> warningsHere =
+                warning -> warnings.accept(String.valueOf(place.apply(warning).getMessage()));
         located(place, () -> {
             check.channel(channel);
+            addresses.add(channel, warningsHere);
             Ladder.check(
                     channel,
                     NetworkConfig.newBuilder()
@@ -95,11 +144,12 @@ public final class NetworkFile {
                             .addAllDevices(network.getDevicesList())
                             .build());
         });
+        LadderWarnings.find(channel, network.getDevicesList(), warningsHere);
         network.addChannels(channel);
     }
 
     private void addDevice(YamlMap device) {
-        device.allow("name", "distance_heights", "screen_lines", "codecs", "max_height");
+        device.allow("name", "distance_heights", "screen_lines", "codecs", "max_height", "hdr");
         DeviceConfig config = DeviceConfig.newBuilder()
                 .setName(device.require("name").text())
                 .setDistanceHeights(device.require("distance_heights").number(0.5, 50))
@@ -108,6 +158,10 @@ public final class NetworkFile {
                         .map(codec -> Codec.spelling(codec.text()))
                         .toList())
                 .setMaxHeight(device.integer("max_height", 0, 1, Ladder.MAX_LINES))
+                .addAllHdr(device.get("hdr").map(YamlValue::oneOrMore).orElse(List.of()).stream()
+                        .map(kind -> kind.parse(TierFields::hdr))
+                        .filter(kind -> !kind.isEmpty())
+                        .toList())
                 .build();
         located(device::error, () -> check.device(config));
         network.addDevices(config);
@@ -116,6 +170,7 @@ public final class NetworkFile {
     private static Policy policy(YamlMap root) {
         Policy usual = BuiltIn.policy();
         Policy.Builder policy = usual.toBuilder()
+                .setRequireAddresses(root.bool("require_addresses", false))
                 .setMaxGroups(root.integer("max_groups", usual.getMaxGroups(), 1, Ladder.MAX_TIERS))
                 .setLossEventsConstant(root.number("loss_events_constant", usual.getLossEventsConstant(), 0.001, 1000));
         List<String> names = IntStream.range(0, Priorities.COUNT)

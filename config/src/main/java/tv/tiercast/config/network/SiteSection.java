@@ -1,55 +1,56 @@
 package tv.tiercast.config.network;
 
-import java.nio.file.Path;
-import java.util.function.Function;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tv.tiercast.config.field.Fields;
+import tv.tiercast.config.table.Headings;
 import tv.tiercast.config.table.Table;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.protocol.config.SiteConfig;
-import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
 /** A network file's sites: a list, or the name of a table. */
 final class SiteSection {
+    private static final List<String> FIELDS = List.of("site", "name", "region", "uplink_mbps", "tv_share");
     private static final double MAX_UPLINK_MBPS = NetworkCheck.MAX_UPLINK_KBPS / 1000.0;
     private static final double LEAST = 0.001;
 
-    /** Takes a site, and a way to blame the line that it came from. */
-    interface Sink {
-        void accept(SiteConfig site, Function<String, BadInputException> place);
-    }
+    private final Map<String, String> firstSpellings = new HashMap<>();
 
     private SiteSection() {}
 
-    static void read(YamlValue sites, Sink sink) {
+    /** The sink takes each site, and the place that it came from. */
+    static void read(YamlValue sites, BiConsumer<SiteConfig, Fields> sink, Consumer<String> warnings) {
+        SiteSection section = new SiteSection();
         if (sites.isList()) {
-            sites.list().forEach(entry -> readEntry(entry.map(), sink));
+            for (YamlValue item : sites.list()) {
+                YamlMap entry = item.map().allow(FIELDS);
+                SiteSet numbers = entry.parse("site", SiteSet::parse);
+                SiteConfig.Builder site =
+                        section.site(entry, entry.require("uplink_mbps").quantity(LEAST, MAX_UPLINK_MBPS));
+                numbers.stream()
+                        .forEach(number -> sink.accept(site.setId(number).build(), entry));
+            }
         } else {
-            readTable(NetworkFile.existing(sites), sink);
+            Table.open(NetworkFile.existing(sites), new Headings(List.of("site", "uplink_mbps"), FIELDS), warnings)
+                    .forEach(row -> sink.accept(
+                            section.site(row, row.number("uplink_mbps", LEAST, MAX_UPLINK_MBPS))
+                                    .setId(row.integer("site", 0, SiteSet.MAX_SITE))
+                                    .build(),
+                            row));
         }
     }
 
-    private static void readEntry(YamlMap entry, Sink sink) {
-        entry.allow("site", "name", "region", "uplink_mbps", "tv_share");
-        SiteSet numbers = entry.require("site").parse(SiteSet::parse);
-        SiteConfig.Builder site = SiteConfig.newBuilder()
-                .setName(entry.text("name", ""))
-                .setRegion(entry.text("region", ""))
-                .setUplinkKbps(Math.round(entry.require("uplink_mbps").number(LEAST, MAX_UPLINK_MBPS) * 1000))
-                .setTvShare(entry.number("tv_share", 1, LEAST, 1));
-        numbers.stream().forEach(number -> sink.accept(site.setId(number).build(), entry::error));
-    }
-
-    private static void readTable(Path file, Sink sink) {
-        Table.open(file, "site", "uplink_mbps")
-                .forEach(row -> sink.accept(
-                        SiteConfig.newBuilder()
-                                .setId(row.integer("site", 0, SiteSet.MAX_SITE))
-                                .setName(row.text("name", ""))
-                                .setRegion(row.text("region", ""))
-                                .setUplinkKbps(Math.round(row.number("uplink_mbps", LEAST, MAX_UPLINK_MBPS) * 1000))
-                                .setTvShare(row.number("tv_share", 1, LEAST, 1))
-                                .build(),
-                        row::error));
+    private SiteConfig.Builder site(Fields fields, double uplinkMbps) {
+        String region = fields.text("region", "");
+        return SiteConfig.newBuilder()
+                .setName(fields.text("name", ""))
+                .setRegion(firstSpellings.computeIfAbsent(Regions.key(region), key -> region))
+                .setUplinkKbps(Math.round(uplinkMbps * 1000))
+                .setTvShare(fields.number("tv_share", 1, LEAST, 1));
     }
 }

@@ -1,11 +1,15 @@
 package tv.tiercast.config.network;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -16,42 +20,71 @@ import tv.tiercast.runtime.BadInputException;
  * that adding another to its ladder moves nobody, and a new tier never gets one that is on the air.
  */
 public final class TierAddresses {
-    private static final int CHOICES = 255;
+    /** Higher ones would share Ethernet addresses with these. */
+    private static final int CHOICES = 127;
 
-    private TierAddresses() {}
+    private final Set<Integer> usedGroups = new HashSet<>();
+    private final Set<Integer> takenMacs = new HashSet<>();
+
+    private TierAddresses(NetworkConfig next, NetworkConfig running) {
+        addresses(next).forEach(address -> usedGroups.add(address.group()));
+        Stream.concat(addresses(next), addresses(running)).forEach(address -> takenMacs.add(AddressPlan.mac(address)));
+    }
 
     public static NetworkConfig fill(NetworkConfig next, NetworkConfig running) {
-        Map<List<Integer>, Long> onAir = addresses(running);
-        Set<Long> written = new HashSet<>(addresses(next).values());
-        Set<Long> taken = new HashSet<>(written);
-        taken.addAll(onAir.values());
+        Map<Integer, List<TierConfig>> onAir = new HashMap<>();
+        running.getChannelsList().forEach(channel -> onAir.put(channel.getNumber(), channel.getTiersList()));
+        TierAddresses addresses = new TierAddresses(next, running);
         NetworkConfig.Builder filled = next.toBuilder();
-        for (ChannelConfig.Builder channel : filled.getChannelsBuilderList()) {
-            for (TierConfig.Builder tier : channel.getTiersBuilderList()) {
-                if (tier.getAddress() == 0) {
-                    Long kept = onAir.get(List.of(channel.getNumber(), tier.getKbps()));
-                    tier.setAddress(kept != null && !written.contains(kept) ? kept : free(channel.getNumber(), taken));
-                }
-            }
-        }
+        filled.getChannelsBuilderList()
+                .forEach(channel -> addresses.fill(channel, onAir.getOrDefault(channel.getNumber(), List.of())));
         return filled.build();
     }
 
-    private static long free(int channel, Set<Long> taken) {
+    private void fill(ChannelConfig.Builder channel, List<TierConfig> onAir) {
+        for (TierConfig.Builder tier : channel.getTiersBuilderList()) {
+            inherit(tier, onAir.stream().filter(old -> old.getKbps() == tier.getKbps()));
+        }
+        // The same picture at another rate is the same encoder, which still sends to the same group.
+        for (TierConfig.Builder tier : channel.getTiersBuilderList()) {
+            inherit(
+                    tier,
+                    onAir.stream()
+                            .filter(old -> old.getHeight() == tier.getHeight()
+                                    && old.getFps() == tier.getFps()
+                                    && old.getCodec().equals(tier.getCodec()))
+                            .sorted(Comparator.comparingInt(old -> Math.abs(old.getKbps() - tier.getKbps()))));
+            if (tier.getAddress() == 0) {
+                tier.setAddress(free(channel.getNumber()));
+            }
+        }
+    }
+
+    private void inherit(TierConfig.Builder tier, Stream<TierConfig> candidates) {
+        Optional<GroupAddress> kept = candidates
+                .map(GroupAddress::of)
+                .filter(address -> tier.getAddress() == 0 && !usedGroups.contains(address.group()))
+                .findFirst();
+        kept.ifPresent(address -> {
+            usedGroups.add(address.group());
+            address.setIn(tier);
+        });
+    }
+
+    private long free(int channel) {
         for (int choice = 0; choice < CHOICES; choice++) {
-            if (taken.add(BuiltIn.address(channel, choice))) {
-                return BuiltIn.address(channel, choice);
+            long address = BuiltIn.address(channel, choice);
+            if (takenMacs.add(AddressPlan.mac(new GroupAddress(address, 0)))) {
+                return address;
             }
         }
         throw new BadInputException("no default address is free for channel " + channel + "; give its tiers addresses");
     }
 
-    private static Map<List<Integer>, Long> addresses(NetworkConfig network) {
-        Map<List<Integer>, Long> addresses = new HashMap<>();
-        network.getChannelsList()
-                .forEach(channel -> channel.getTiersList()
-                        .forEach(tier ->
-                                addresses.put(List.of(channel.getNumber(), tier.getKbps()), tier.getAddress())));
-        return addresses;
+    private static Stream<GroupAddress> addresses(NetworkConfig network) {
+        return network.getChannelsList().stream()
+                .flatMap(channel -> channel.getTiersList().stream())
+                .filter(tier -> tier.getAddress() != 0)
+                .map(GroupAddress::of);
     }
 }

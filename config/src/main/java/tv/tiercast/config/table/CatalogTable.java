@@ -8,12 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import tv.tiercast.config.field.TierFields;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Codec;
-import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.TierConfig;
 
@@ -37,22 +39,22 @@ public final class CatalogTable {
 
     private CatalogTable(Table table, Collection<String> devices) {
         numbered = table.columns().contains("number");
+        devices.forEach(device -> deviceByColumn.put(scoreColumn(device), device));
         for (String column : table.columns()) {
-            if (column.startsWith(SCORE)) {
-                deviceByColumn.put(
-                        column,
-                        devices.stream()
-                                .filter(column.substring(SCORE.length())::equalsIgnoreCase)
-                                .findFirst()
-                                .orElseThrow(() -> table.error("column " + column + " names no device; the devices are "
-                                        + String.join(", ", devices))));
+            if (column.startsWith(SCORE) && !deviceByColumn.containsKey(column)) {
+                throw table.error(
+                        "column " + column + " names no device; the devices are " + String.join(", ", devices));
             }
         }
     }
 
     /** Without a {@code number} column, channels are numbered from 1 in the order in which they first appear. */
-    public static List<Channel> read(Path file, Collection<String> devices) {
-        Table table = Table.open(file, "channel", "kbps", "height", "fps", "codec");
+    public static List<Channel> read(Path file, Collection<String> devices, Consumer<String> warnings) {
+        List<String> optional = new ArrayList<>(TierFields.NAMES);
+        optional.addAll(List.of("complexity", "number"));
+        devices.forEach(device -> optional.add(scoreColumn(device)));
+        Table table = Table.open(
+                file, new Headings(List.of("channel", "kbps", "height", "fps", "codec"), optional), warnings);
         CatalogTable catalog = new CatalogTable(table, devices);
         table.forEach(catalog::add);
         if (catalog.byName.isEmpty()) {
@@ -105,24 +107,21 @@ public final class CatalogTable {
     }
 
     private TierConfig tier(Row row) {
-        TierConfig.Builder tier = TierConfig.newBuilder()
-                .setKbps(row.integer("kbps", 1, Ladder.MAX_KBPS))
-                .setHeight(row.integer("height", 1, Ladder.MAX_LINES))
-                .setFps(row.number("fps", 1, Ladder.MAX_FPS))
-                .setCodec(Codec.spelling(row.text("codec")));
-        if (row.has("address")) {
-            row.parse("address", GroupAddress::parse).setIn(tier);
-        }
+        TierConfig.Builder tier = TierFields.read(row, OptionalDouble.empty());
         deviceByColumn.forEach((column, device) -> {
             if (row.has(column)) {
                 tier.putScores(device, row.number(column, 1, 5));
             }
         });
-        if (Codec.named(tier.getCodec()) == null && tier.getScoresCount() == 0) {
+        if (tier.getHeight() > 0 && Codec.named(tier.getCodec()) == null && tier.getScoresCount() == 0) {
             throw row.error("codec must be h264 or hevc, not " + row.quoted("codec")
                     + "; any other needs measured scores, in columns such as score_tv");
         }
-        return tier.build();
+        return TierFields.finish(tier, deviceByColumn.values());
+    }
+
+    private static String scoreColumn(String device) {
+        return SCORE + device.toLowerCase(Locale.ROOT);
     }
 
     private static int number(Row row) {

@@ -6,19 +6,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import tv.tiercast.config.field.Fields;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
 
 /** One row of a {@link Table}. Reading a cell as the wrong type, or out of range, is an error that names the line. */
-public final class Row {
+public final class Row implements Fields {
     private static final Pattern NUMBER =
             Pattern.compile("[+-]?(\\d{1,18}([.,]\\d{0,30})?|[.,]\\d{1,30})([eE][+-]?\\d{1,3})?");
 
-    /** 3,100 and 3.100 are each three thousand one hundred in some countries, and a little over three in others. */
-    private static final Pattern GROUPED_OR_DECIMAL = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
-
     private static final Pattern GROUPED_BY_SPACES = Pattern.compile("\\d{1,3}(\\h\\d{3}){1,5}([.,]\\d+)?");
-
-    private static final int MAX_QUOTED_CHARS = 60;
 
     private final Path file;
     private final long line;
@@ -42,15 +39,18 @@ public final class Row {
     }
 
     /** An error at this row's line, for the caller to throw. */
+    @Override
     public BadInputException error(String message) {
         return BadInputException.at(file, line, message);
     }
 
     /** Whether the table has the column and this row's cell in it is not empty. */
+    @Override
     public boolean has(String column) {
         return !cell(column).isEmpty();
     }
 
+    @Override
     public String text(String column) {
         if (!has(column)) {
             throw error(column + " is empty");
@@ -61,6 +61,7 @@ public final class Row {
         return cell(column);
     }
 
+    @Override
     public String text(String column, String otherwise) {
         return has(column) ? cell(column) : otherwise;
     }
@@ -73,8 +74,9 @@ public final class Row {
                 .orElseThrow(() -> mustBe(column, "one of " + String.join(", ", choices)));
     }
 
+    @Override
     public int integer(String column, int min, int max) {
-        double value = number(column, min, max);
+        double value = number(column, min, max, "");
         if (value != Math.rint(value)) {
             throw mustBe(column, "a whole number");
         }
@@ -82,7 +84,13 @@ public final class Row {
     }
 
     /** With a decimal point or comma, and with a percent sign if the column is in percent. */
+    @Override
     public double number(String column, double min, double max) {
+        return number(column, min, max, separator == ',' ? "." : separator == ';' ? "," : "");
+    }
+
+    /** {@code decimalMark} is the one that can be trusted before three digits, if any. */
+    private double number(String column, double min, double max, String decimalMark) {
         String text = text(column);
         if (GROUPED_BY_SPACES.matcher(text).matches()) {
             text = text.replaceAll("\\h", "");
@@ -90,10 +98,8 @@ public final class Row {
         if (column.endsWith("_percent") && text.endsWith("%")) {
             text = text.substring(0, text.length() - 1).strip();
         }
-        String usualMark = separator == ',' ? "." : separator == ';' ? "," : "";
-        if (GROUPED_OR_DECIMAL.matcher(text).matches() && (usualMark.isEmpty() || !text.contains(usualMark))) {
-            throw error(column + " '" + text + "' is ambiguous: write thousands with no separator, and a fraction with"
-                    + " other than three decimals");
+        if (Written.isAmbiguous(text, max) && (decimalMark.isEmpty() || !text.contains(decimalMark))) {
+            throw error(column + " '" + text + "' " + Written.AMBIGUOUS);
         }
         double value = NUMBER.matcher(text).matches() ? Double.parseDouble(text.replace(',', '.')) : Double.NaN;
         if (!(value >= min && value <= max)) {
@@ -102,11 +108,18 @@ public final class Row {
         return value;
     }
 
+    @Override
+    public boolean bool(String column, boolean otherwise) {
+        return has(column) ? Written.bool(cell(column)).orElseThrow(() -> mustBe(column, "yes or no")) : otherwise;
+    }
+
+    @Override
     public double number(String column, double otherwise, double min, double max) {
         return has(column) ? number(column, min, max) : otherwise;
     }
 
     /** Parses the cell, adding file and line to the parser's {@link BadInputException}. */
+    @Override
     public <T> T parse(String column, Function<String, T> parser) {
         String text = text(column);
         try {
@@ -118,8 +131,7 @@ public final class Row {
 
     /** The cell in quotes, cut short if it is long. */
     public String quoted(String column) {
-        String cell = cell(column);
-        return "'" + (cell.length() > MAX_QUOTED_CHARS ? cell.substring(0, MAX_QUOTED_CHARS) + "..." : cell) + "'";
+        return Written.quoted(cell(column));
     }
 
     private String cell(String column) {

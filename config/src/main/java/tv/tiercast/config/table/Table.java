@@ -4,18 +4,13 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.TextFile;
 
 /**
  * A CSV file as people and spreadsheets save it. The header is the first row that names the required columns, whatever
@@ -23,7 +18,8 @@ import tv.tiercast.runtime.BadInputException;
  * skipped.
  */
 public final class Table {
-    private static final int MAX_BYTES = 32 << 20;
+    private static final int MAX_MIB = 32;
+    private static final int MAX_COLUMNS = 1000;
     private static final int MAX_TITLE_ROWS = 20;
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
 
@@ -33,18 +29,20 @@ public final class Table {
     private final String text;
     private final Header header;
 
-    private Table(Path file, List<String> required) {
+    private Table(Path file, Headings headings) {
         this.file = file;
-        this.text = text(file);
-        this.header = findHeader(required);
+        this.text = TextFile.read(file, MAX_MIB);
+        this.header = findHeader(headings);
     }
 
-    /** Finds the header. Required names are in lower case. */
-    public static Table open(Path file, String... required) {
-        return new Table(file, List.of(required));
+    /** Finds the header, and warns of the columns that will be ignored. */
+    public static Table open(Path file, Headings headings, Consumer<String> warnings) {
+        Table table = new Table(file, headings);
+        table.checkColumns(headings, warnings);
+        return table;
     }
 
-    /** The header's names in lower case, with underscores for spaces. */
+    /** The header's names in lower case, and the known ones as {@link Headings} spells them. */
     public List<String> columns() {
         return header.columns();
     }
@@ -71,12 +69,15 @@ public final class Table {
         }
     }
 
-    private Header findHeader(List<String> required) {
+    private Header findHeader(Headings headings) {
+        List<String> required = headings.required();
         Header best = new Header(',', 1, List.of(), required);
         for (char separator : SEPARATORS) {
             for (CsvRecord record : firstRecords(separator)) {
-                List<String> columns =
-                        record.getFields().stream().map(Table::columnName).toList();
+                List<String> columns = record.getFields().stream()
+                        .limit(MAX_COLUMNS + 1)
+                        .map(cell -> headings.column(trim(cell)))
+                        .toList();
                 List<String> missing = required.stream()
                         .filter(name -> !columns.contains(name))
                         .toList();
@@ -92,13 +93,31 @@ public final class Table {
                     "the header has no column " + String.join(", ", best.missing()) + "; it needs "
                             + String.join(",", required));
         }
-        for (String column : best.columns()) {
-            if (!column.isEmpty()
-                    && best.columns().indexOf(column) != best.columns().lastIndexOf(column)) {
-                throw BadInputException.at(file, best.line(), "the header has column " + column + " twice");
-            }
+        if (best.columns().size() > MAX_COLUMNS) {
+            throw BadInputException.at(file, best.line(), "a table may have at most " + MAX_COLUMNS + " columns");
         }
         return best;
+    }
+
+    /** A column that is ignored may hold what its author counts on, such as a site's TV share. */
+    private void checkColumns(Headings headings, Consumer<String> warnings) {
+        List<String> ignored = new ArrayList<>();
+        for (String column : columns()) {
+            if (headings.isKnown(column)
+                    && columns().indexOf(column) != columns().lastIndexOf(column)) {
+                throw error("the header has column " + column + " twice");
+            }
+            if (!headings.isKnown(column) && !column.isEmpty()) {
+                headings.meant(column, columns()).ifPresent(name -> {
+                    throw error("column " + Written.quoted(column) + " is nearly " + name
+                            + "; correct it, or give it a name that is further off");
+                });
+                ignored.add(Written.quoted(column));
+            }
+        }
+        if (!ignored.isEmpty()) {
+            warnings.accept(file + ":" + header.line() + ": ignored columns: " + String.join(", ", ignored));
+        }
     }
 
     private List<CsvRecord> firstRecords(char separator) {
@@ -117,31 +136,6 @@ public final class Table {
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .ofCsvRecord(text);
-    }
-
-    private static String text(Path file) {
-        if (Files.isDirectory(file)) {
-            throw new BadInputException(file + ": is a folder, not a table");
-        }
-        try (var in = Files.newInputStream(file)) {
-            byte[] bytes = in.readNBytes(MAX_BYTES + 1);
-            if (bytes.length > MAX_BYTES) {
-                throw new BadInputException(file + ": a table may have at most " + (MAX_BYTES >> 20) + " MiB");
-            }
-            String text = StandardCharsets.UTF_8
-                    .newDecoder()
-                    .decode(ByteBuffer.wrap(bytes))
-                    .toString();
-            return text.startsWith("\uFEFF") ? text.substring(1) : text;
-        } catch (CharacterCodingException e) {
-            throw new BadInputException(file + ": is not UTF-8 text; save it as \"CSV UTF-8\"", e);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static String columnName(String cell) {
-        return trim(cell).toLowerCase(Locale.ROOT).replace(' ', '_');
     }
 
     private static String trim(String cell) {

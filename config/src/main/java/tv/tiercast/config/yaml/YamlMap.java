@@ -1,28 +1,29 @@
 package tv.tiercast.config.yaml;
 
-import java.io.IOException;
-import java.io.StringReader;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.parser.ParserImpl;
+import org.yaml.snakeyaml.resolver.Resolver;
+import tv.tiercast.config.field.Fields;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.TextFile;
 
 /** A YAML map whose errors name file and line. It reads nodes only, so a file cannot make it construct objects. */
-public final class YamlMap {
-    private static final int MAX_BYTES = 32 << 20;
+public final class YamlMap implements Fields {
+    private static final int MAX_MIB = 32;
 
     private final YamlValue self;
     private final Map<String, YamlValue> keys = new LinkedHashMap<>();
@@ -42,28 +43,17 @@ public final class YamlMap {
 
     /** Reads a UTF-8 file of at most 32 MiB. An empty file is an empty map. */
     public static YamlMap load(Path file) {
-        try {
-            if (Files.isDirectory(file)) {
-                throw new BadInputException(file + ": is a folder, not a YAML file");
-            }
-            if (Files.size(file) > MAX_BYTES) {
-                throw new BadInputException(file + ": is larger than " + (MAX_BYTES >> 20) + " MiB");
-            }
-            return parse(file, Files.readString(file));
-        } catch (CharacterCodingException e) {
-            throw new BadInputException(file + ": is not UTF-8 text", e);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return parse(file, TextFile.read(file, MAX_MIB));
     }
 
     /** Reads text as if it were in {@code file}, which names it in errors and anchors its relative paths. */
     public static YamlMap parse(Path file, String text) {
         LoaderOptions options = new LoaderOptions();
-        options.setCodePointLimit(MAX_BYTES);
+        options.setCodePointLimit(MAX_MIB << 20);
         options.setMaxAliasesForCollections(100_000);
         try {
-            Node root = new Yaml(options).compose(new StringReader(text));
+            Node root = new Composer(new ParserImpl(new ShortLookahead(file, text), options), new Resolver(), options)
+                    .getSingleNode();
             return root == null ? parse(file, "{}") : new YamlValue(file, "the file", root).map();
         } catch (MarkedYAMLException e) {
             Mark at = e.getProblemMark();
@@ -83,7 +73,10 @@ public final class YamlMap {
     public YamlMap allow(Collection<String> known) {
         keys.forEach((name, key) -> {
             if (!known.contains(name)) {
-                throw key.error("unknown key '" + name + "'; the keys here are " + String.join(", ", known));
+                // In braces, YAML reads 1,000 as the value 1 and the key 000.
+                String hint = name.matches("\\d{1,3}") ? " (write a number with no comma in it)" : "";
+                throw key.error("unknown key " + Written.quoted(name) + hint + "; the keys here are "
+                        + String.join(", ", known));
             }
         });
         return this;
@@ -94,6 +87,7 @@ public final class YamlMap {
         return List.copyOf(keys.keySet());
     }
 
+    @Override
     public boolean has(String key) {
         return values.containsKey(key);
     }
@@ -106,6 +100,27 @@ public final class YamlMap {
         return get(key).orElseThrow(() -> error("'" + key + "' is missing"));
     }
 
+    @Override
+    public String text(String key) {
+        return require(key).text();
+    }
+
+    @Override
+    public int integer(String key, int min, int max) {
+        return require(key).integer(min, max);
+    }
+
+    @Override
+    public double number(String key, double min, double max) {
+        return require(key).number(min, max);
+    }
+
+    @Override
+    public <T> T parse(String key, Function<String, T> parser) {
+        return require(key).parse(parser);
+    }
+
+    @Override
     public String text(String key, String otherwise) {
         return get(key).map(YamlValue::text).orElse(otherwise);
     }
@@ -114,10 +129,12 @@ public final class YamlMap {
         return get(key).map(value -> value.integer(min, max)).orElse(otherwise);
     }
 
+    @Override
     public double number(String key, double otherwise, double min, double max) {
         return get(key).map(value -> value.number(min, max)).orElse(otherwise);
     }
 
+    @Override
     public boolean bool(String key, boolean otherwise) {
         return get(key).map(YamlValue::bool).orElse(otherwise);
     }
@@ -137,6 +154,7 @@ public final class YamlMap {
     }
 
     /** An error at the line where this map starts, for the caller to throw. */
+    @Override
     public BadInputException error(String message) {
         return self.error(message);
     }

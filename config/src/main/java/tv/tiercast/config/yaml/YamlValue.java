@@ -14,6 +14,7 @@ import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
 
 /** One value of a YAML file. Reading it as the wrong type, or out of range, is an error that names file and line. */
@@ -88,6 +89,7 @@ public final class YamlValue {
 
     public long longInteger(long min, long max) {
         String wanted = "a whole number from " + min + " to " + max;
+        requireUnambiguous(wanted, max);
         BigDecimal value = decimal(wanted, BigDecimal.valueOf(min), BigDecimal.valueOf(max));
         try {
             return value.longValueExact();
@@ -103,12 +105,14 @@ public final class YamlValue {
                 .doubleValue();
     }
 
+    /** A number of which thousands are usual, so that {@code 2.500} is refused: it may have been meant as 2500. */
+    public double quantity(double min, double max) {
+        requireUnambiguous("a number", (long) max);
+        return number(min, max);
+    }
+
     public boolean bool() {
-        return switch (scalar("true or false").toLowerCase(Locale.ROOT)) {
-            case "true", "yes" -> true;
-            case "false", "no" -> false;
-            default -> throw mustBe("true or false");
-        };
+        return Written.bool(scalar("true or false")).orElseThrow(() -> mustBe("true or false"));
     }
 
     public String oneOf(Collection<String> choices) {
@@ -146,7 +150,16 @@ public final class YamlValue {
         }
     }
 
+    private void requireUnambiguous(String wanted, long max) {
+        if (Written.isAmbiguous(scalar(wanted), (double) max)) {
+            throw error(name + " " + Written.quoted(text()) + " " + Written.AMBIGUOUS);
+        }
+    }
+
     private BigDecimal decimal(String wanted, BigDecimal min, BigDecimal max) {
+        if (scalar(wanted).length() > Written.MAX_NUMBER_CHARS) {
+            throw mustBe(wanted + ", in at most " + Written.MAX_NUMBER_CHARS + " characters");
+        }
         try {
             BigDecimal value = new BigDecimal(scalar(wanted).replace("_", ""));
             if (value.compareTo(min) < 0 || value.compareTo(max) > 0) {
@@ -160,13 +173,16 @@ public final class YamlValue {
 
     private String scalar(String wanted) {
         if (node instanceof ScalarNode scalar && !isNull()) {
+            if (scalar.getValue().length() > ShortLookahead.MAX_CHARS) {
+                throw error(ShortLookahead.TOO_LONG);
+            }
             return scalar.getValue();
         }
         throw mustBe(wanted);
     }
 
     private BadInputException mustBe(String wanted) {
-        String found = isMap() ? "a map" : isList() ? "a list" : isNull() ? "empty" : "'" + text() + "'";
+        String found = isMap() ? "a map" : isList() ? "a list" : isNull() ? "empty" : Written.quoted(text());
         return error(name + " must be " + wanted + ", not " + found);
     }
 }

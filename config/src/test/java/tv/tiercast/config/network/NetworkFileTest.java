@@ -6,23 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.runtime.BadInputException;
 
-class NetworkFileTest {
+class NetworkFileTest extends NetworkFolder {
     private static final Path EXAMPLE = Path.of("../examples/network/network.yaml");
-    private static final String SITE = "sites: [{site: 0, uplink_mbps: 100}]\n";
     private static final String TIER = "{kbps: 500, height: 360, fps: 25, codec: h264";
-
-    @TempDir
-    Path folder;
 
     @Test
     void readsTheExampleWithItsTableAndManifests() {
@@ -86,7 +85,7 @@ class NetworkFileTest {
                 channels(TIER.replace("h264", "av1") + "}"),
                 "network.yaml:3: channel a: its tier of 500 kbit/s is in codec 'av1'");
         refused(
-                channels(TIER + ", address: '239.1.0.9:5000'}") + "\ncatalog: built-in",
+                channels(TIER + ", address: '239.1.0.9:5000'}") + "catalog: built-in",
                 "network.yaml:3: channel a at 500 kbit/s: 239.1.0.9:5000 is already");
         Files.writeString(folder.resolve("s.csv"), "site,name,uplink_mbps\n1,a,5\n2,a,5\n");
         refused("sites: s.csv", "s.csv:3: site 2: another site is named 'a'");
@@ -96,7 +95,8 @@ class NetworkFileTest {
     void aTierKeepsItsAddressWhenAnotherIsPutBelowIt() throws IOException {
         NetworkConfig running = read(channels(TIER + "}"));
         read(channels(TIER + "}, " + TIER.replace("500", "300") + "}"));
-        NetworkConfig next = TierAddresses.fill(NetworkFile.readAsWritten(folder.resolve("network.yaml")), running);
+        NetworkConfig next =
+                TierAddresses.fill(NetworkFile.readAsWritten(folder.resolve("network.yaml"), warnings::add), running);
         assertThat(NetworkDiff.between(running, next))
                 .containsExactly("+ channel 999 (a), tier 300 kbit/s at 239.2.3.231:5000");
     }
@@ -116,17 +116,118 @@ class NetworkFileTest {
                         "- site 3 (hillside)");
     }
 
+    @Test
+    void aTierKeepsItsAddressWhenOnlyItsRateChanges() {
+        NetworkConfig running = read(channels(TIER + ", address: 192.0.2.1@232.1.1.1:5004}"));
+        Path next = write(
+                "next.yaml",
+                channels(TIER.replace("500", "523") + "}, "
+                        + TIER.replace("360", "240").replace("500", "300") + "}"));
+        assertThat(TierAddresses.fill(NetworkFile.readAsWritten(next, warnings::add), running)
+                        .getChannels(0)
+                        .getTiersList())
+                .extracting(tier -> GroupAddress.of(tier).toString())
+                .containsExactly("239.1.3.231:5000", "192.0.2.1@232.1.1.1:5004");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"radio", "addr-ssm", "interlaced", "scope", "same-rate"})
+    void anExportKeepsWhatATierIs(String name) {
+        NetworkConfig.Builder network = input(name).toBuilder();
+        network.getSitesBuilder(0).setUplinkKbps(2488);
+        network.getPolicyBuilder().setRequireAddresses(true);
+        network.getDevicesBuilder(0).addHdr("hlg");
+        if (!name.equals("radio")) {
+            network.getChannelsBuilder(0).getTiersBuilder(0).setHdr("hlg");
+        }
+        assertThat(read(NetworkExport.toYaml(network.build()))).isEqualTo(network.build());
+    }
+
+    @Test
+    void aHeadingIsReadOrRefusedOrNamed() {
+        assertThat(Budgets.baseKbps(input("sites-typo").getSites(0))).isEqualTo(400_000);
+        for (String heading : List.of("tv_shrae", "tv shares", "share", "regoin", "nme")) {
+            write("s.csv", "site,uplink_mbps," + heading + "\n0,1000,0.4\n");
+            refused("sites: s.csv\ncatalog: built-in", "s.csv:1: column '" + heading + "' is nearly");
+        }
+        Path table = write("s.csv", "Site,Uplink (Mbps),TV quota,date\n0,1000,0.4,today\n");
+        read("sites: s.csv\ncatalog: built-in");
+        assertThat(warnings).containsExactly(table + ":1: ignored columns: 'tv quota', 'date'");
+    }
+
+    @Test
+    void anAmbiguousNumberIsRefused() {
+        refused("sites: [{site: 0, uplink_mbps: 2.500}]", "'uplink_mbps' '2.500' is ambiguous");
+        refused("sites:\n- site: 0\n  uplink_mbps: 2,500", "'uplink_mbps' '2,500' is ambiguous");
+        refused("sites: [{site: 0, uplink_mbps: 2,500}]", "write a number with no comma");
+        refused(channels(TIER.replace("500", "3.000") + "}"), "'kbps' '3.000' is ambiguous");
+        assertThat(read(channels(TIER.replace("25", "23.976") + "}"))
+                        .getChannels(0)
+                        .getTiers(0)
+                        .getFps())
+                .isEqualTo(23.976);
+    }
+
+    @Test
+    void aRegionIsOneHoweverItIsTyped() {
+        assertThat(input("sites-region").getSitesList())
+                .extracting(SiteConfig::getRegion)
+                .containsExactly("North", "North");
+        assertThat(Regions.key("Süd-Ost "))
+                .isEqualTo(Regions.key("SU\u0308D  ost"))
+                .isNotEqualTo(Regions.key("Süd"));
+    }
+
+    @Test
+    void everyDevicePlaysRadio() {
+        assertThat(rates(input("radio"))).containsExactly(192);
+        Lineup lineup = Lineup.of(read(channels("{kbps: 192, codec: mp2}")
+                + "devices: [{name: box, distance_heights: 3, screen_lines: 720, codecs: [h264]}]"));
+        assertThat(lineup.ladder("a").playable(0)).isEqualTo(1);
+        assertThat(lineup.ladder("a").score(0, 0)).isEqualTo(4);
+        refused(channels("{kbps: 192, codec: h264, fps: 25}"), "'height' is missing");
+    }
+
+    @Test
+    void aValueOfMillionsOfCharactersIsRefusedByEveryReaderInAShortMessage() {
+        String digits = "9".repeat(3_000_000);
+        write("s.csv", "site,uplink_mbps\n0," + digits);
+        write("m.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=" + digits + "\na.m3u8");
+        write(
+                "m.mpd",
+                "<MPD><Period><AdaptationSet contentType='video'><Representation bandwidth='" + digits
+                        + "'/></AdaptationSet></Period></MPD>");
+        write("l.m3u", "#EXTINF:-1 tvg-chno=" + digits + ",a\nrtp://239.1.1.1:5004");
+        write("wide.csv", "site,uplink_mbps" + ",x".repeat(5000));
+        Map.of(
+                        "max_groups: " + digits,
+                        "at most 100000 characters",
+                        "max_groups: '" + digits + "'",
+                        "at most 100000 characters",
+                        "# " + digits,
+                        "at most 100000 characters",
+                        "max_groups: " + "9".repeat(90_000),
+                        "in at most 100 characters",
+                        "max_groups: 1e999999999",
+                        "must be a whole number",
+                        "sites: s.csv",
+                        "s.csv:2: uplink_mbps must be a number",
+                        "sites: wide.csv",
+                        "at most 1000 columns",
+                        channel("hls: m.m3u8"),
+                        "m.m3u8:2: a playlist may have at most",
+                        channel("dash: m.mpd"),
+                        "m.mpd:1: bandwidth must be a number",
+                        SITE + "catalog: l.m3u",
+                        "l.m3u:1: a line may have at most")
+                .forEach((yaml, cause) -> assertThatThrownBy(() -> read(yaml))
+                        .isInstanceOf(BadInputException.class)
+                        .message()
+                        .hasSizeLessThan(400)
+                        .contains(cause));
+    }
+
     private static String channels(String tiers) {
-        return SITE + "channels:\n- {number: 999, name: a, tiers: [" + tiers + "]}";
-    }
-
-    private NetworkConfig read(String yaml) throws IOException {
-        return NetworkFile.read(Files.writeString(folder.resolve("network.yaml"), yaml));
-    }
-
-    private void refused(String yaml, String cause) {
-        assertThatThrownBy(() -> read(yaml))
-                .isInstanceOf(BadInputException.class)
-                .hasMessageContaining(cause);
+        return channel("tiers: [" + tiers + "]");
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.config.table.Headings;
 import tv.tiercast.config.table.Row;
 import tv.tiercast.config.table.Table;
 import tv.tiercast.core.quality.Codec;
@@ -31,11 +32,17 @@ class WaterlooCheck {
         assertThat(System.getProperty("ratings")).as("-Dratings=FOLDER").isNotBlank();
         Path folder = Path.of(System.getProperty("ratings"));
         Map<String, List<Row>> chunks = new HashMap<>();
-        Table.open(folder.resolve("waterloo_sqoe4_chunks.csv"), "test", "bitrate_kbps", "height", "fps")
+        Table.open(
+                        folder.resolve("waterloo_sqoe4_chunks.csv"),
+                        new Headings(List.of("test", "bitrate_kbps", "height", "fps"), List.of()),
+                        ignoredColumns -> {})
                 .forEach(row -> chunks.computeIfAbsent(row.text("test"), test -> new ArrayList<>())
                         .add(row));
         List<Row> plays = new ArrayList<>();
-        Table.open(folder.resolve("waterloo_sqoe4_sessions.csv"), "test", "device", "codec", "mos", "stalls")
+        Table.open(
+                        folder.resolve("waterloo_sqoe4_sessions.csv"),
+                        new Headings(List.of("test", "device", "codec", "mos", "stalls"), List.of()),
+                        ignoredColumns -> {})
                 .forEach(plays::add);
 
         System.out.println("device  plays  Pearson  RMSE   bias  | log bitrate's Pearson");

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,8 @@ class TableTest {
     private static final String HEADER = "viewer,channel,device,priority,bandwidth_kbps,loss_percent\n";
     private static final String CATALOG_HEADER = "channel,kbps,height,fps,codec,complexity\n";
 
+    private final List<String> warnings = new ArrayList<>();
+
     @TempDir
     Path folder;
 
@@ -41,7 +44,7 @@ class TableTest {
                 "\"note\";\"loss_percent\";\"viewer\";\"channel\";\"device\";\"priority\";\"bandwidth_kbps\"\n\"a;\nb\";\"0,05\";\"v2\";\"ch003\";\"phone\";\"basic\";\"3100\"\n",
             })
     void spreadsheetFormsReadLikeTheCleanOne(String text) throws IOException {
-        ViewerTable table = ViewerTable.read(write(text), LINEUP, 1);
+        ViewerTable table = ViewerTable.read(write(text), LINEUP, 1, warnings::add);
 
         assertThat(table.names()).containsExactly("v2");
         assertThat(table.viewers())
@@ -64,7 +67,7 @@ class TableTest {
     void aWrongViewerIsRefusedWithItsLine(String row, String message) throws IOException {
         Path file = write(HEADER + "v1,ch001,tv,basic,1,0\n\n" + row + "\n");
 
-        assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1))
+        assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1, warnings::add))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageStartingWith(file + ":4: " + message);
     }
@@ -72,11 +75,12 @@ class TableTest {
     @Test
     void aWrongFileIsRefusedWithItsCause() throws IOException {
         Path file = write("title\nviewer,channel,device,priority\n");
-        assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1))
+        assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1, warnings::add))
                 .hasMessageStartingWith(file + ":2: the header has no column bandwidth_kbps, loss_percent");
 
         Files.writeString(file, HEADER, StandardCharsets.UTF_16);
-        assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1)).hasMessageContaining("is not UTF-8");
+        assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1, warnings::add))
+                .hasMessageContaining("is not UTF-8");
     }
 
     @Test
@@ -88,7 +92,7 @@ class TableTest {
                 Sport,400,360,25,hevc,2,,
                 """);
 
-        List<ChannelConfig> channels = CatalogTable.read(file, LINEUP.deviceNames()).stream()
+        List<ChannelConfig> channels = CatalogTable.read(file, LINEUP.deviceNames(), warnings::add).stream()
                 .map(CatalogTable.Channel::config)
                 .toList();
 
@@ -108,13 +112,26 @@ class TableTest {
             a,-800,540,25,hevc,1  | kbps must be a number from 1 to 1000000, not '-800'
             a,800.5,540,25,hevc,1 | kbps must be a whole number
             a,800,540,25,hevc,2   | complexity was 1.0 for channel a in line 2
+            a,8.000,540,25,hevc,1 | kbps '8.000' is ambiguous
+            a,800,,,hevc,1        | 'height' is missing
             a,800,540,25,av1,1    | codec must be h264 or hevc, not 'av1'
             """)
     void aWrongTierIsRefusedWithItsLine(String row, String message) throws IOException {
         Path file = write(CATALOG_HEADER + "a,400,360,25,hevc,1\n" + row + "\n");
 
-        assertThatThrownBy(() -> CatalogTable.read(file, LINEUP.deviceNames()))
+        assertThatThrownBy(() -> CatalogTable.read(file, LINEUP.deviceNames(), warnings::add))
                 .hasMessageStartingWith(file + ":3: " + message);
+    }
+
+    @Test
+    void aCatalogMayHaveRadioAndFrameRatesOfThreeDecimals() throws IOException {
+        Path file = write("Channel;kbps;Height;FPS;Codec;Owner\nradio;192;;;MP2;\nfilm;800;540;23.976;hevc;us\n");
+
+        List<CatalogTable.Channel> channels = CatalogTable.read(file, LINEUP.deviceNames(), warnings::add);
+
+        assertThat(channels.get(0).config().getTiers(0).getScoresMap()).containsOnlyKeys("phone", "tablet", "tv");
+        assertThat(channels.get(1).config().getTiers(0).getFps()).isEqualTo(23.976);
+        assertThat(warnings).containsExactly(file + ":1: ignored columns: 'owner'");
     }
 
     private Path write(String text) throws IOException {

@@ -8,16 +8,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.TextFile;
 
 /** Reads a trace in any of the three formats, and averages it over whole seconds. */
 final class TraceFile {
-    private static final int MAX_BYTES = 64 << 20;
+    private static final int MAX_MIB = 64;
+    private static final int MAX_LINE_CHARS = 1000;
     private static final int MAX_S = 7 * 86_400;
     private static final double MAX_KBPS = 1e9;
     private static final String CSV_HEADER = "time_s,bandwidth_kbps,loss_percent";
@@ -36,14 +37,9 @@ final class TraceFile {
 
     static Tape read(Path file) {
         try {
-            if (Files.size(file) > MAX_BYTES) {
-                throw new BadInputException(file + ": is larger than " + (MAX_BYTES >> 20) + " MiB");
-            }
-            String text = Files.readString(file).replace("\uFEFF", "");
+            String text = TextFile.read(file, MAX_MIB);
             TraceFile trace = new TraceFile(file);
             return trace.tape(text.stripLeading().startsWith("[") ? trace.readJson(text) : trace.readLines(text));
-        } catch (CharacterCodingException e) {
-            throw new BadInputException(file + ": is not UTF-8 text", e);
         } catch (JsonProcessingException e) {
             JsonLocation at = e.getLocation();
             throw BadInputException.at(file, at == null ? 1 : at.getLineNr(), e.getOriginalMessage());
@@ -76,6 +72,9 @@ final class TraceFile {
             line++;
             if (row.isEmpty()) {
                 continue;
+            }
+            if (row.length() > MAX_LINE_CHARS) {
+                throw error("a line may have at most " + MAX_LINE_CHARS + " characters");
             }
             String[] cells = row.split(csv ? "\\s*,\\s*" : "\\s+", -1);
             if (columns == 0) {
@@ -144,9 +143,9 @@ final class TraceFile {
     }
 
     private double number(String name, String text, double max) {
-        String wanted = name + " must be a number from 0 to " + (long) max + ", not '" + text + "'";
+        String wanted = name + " must be a number from 0 to " + (long) max + ", not " + Written.quoted(text);
         try {
-            double value = Double.parseDouble(text);
+            double value = text.length() <= Written.MAX_NUMBER_CHARS ? Double.parseDouble(text) : Double.NaN;
             if (value >= 0 && value <= max) {
                 return value;
             }
