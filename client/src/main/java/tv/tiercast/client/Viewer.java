@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -39,30 +40,41 @@ public final class Viewer {
     /** The open request, then at most one that waits for it. */
     private final List<Wish> wishes = new ArrayList<>();
 
-    private InetSocketAddress agent;
+    private AgentPair agents;
     private long wallAheadMs;
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
 
     /** @param device a name that the operator defined, such as {@code tv} */
     public Viewer(Platform platform, Address agent, Ticket ticket, String device, ViewerListener listener) {
+        this(platform, agent, null, ticket, device, listener);
+    }
+
+    /** @param standby where to turn if {@code agent} has already failed; an agent that answers names its own */
+    public Viewer(
+            Platform platform,
+            Address agent,
+            @Nullable Address standby,
+            Ticket ticket,
+            String device,
+            ViewerListener listener) {
         if (device.length() > MAX_DEVICE_CHARS) {
             throw new BadInputException("a device's name has at most " + MAX_DEVICE_CHARS + " characters");
         }
-        this.agent = agent.resolve();
-        if (this.agent.isUnresolved()) {
+        InetSocketAddress first = agent.resolve();
+        if (first.isUnresolved()) {
             throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
         }
+        this.agents = standby == null
+                ? new AgentPair(first, null)
+                : new AgentPair(first, null).withStandby(standby.resolve());
         this.platform = platform;
         this.listener = listener;
         this.loop = platform.newLoop("viewer");
         this.wallAheadMs = platform.wallMs() - loop.nowMs();
         this.session = new ViewerSession(ticket, device, new Host());
         this.port = platform.network()
-                .bind(
-                        localAddressFor(this.agent),
-                        loop,
-                        (from, data, length) -> session.onDatagram(data, length, nowUs()));
+                .bind(localAddressFor(first), loop, (from, data, length) -> session.onDatagram(data, length, nowUs()));
         loop.execute(this::report);
         loop.every(1, SECONDS, this::report);
     }
@@ -123,7 +135,7 @@ public final class Viewer {
         session.measured(nowUs(), link.bandwidthKbps(), link.receivedKbps(), link.lossPpm(), link.burstPackets());
         int length = session.writeReport(buffer);
         if (length > 0) {
-            port.send(agent, buffer, length);
+            port.send(agents.agent(), buffer, length);
         }
     }
 
@@ -139,7 +151,7 @@ public final class Viewer {
 
         @Override
         public void send(int length) {
-            port.send(agent, buffer, length);
+            port.send(agents.agent(), buffer, length);
         }
 
         @Override
@@ -166,10 +178,22 @@ public final class Viewer {
 
         @Override
         public void onRedirect(Address next) {
-            InetSocketAddress resolved = next.resolve();
-            if (!resolved.isUnresolved()) {
-                agent = resolved;
-            }
+            agents = agents.movedTo(next.resolve());
+        }
+
+        @Override
+        public boolean hasStandby() {
+            return agents.standby() != null;
+        }
+
+        @Override
+        public void onStandby(Address standby) {
+            agents = agents.withStandby(standby.resolve());
+        }
+
+        @Override
+        public void sendToStandby(int length) {
+            port.send(Objects.requireNonNull(agents.standby()), buffer, length);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package tv.tiercast.client;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -8,12 +9,13 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.Confirm;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Hello;
-import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
 import tv.tiercast.runtime.Address;
@@ -33,6 +35,9 @@ public final class ViewerSession {
     /** Site time is taken to pass this much slower than ours (1 in 5,000), so usual drift does not put us ahead. */
     private static final long DRIFT_DIVISOR = 5_000;
 
+    /** After this long without an answer, each retry also asks whether the standby has taken over. */
+    private static final long OVERDUE_US = 100_000;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final int NO_REQUEST = -1;
 
@@ -43,6 +48,7 @@ public final class ViewerSession {
     private final long key1;
     private final byte[] claims;
     private final String device;
+    private final CheckIns checkIns = new CheckIns();
 
     private boolean welcomed;
     private long clockId;
@@ -114,6 +120,9 @@ public final class ViewerSession {
         if (nowUs >= resyncAtUs) {
             greet(nowUs);
         }
+        if (welcomed && checkIns.isDue(nowUs)) {
+            checkIn(nowUs);
+        }
     }
 
     /** Requests carry no measurement until the next one is taken. */
@@ -144,6 +153,10 @@ public final class ViewerSession {
 
     /** Repeats what is unanswered. A call at any other time does no harm. */
     public void onTimer(long nowUs) {
+        if ((nowUs >= helloAtUs && nowUs - helloSinceUs >= OVERDUE_US)
+                || (nowUs >= requestAtUs && nowUs - requestSinceUs >= OVERDUE_US)) {
+            checkIn(nowUs);
+        }
         if (nowUs >= helloAtUs) {
             sendHello(nowUs);
         }
@@ -176,7 +189,8 @@ public final class ViewerSession {
         if (message.hasAssignment()) {
             onAssignment(message.getAssignment());
         }
-        if (welcomed && (synced || message.hasAssignment())) {
+        boolean leaving = message.getRedirect().getEpoch() > followedEpoch;
+        if (welcomed && !leaving && (synced || message.hasAssignment())) {
             send(envelope().setConfirm(Confirm.newBuilder().setSentMs(siteMs(nowUs))));
         }
         if (synced && busy()) {
@@ -185,8 +199,11 @@ public final class ViewerSession {
         if (message.hasAnswer()) {
             onAnswer(message.getAnswer(), nowUs);
         }
-        if (message.hasRedirect()) {
-            onRedirect(message.getRedirect(), nowUs);
+        if (leaving) {
+            moveTo(message.getRedirect().getAddress(), message.getRedirect().getEpoch(), nowUs);
+        }
+        if (message.hasStandby()) {
+            onStandby(message.getStandby(), nowUs);
         }
     }
 
@@ -234,20 +251,42 @@ public final class ViewerSession {
         }
     }
 
-    private void onRedirect(Redirect redirect, long nowUs) {
-        if (redirect.getEpoch() <= followedEpoch) {
-            return;
+    private void onStandby(Standby standby, long nowUs) {
+        if (standby.getNonce() == 0) {
+            if (checkIns.onAnnounced(standby)) {
+                parse(standby.getAddress()).ifPresent(host::onStandby);
+            }
+        } else if (checkIns.onAnswer(standby, nowUs) && standby.getStandsIn()) {
+            moveTo(standby.getAddress(), 0, nowUs); // from there, any owner is worth following
         }
-        Address agent;
+    }
+
+    private void moveTo(String address, long epoch, long nowUs) {
+        parse(address).ifPresent(agent -> {
+            followedEpoch = epoch;
+            host.onRedirect(agent);
+            checkIns.restart();
+            helloAtUs = NEVER;
+            greet(nowUs);
+        });
+    }
+
+    private static Optional<Address> parse(String address) {
         try {
-            agent = Address.parse(redirect.getAddress());
+            return Optional.of(Address.parse(address));
         } catch (BadInputException e) {
-            return;
+            return Optional.empty();
         }
-        followedEpoch = redirect.getEpoch();
-        host.onRedirect(agent);
-        helloAtUs = NEVER;
-        greet(nowUs);
+    }
+
+    private void checkIn(long nowUs) {
+        if (host.hasStandby()) {
+            CheckIn.Builder checkIn = CheckIn.newBuilder()
+                    .setClaims(ByteString.copyFrom(claims))
+                    .setNonce(checkIns.onSending(host, nowUs))
+                    .setSentMs(welcomed ? siteMs(nowUs) : 0);
+            host.sendToStandby(write(envelope().setCheckIn(checkIn)));
+        }
     }
 
     private void greet(long nowUs) {
@@ -341,6 +380,10 @@ public final class ViewerSession {
     }
 
     private void send(FromViewer.Builder message) {
-        host.send(Datagrams.write(host.buffer(), site, viewer, message.build(), new DatagramKey(key0, key1)));
+        host.send(write(message));
+    }
+
+    private int write(FromViewer.Builder message) {
+        return Datagrams.write(host.buffer(), site, viewer, message.build(), new DatagramKey(key0, key1));
     }
 }
