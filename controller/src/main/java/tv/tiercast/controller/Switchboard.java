@@ -29,6 +29,7 @@ import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 
@@ -41,6 +42,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     private final ClusterOperator operator;
     private final NodeContext node;
     private final SitePort port;
+    private final LinkGuard guard;
     private final Map<Integer, Shard> shards = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
     private volatile @Nullable Fleet fleet;
@@ -53,6 +55,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
         ClusterClock clock = new ClusterClock(platform::wallMs, cluster.loop()::nowMs);
         this.node = new NodeContext(
                 cluster.id(), () -> requireNonNull(fleet), this::send, clock, platform::wallMs, new Counters());
+        this.guard = platform.network().guard();
         this.port = new SitePort(platform, node, shards);
     }
 
@@ -75,7 +78,10 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     @Override
     public void onDirectory(Directory directory) {
         Fleet previous = fleet;
-        fleet = new Fleet(directory, previous);
+        Fleet next = new Fleet(directory, previous);
+        // Before anything can be sent under the new settings.
+        guard.revoke(next.settings().getRevocationsList());
+        fleet = next;
         if (previous == null) {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
             cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);

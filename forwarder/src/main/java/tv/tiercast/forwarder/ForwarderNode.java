@@ -3,12 +3,15 @@ package tv.tiercast.forwarder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
@@ -39,12 +42,16 @@ public final class ForwarderNode {
         Loop first = loops.get(0);
         long startNanos = first.nowNanos();
         LongSupplier clockUs = () -> (first.nowNanos() - startNanos) / 1_000;
+        Supplier<NodeVitals> vitals = () -> log.vitals().toBuilder()
+                .addAllConcerns(ExpiryConcern.of(
+                        platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
+                .build();
         List<Lane> lanes = new ArrayList<>();
         for (Loop loop : loops) {
             List<SavedTable> share = tables.values().stream()
                     .filter(table -> Reception.laneOf(table.ledger().site(), loops.size()) == lanes.size())
                     .toList();
-            lanes.add(new Lane(loop, log, clockUs, share));
+            lanes.add(new Lane(loop, log, vitals, clockUs, share));
         }
         first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> log.compactIfDue(lanes));
         AtomicInteger links = new AtomicInteger();
@@ -52,7 +59,7 @@ public final class ForwarderNode {
                 .listen(
                         settings.listen(),
                         () -> loops.get(Math.floorMod(links.getAndIncrement(), loops.size())),
-                        new Reception(settings.sites(), lanes, clockUs));
+                        new Reception(settings.sites(), lanes, new SavedRevocations(platform, log.disk()), clockUs));
     }
 
     /** Where it listens. */

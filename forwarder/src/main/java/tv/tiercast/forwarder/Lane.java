@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
@@ -30,12 +31,14 @@ final class Lane {
     private final List<Site> sites = new ArrayList<>();
     private int batchesAtDisk;
     private int tick;
+    private final Supplier<NodeVitals> ownVitals;
     private NodeVitals vitals;
 
-    Lane(Loop loop, TableLog log, LongSupplier clockUs, List<SavedTable> saved) {
+    Lane(Loop loop, TableLog log, Supplier<NodeVitals> ownVitals, LongSupplier clockUs, List<SavedTable> saved) {
         this.loop = loop;
         this.log = log;
-        this.vitals = log.vitals();
+        this.ownVitals = ownVitals;
+        this.vitals = ownVitals.get();
         this.clockUs = clockUs;
         this.outbox = new Outbox(clockUs);
         saved.forEach(this::add);
@@ -128,7 +131,7 @@ final class Lane {
         long nowUs = clockUs.getAsLong();
         tick = (tick + 1) % TICKS_PER_COUNTERS;
         if (tick == 0) {
-            vitals = log.vitals();
+            vitals = ownVitals.get();
         }
         for (int i = 0; i < sites.size(); i++) {
             sites.get(i).endDueHandoffs(nowUs);

@@ -31,12 +31,14 @@ final class Reception implements LinkHandler {
 
     private final SiteSet hosted;
     private final List<Lane> lanes;
+    private final SavedRevocations revocations;
     private final LongSupplier clockUs;
     private final Map<Link, Heartbeat> heartbeats = new ConcurrentHashMap<>();
 
-    Reception(SiteSet hosted, List<Lane> lanes, LongSupplier clockUs) {
+    Reception(SiteSet hosted, List<Lane> lanes, SavedRevocations revocations, LongSupplier clockUs) {
         this.hosted = hosted;
         this.lanes = lanes;
+        this.revocations = revocations;
         this.clockUs = clockUs;
     }
 
@@ -49,6 +51,9 @@ final class Reception implements LinkHandler {
     public void onOpen(Link link) {
         if (link.peer().role() == Role.AGENT || link.peer().role() == Role.MONITOR) {
             heartbeats.put(link, new Heartbeat(link));
+            if (link.peer().role() == Role.AGENT) {
+                revocations.keepInformed(link, () -> FromForwarder.newBuilder().setNowUs(clockUs.getAsLong()));
+            }
         } else {
             LOG.warn(
                     "Closing the link from {}: only agents and monitors may connect",
@@ -65,7 +70,9 @@ final class Reception implements LinkHandler {
         }
         heartbeat.silent = 0;
         try {
-            dispatch(link, ToForwarder.parseFrom(frame).getCallsList());
+            ToForwarder parsed = ToForwarder.parseFrom(frame);
+            revocations.onHeard(parsed.getRevocationsList());
+            dispatch(link, parsed.getCallsList());
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("Closing the link from {}: {}", link.peer().name(), e.getMessage());
             link.close();

@@ -75,6 +75,10 @@ final class TableLog {
         log.afterSync(loop, whenSaved);
     }
 
+    Disk disk() {
+        return disk;
+    }
+
     /** What the forwarder says of itself. Any thread may call it. */
     NodeVitals vitals() {
         NodeVitals.Builder vitals = NodeVitals.newBuilder().setRole("forwarder").setVersion(Release.VERSION);

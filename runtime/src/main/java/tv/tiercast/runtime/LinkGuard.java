@@ -1,13 +1,17 @@
 package tv.tiercast.runtime;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,17 +22,25 @@ import tv.tiercast.runtime.keys.Revocation;
  * revocations that it knows only ever grow, so they may come from anywhere, in any order. Any thread may call it.
  */
 public final class LinkGuard {
+    /** A certificate's expiry raises an alarm this long before. */
+    public static final Duration EXPIRY_WARNING = Duration.ofDays(30);
+
     private static final Logger LOG = LoggerFactory.getLogger(LinkGuard.class);
 
     /** After a renewal, each sweep closes one in this many of the links that show the old certificate. */
-    private static final int REOPENING_SWEEPS = 10;
+    private static final int REOPENED_ONE_IN = 10;
 
     private record Ends(Identity own, Identity peer) {}
 
     private final Predicate<Revocation> genuine;
     private final Map<Link, Ends> links = new LinkedHashMap<>();
+    private final Map<Link, Function<List<String>, byte[]>> informed = new HashMap<>();
     private final Map<String, Revocation> byName = new TreeMap<>();
-    private volatile List<String> revocations = List.of();
+
+    /** Peers that were shut out at their expiry, and have neither come back nor been revoked. */
+    private final Map<String, Identity> lapsed = new HashMap<>();
+
+    private volatile List<Identity> expiring = List.of();
 
     public LinkGuard(Predicate<Revocation> genuine) {
         this.genuine = genuine;
@@ -40,33 +52,38 @@ public final class LinkGuard {
         String objection = objection(ends, now);
         if (objection == null) {
             links.put(link, ends);
+            lapsed.remove(peer.name());
         }
         return objection;
     }
 
     public synchronized void onClosed(Link link) {
         links.remove(link);
+        informed.remove(link);
     }
 
-    /** The certificates at the far ends of the open links. */
-    public synchronized List<Identity> peers() {
-        return links.values().stream().map(Ends::peer).distinct().toList();
+    /** Sends the revocations on this link, now and whenever they change. Its own is the last that a peer hears. */
+    public synchronized void keepInformed(Link link, Function<List<String>, byte[]> frameOf) {
+        if (links.containsKey(link)) {
+            informed.put(link, frameOf);
+            if (!byName.isEmpty()) {
+                link.send(frameOf.apply(revocations()));
+            }
+        }
     }
 
-    /** As text, to pass on. The list is replaced, by another object, only when it changes. */
-    public List<String> revocations() {
-        return revocations;
+    public synchronized List<String> revocations() {
+        return byName.values().stream().map(Revocation::toText).toList();
     }
 
-    public void revoke(List<String> heard) {
-        revoke(heard, link -> {});
-    }
-
-    /** Takes the genuine ones that are news, and closes the links that they cover, each after {@code farewell}. */
-    public void revoke(List<String> heard, Consumer<Link> farewell) {
+    /** Takes the genuine ones that are news, and closes the links that they cover. Returns whether there were any. */
+    public boolean revoke(List<String> heard) {
+        if (heard.isEmpty()) {
+            return false;
+        }
         List<Revocation> news = new ArrayList<>();
-        for (String text : heard.subList(0, Math.min(heard.size(), Revocation.MAX_NAMES))) {
-            try {
+        try {
+            for (String text : heard) {
                 Revocation revocation = Revocation.parse(text);
                 if (isNews(revocation)) {
                     if (!genuine.test(revocation)) {
@@ -74,33 +91,41 @@ public final class LinkGuard {
                     }
                     news.add(revocation);
                 }
-            } catch (BadInputException e) {
-                LOG.warn("Ignoring the rest of a list of revocations: {}", e.getMessage());
-                break;
             }
+        } catch (BadInputException e) {
+            LOG.warn("Ignoring the rest of a list of revocations: {}", e.getMessage());
         }
-        if (!news.isEmpty()) {
-            enforce(news, farewell);
-        }
+        return enforce(news);
+    }
+
+    /** As of the last sweep: this node's and its peers' certificates that expire soon or have, the soonest first. */
+    public List<Identity> expiring() {
+        return expiring;
     }
 
     /** Closes the links whose certificates have expired, and a few of those from before {@code own}, to be redialled. */
     public synchronized void sweep(Identity own, Instant now) {
-        int reopenings = Math.max(1, links.size() / REOPENING_SWEEPS);
+        int reopenings = Math.max(1, links.size() / REOPENED_ONE_IN);
         for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
-            String objection = objection(open.getValue(), now);
+            Ends ends = open.getValue();
+            String objection = objection(ends, now);
+            if (now.isAfter(ends.peer.expires())) {
+                lapsed.put(ends.peer.name(), ends.peer);
+            }
             if (objection != null) {
                 close(open.getKey(), objection);
-            } else if (!open.getValue().own.serial().equals(own.serial()) && reopenings-- > 0) {
-                links.remove(open.getKey());
+            } else if (!ends.own.serial().equals(own.serial()) && reopenings-- > 0) {
+                onClosed(open.getKey());
                 open.getKey().close();
             }
         }
-    }
-
-    public synchronized boolean isRevoked(Identity certificate) {
-        Revocation revocation = byName.get(certificate.name());
-        return revocation != null && revocation.covers(certificate);
+        lapsed.values().removeIf(this::isRevoked);
+        expiring = Stream.of(Stream.of(own), links.values().stream().map(Ends::peer), lapsed.values().stream())
+                .flatMap(some -> some)
+                .filter(certificate -> now.plus(EXPIRY_WARNING).isAfter(certificate.expires()))
+                .distinct()
+                .sorted(Comparator.comparing(Identity::expires))
+                .toList();
     }
 
     private synchronized boolean isNews(Revocation revocation) {
@@ -108,20 +133,25 @@ public final class LinkGuard {
         return known == null || known.issuedBefore().isBefore(revocation.issuedBefore());
     }
 
-    private synchronized void enforce(List<Revocation> news, Consumer<Link> farewell) {
-        for (Revocation revocation : news) {
+    private synchronized boolean enforce(List<Revocation> heard) {
+        boolean changed = false;
+        for (Revocation revocation : heard) {
             if (isNews(revocation)) {
+                changed = true;
                 byName.put(revocation.name(), revocation);
                 LOG.info("Certificates of {} from before {} are revoked", revocation.name(), revocation.issuedBefore());
             }
         }
-        revocations = byName.values().stream().map(Revocation::toText).toList();
-        for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
-            if (isRevoked(open.getValue().peer)) {
-                farewell.accept(open.getKey());
-                close(open.getKey(), open.getValue().peer.certificate() + " is revoked");
+        if (changed) {
+            List<String> all = revocations();
+            informed.forEach((link, frameOf) -> link.send(frameOf.apply(all)));
+            for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
+                if (isRevoked(open.getValue().peer)) {
+                    close(open.getKey(), open.getValue().peer.certificate() + " is revoked");
+                }
             }
         }
+        return changed;
     }
 
     /** A node that is itself revoked keeps its links, to pass that on. */
@@ -134,9 +164,14 @@ public final class LinkGuard {
         return isRevoked(ends.peer) ? ends.peer.certificate() + " is revoked" : null;
     }
 
+    private boolean isRevoked(Identity certificate) {
+        Revocation revocation = byName.get(certificate.name());
+        return revocation != null && revocation.covers(certificate);
+    }
+
     private void close(Link link, String cause) {
         LOG.warn("Closing a link: {}", cause);
-        links.remove(link);
+        onClosed(link);
         link.close();
     }
 }

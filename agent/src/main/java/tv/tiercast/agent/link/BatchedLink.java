@@ -1,5 +1,7 @@
 package tv.tiercast.agent.link;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
@@ -27,6 +30,7 @@ abstract class BatchedLink<T> implements LinkHandler {
     private final List<T> batch = new ArrayList<>();
     private @Nullable Redialer redialer;
     private @Nullable Link link;
+    private @Nullable LinkGuard guard;
     private long sentMs;
     private long heardMs;
 
@@ -38,12 +42,20 @@ abstract class BatchedLink<T> implements LinkHandler {
 
     abstract MessageLite frameOf(List<T> messages);
 
+    abstract MessageLite revocationFrame(List<String> revocations);
+
     abstract void read(byte[] frame) throws InvalidProtocolBufferException;
 
     abstract void onLink(boolean up);
 
     final void dial(Network network, Address address, Loop loop) {
+        guard = network.guard();
         redialer = new Redialer(network, address, loop, SILENCE_MS, this);
+    }
+
+    /** The agent carries revocations between the controllers and its forwarder. */
+    final void onRevocations(List<String> heard) {
+        requireNonNull(guard).revoke(heard);
     }
 
     final void close() {
@@ -86,6 +98,7 @@ abstract class BatchedLink<T> implements LinkHandler {
             return;
         }
         link = opened;
+        requireNonNull(guard).keepInformed(opened, all -> revocationFrame(all).toByteArray());
         onLink(true);
     }
 

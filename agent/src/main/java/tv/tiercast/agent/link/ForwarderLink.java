@@ -56,10 +56,16 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
     }
 
     @Override
+    MessageLite revocationFrame(List<String> revocations) {
+        return ToForwarder.newBuilder().addAllRevocations(revocations).build();
+    }
+
+    @Override
     void read(byte[] frame) throws InvalidProtocolBufferException {
         // A frame is read after it was stamped, so each one gives a lower bound on the offset. Keep the best.
         long nowUs = clock.nowUs();
         FromForwarder events = FromForwarder.parseFrom(frame);
+        onRevocations(events.getRevocationsList());
         long boundUs = events.getNowUs() - nowUs;
         if (!clockKnown || boundUs > offsetAt(nowUs)) {
             clockKnown = true;

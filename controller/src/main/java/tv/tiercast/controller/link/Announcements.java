@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import java.util.List;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Presence;
@@ -15,6 +16,10 @@ final class Announcements {
         Presence.Builder presence = Presence.newBuilder().setController(controller);
         shards.forEach(shard -> presence.addShards(shard.presence()));
         return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
+    }
+
+    static byte[] revocations(List<String> all) {
+        return ControllerFrame.newBuilder().addAllRevocations(all).build().toByteArray();
     }
 
     /** The topology and, if asked for, the configuration. */

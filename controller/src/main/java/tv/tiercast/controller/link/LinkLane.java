@@ -17,6 +17,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 
@@ -27,6 +28,7 @@ final class LinkLane implements LinkHandler {
 
     private final Loop loop;
     private final NodeContext node;
+    private final LinkGuard guard;
     private final Map<Integer, ? extends HostedShard> shards;
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
     private final Outbox outbox = new Outbox();
@@ -35,9 +37,10 @@ final class LinkLane implements LinkHandler {
     private long announcedDirectory;
     private long announcedConfig;
 
-    LinkLane(Loop loop, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
+    LinkLane(Loop loop, NodeContext node, LinkGuard guard, Map<Integer, ? extends HostedShard> shards) {
         this.loop = loop;
         this.node = node;
+        this.guard = guard;
         this.shards = shards;
         loop.every(PRESENCE_MS, MILLISECONDS, this::tick);
     }
@@ -70,6 +73,7 @@ final class LinkLane implements LinkHandler {
         announceNetwork();
         links.put(link, agent);
         linkCount = links.size();
+        guard.keepInformed(link, Announcements::revocations);
         agent.send(Announcements.network(node.fleet(), true));
         agent.send(Announcements.presence(node.id(), shards.values()));
     }
@@ -82,7 +86,9 @@ final class LinkLane implements LinkHandler {
         }
         agent.silentTicks = 0;
         try {
-            route(agent, AgentFrame.parseFrom(frame).getMessagesList());
+            AgentFrame parsed = AgentFrame.parseFrom(frame);
+            guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
+            route(agent, parsed.getMessagesList());
         } catch (InvalidProtocolBufferException e) {
             agent.drop("it sent a malformed frame: " + e.getMessage());
         }

@@ -24,7 +24,7 @@ public final class SitePort implements LinkHandler {
     public SitePort(Platform platform, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
         this.network = platform.network();
         for (int i = 0; i < Math.max(1, Math.min(MAX_LANES, platform.cores() / 2)); i++) {
-            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, shards));
+            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, network.guard(), shards));
         }
     }
 

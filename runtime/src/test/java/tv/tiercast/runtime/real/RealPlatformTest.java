@@ -116,11 +116,12 @@ class RealPlatformTest {
         Revocation altered = new Revocation("edge", issued.plusSeconds(1), spares.signature());
         Revocation foreign = Pki.create(folder.resolve("theirs")).revoke("edge", issued.plusSeconds(1));
         Stream.of(spares, altered, foreign).forEach(each -> guard.revoke(List.of(each.toText())));
-        assertThat(guard.peers()).containsExactly(server.link.peer());
+        assertThat(guard.revocations()).containsExactly(spares.toText());
+        guard.keepInformed(server.link, all -> "news".getBytes(UTF_8));
+        assertThat(client.next()).isEqualTo("news");
 
-        guard.revoke(
-                List.of(pki.revoke("edge", issued.plusSeconds(1)).toText()), link -> link.send("bye".getBytes(UTF_8)));
-        assertThat(List.of(server.next(), client.next(), client.next())).containsExactly("closed", "bye", "closed");
+        guard.revoke(List.of(pki.revoke("edge", issued.plusSeconds(1)).toText()));
+        assertThat(List.of(server.next(), client.next(), client.next())).containsExactly("closed", "news", "closed");
         guard.revoke(List.of(spares.toText()));
         dialer.network().dial(address, dialer.newLoop("again"), client);
         assertThat(client.next()).isEqualTo("failed");
@@ -135,9 +136,11 @@ class RealPlatformTest {
         LinkGuard guard = hub.network().guard();
 
         guard.sweep(client.link.peer(), client.link.peer().expires());
-        assertThat(guard.peers()).hasSize(1);
+        client.link.send("still open".getBytes(UTF_8));
+        assertThat(server.next()).isEqualTo("still open");
         guard.sweep(client.link.peer(), server.link.peer().expires().plusSeconds(1));
         assertThat(List.of(server.next(), client.next())).containsOnly("closed");
+        assertThat(guard.expiring()).contains(server.link.peer());
     }
 
     @Test
