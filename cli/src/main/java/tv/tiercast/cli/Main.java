@@ -51,6 +51,7 @@ public final class Main {
             tv.tiercast.cli.operate.WhatIfCommand.class,
             tv.tiercast.cli.operate.ConfigCommand.class,
             tv.tiercast.cli.operate.TicketCommand.class,
+            tv.tiercast.cli.operate.PriorityCommand.class,
             tv.tiercast.cli.operate.KeysCommand.class,
             tv.tiercast.cli.operate.InitCommand.class,
             tv.tiercast.cli.operate.ClusterCommand.class,

@@ -54,8 +54,14 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     }
 
     @Override
+    MessageLite revocationFrame(List<String> revocations) {
+        return AgentFrame.newBuilder().addAllRevocations(revocations).build();
+    }
+
+    @Override
     void read(byte[] bytes) throws InvalidProtocolBufferException {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
+        onRevocations(frame.getRevocationsList());
         if (frame.hasPresence()) {
             id = frame.getPresence().getController();
             shards.clear();

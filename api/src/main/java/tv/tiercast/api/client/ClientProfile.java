@@ -1,6 +1,6 @@
 package tv.tiercast.api.client;
 
-import java.net.URI;
+import com.google.common.net.InetAddresses;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +15,7 @@ import tv.tiercast.runtime.BadInputException;
 /** One self-contained file that says where a cluster is, whom to trust and who we are. */
 public record ClientProfile(Profile contents) {
     public static final String VARIABLE = "TIERCAST_CLUSTER";
+    private static final String SCHEME = "https://";
 
     public static ClientProfile of(List<Member> controllers, String caPem, String token) {
         return new ClientProfile(Profile.newBuilder()
@@ -30,12 +31,14 @@ public record ClientProfile(Profile contents) {
         if (profile.getControllersCount() == 0 || profile.getCa().isEmpty()) {
             throw new BadInputException(file + ": a cluster profile needs 'controllers' and 'ca'");
         }
-        for (ProfileController controller : profile.getControllersList()) {
+        Profile.Builder tidy = profile.toBuilder();
+        for (ProfileController.Builder controller : tidy.getControllersBuilderList()) {
             if (!controller.getUrl().matches("https://[\\w.:\\[\\]-]+:\\d{1,5}")) {
                 throw new BadInputException(file + ": '" + controller.getUrl() + "' is not https://HOST:PORT");
             }
+            controller.setUrl(SCHEME + addressOf(controller.getUrl())); // 0.1 wrote IPv6 without brackets
         }
-        return new ClientProfile(profile);
+        return new ClientProfile(tidy.build());
     }
 
     /** The file given, or else the one that {@value #VARIABLE} names, or else {@link #defaultFile}. */
@@ -85,7 +88,7 @@ public record ClientProfile(Profile contents) {
     public ClientProfile withControllers(List<Member> members) {
         Profile.Builder next = contents.toBuilder().clearControllers();
         members.forEach(
-                member -> next.addControllersBuilder().setId(member.id()).setUrl("https://" + member.apiAddress()));
+                member -> next.addControllersBuilder().setId(member.id()).setUrl(SCHEME + member.apiAddress()));
         return new ClientProfile(next.build());
     }
 
@@ -103,8 +106,14 @@ public record ClientProfile(Profile contents) {
                 .findFirst()
                 .orElse(contents.getControllers(0))
                 .getUrl();
-        boolean local = Address.LOOPBACK.equals(URI.create(url).getHost());
+        String host = addressOf(url).host();
+        boolean local = InetAddresses.isInetAddress(host)
+                && InetAddresses.forString(host).isLoopbackAddress();
         return (local ? url.replace("https:", "http:") : url) + "/#token=" + contents.getToken();
+    }
+
+    private static Address addressOf(String url) {
+        return Address.parse(url.substring(SCHEME.length()));
     }
 
     /** Leaves the token out. */

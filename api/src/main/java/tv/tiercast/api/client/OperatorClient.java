@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -47,6 +48,8 @@ public final class OperatorClient implements AutoCloseable {
     private static final HedgedCall.Pace DECLARING = new HedgedCall.Pace(2, 100, 10_000);
 
     private static final HedgedCall.Pace READING = new HedgedCall.Pace(1, 400, 0);
+    private static final Set<Endpoint.Kind> SENT_ONCE =
+            Set.of(Endpoint.Kind.CHANGE, Endpoint.Kind.PRIORITY, Endpoint.Kind.STUDY);
     private static final int TIMEOUT_MS = 10_000;
     private static final int LONG_TIMEOUT_MS = 120_000;
     private static final int PROBE_TIMEOUT_MS = 1000;
@@ -92,7 +95,7 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Makes any call. One that changes something, or takes long, is sent once, to a controller that has just answered. */
     public <Q extends Message, A extends Message> A call(Endpoint<Q, A> endpoint, Q request) {
-        if (endpoint.kind() != Endpoint.Kind.CHANGE && endpoint.kind() != Endpoint.Kind.STUDY) {
+        if (!SENT_ONCE.contains(endpoint.kind())) {
             return await(hedged(endpoint, request, READING, OperatorClient::hasQuorum));
         }
         await(hedged(Endpoints.LEADERS, Empty.getDefaultInstance(), READING, OperatorClient::hasQuorum));

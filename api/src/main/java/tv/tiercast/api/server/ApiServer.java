@@ -47,6 +47,7 @@ public final class ApiServer implements AutoCloseable {
                     .build());
     private final Backend backend;
     private final Gate gate;
+    private final BodyReader bodies = new BodyReader();
     private final List<Route<?, ?>> routes;
     private final HttpsListener listener;
     private final Supplier<Metrics> metrics;
@@ -57,7 +58,7 @@ public final class ApiServer implements AutoCloseable {
         gate = new Gate(backend::access, System::nanoTime);
         Fleet fleet = new Fleet(backend);
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
-        routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer));
+        routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer), credentials);
         metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
         listener = new HttpsListener(credentials, address);
         javalin = Javalin.create(this::configure);
@@ -79,7 +80,7 @@ public final class ApiServer implements AutoCloseable {
         server.timer.execute(() -> new WarmUp(server.backend, server.gate.warmUpToken(), credentials)
                 .run(new Address(address.host(), server.port())));
         server.timer.execute(QueryWarmUp::run);
-        LOG.info("API and console on https://{}:{}", address.host(), server.port());
+        LOG.info("API and console on https://{}", new Address(address.host(), server.port()));
         return server;
     }
 
@@ -106,15 +107,14 @@ public final class ApiServer implements AutoCloseable {
             config.routes.addHttpHandler(
                     HandlerType.findOrCreate(route.endpoint().method()),
                     route.endpoint().path(),
-                    http -> route.serve(http, gate));
+                    http -> route.serve(http, admit(http, route.endpoint().kind()), gate, bodies));
         }
-        config.routes.get(
-                "/metrics",
-                http -> http.contentType(Metrics.CONTENT_TYPE)
-                        .result(gate.<String>pass(
-                                Endpoint.Kind.READ,
-                                http.header("Authorization"),
-                                who -> metrics.get().scrape())));
+        config.routes.get("/metrics", http -> {
+            admit(http, Endpoint.Kind.READ);
+            http.contentType(Metrics.CONTENT_TYPE)
+                    .result(gate.<String>run(
+                            Endpoint.Kind.READ, () -> metrics.get().scrape()));
+        });
         Supplier<byte[]> openApi = Suppliers.memoize(() -> OpenApi.describe(
                 routes.stream().<Endpoint<?, ?>>map(Route::endpoint).toList()));
         config.routes.get(
@@ -125,12 +125,23 @@ public final class ApiServer implements AutoCloseable {
         config.routes.exception(HttpResponseException.class, ApiServer::refuse);
     }
 
-    /** A thread for every call that the gate lets in, so that a declaration never queues behind others. */
+    private String admit(Context http, Endpoint.Kind kind) {
+        String who = gate.admit(kind, http.header("Authorization"), http.req().getRemoteAddr());
+        if (kind != Endpoint.Kind.OPEN) {
+            listener.onToken(http, who);
+        }
+        return who;
+    }
+
+    /** Up to a thread for every connection, so that a declaration never queues behind callers who stall. */
     private static QueuedThreadPool threads() {
         int calls = Arrays.stream(Endpoint.Kind.values())
                 .mapToInt(kind -> kind.callsAtOnce)
                 .sum();
-        QueuedThreadPool threads = new QueuedThreadPool(calls + SPARE_THREADS, SPARE_THREADS / 2);
+        QueuedThreadPool threads =
+                new QueuedThreadPool(2 * HttpsListener.MAX_CONNECTIONS + calls + SPARE_THREADS, SPARE_THREADS / 2);
+        threads.setReservedThreads(SPARE_THREADS);
+        threads.setMaxEvictCount(HttpsListener.MAX_CONNECTIONS / 10);
         threads.setName("api");
         threads.setDaemon(true);
         return threads;

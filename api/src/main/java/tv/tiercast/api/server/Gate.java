@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.service.ApiException;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.api.wire.JsonWriter;
 
 /** Decides who is calling, whether they may, and whether there is room for the call. */
 final class Gate {
@@ -47,18 +47,23 @@ final class Gate {
         return warmUpToken;
     }
 
-    /** Runs the call, given the name of the caller's token. */
-    <T> T pass(Endpoint.Kind kind, @Nullable String authorization, Function<String, T> call) {
-        String name = kind == Endpoint.Kind.OPEN ? "" : authorize(kind, authorization);
+    /** Returns the name of the caller's token, or for an open call its address. */
+    String admit(Endpoint.Kind kind, @Nullable String authorization, String address) {
+        String name = kind == Endpoint.Kind.OPEN ? address : authorize(kind, authorization);
         if (count(new Caller(name, kind)) > kind.callsPerSecond) {
-            throw new ApiException(429, "a token may make " + kind.callsPerSecond + " such calls a second");
+            throw new ApiException(429, "a caller may make " + kind.callsPerSecond + " such calls a second");
         }
+        return name;
+    }
+
+    /** Runs an admitted call in one of its kind's places. The call must not wait for its caller. */
+    <T> T run(Endpoint.Kind kind, Supplier<T> call) {
         Semaphore places = Objects.requireNonNull(room.get(kind));
         if (!places.tryAcquire()) {
             throw new ApiException(429, "a controller takes " + kind.callsAtOnce + " such calls at once");
         }
         try {
-            return call.apply(name);
+            return call.get();
         } finally {
             places.release();
         }
@@ -73,9 +78,12 @@ final class Gate {
                 BearerTokens.hash(authorization.substring(BEARER.length()).strip());
         for (TokenHash token : access.get().getTokensList()) {
             if (token.getSha256().equals(hash)) {
-                if (token.getRoleValue() < kind.role.getNumber()) {
+                if (!kind.roles.contains(token.getRole())) {
                     throw new ApiException(
-                            403, "the token '" + token.getName() + "' is read-only; this call needs an operator's");
+                            403,
+                            "the token '" + token.getName() + "' is "
+                                    + JsonWriter.label(token.getRole()).replace('_', '-')
+                                    + "; this call needs the role " + kind.rolesInWords());
                 }
                 return token.getName();
             }

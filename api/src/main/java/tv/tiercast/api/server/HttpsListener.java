@@ -1,11 +1,14 @@
 package tv.tiercast.api.server;
 
+import io.javalin.http.Context;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -14,17 +17,22 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.ConnectionPool;
 import tv.tiercast.runtime.keys.Credentials;
 
 /** The API's port: TLS 1.3 with the controller's certificate. On loopback alone, it takes plain HTTP too. */
 final class HttpsListener {
+    /** Of those that have shown no token, and as many again of those that have. */
+    static final int MAX_CONNECTIONS = 1000;
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpsListener.class);
-    private static final int MAX_CONNECTIONS = 1000;
     private static final int IDLE_TIMEOUT_MS = 30_000;
 
     private final Credentials credentials;
     private final Address address;
     private final SslContextFactory.Server tls = new SslContextFactory.Server();
+    private final ConnectionPool<EndPoint> byAddress = new ConnectionPool<>(MAX_CONNECTIONS, EndPoint::close);
+    private final ConnectionPool<EndPoint> byToken = new ConnectionPool<>(MAX_CONNECTIONS, EndPoint::close);
     private Credentials.Material material;
 
     HttpsListener(Credentials credentials, Address address) {
@@ -43,21 +51,54 @@ final class HttpsListener {
         InetAddress host = address.resolve().getAddress();
         boolean loopback = host != null && host.isLoopbackAddress();
         ServerConnector connector =
-                new ServerConnector(server, 1, 1, loopback ? new DetectorConnectionFactory(secure) : secure, http);
+                new ServerConnector(server, 1, 1, loopback ? new DetectorConnectionFactory(secure) : secure, http) {
+                    @Override
+                    protected void onEndPointOpened(EndPoint socket) {
+                        super.onEndPointOpened(socket);
+                        byAddress.add(
+                                socket,
+                                socket.getRemoteSocketAddress() instanceof InetSocketAddress from
+                                        ? from.getAddress()
+                                        : socket);
+                    }
+
+                    @Override
+                    protected void onEndPointClosed(EndPoint socket) {
+                        byAddress.remove(socket);
+                        byToken.remove(socket);
+                        super.onEndPointClosed(socket);
+                    }
+                };
         connector.setHost(address.host());
         connector.setPort(address.port());
         connector.setIdleTimeout(IDLE_TIMEOUT_MS);
-        server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, connector));
+        connector.setAcceptQueueSize(MAX_CONNECTIONS);
         return connector;
+    }
+
+    /** Puts this request's connection beyond the reach of callers without a token. */
+    void onToken(Context http, String token) {
+        EndPoint socket = ServletContextRequest.getServletContextRequest(http.req())
+                .getConnectionMetaData()
+                .getConnection()
+                .getEndPoint();
+        while (socket instanceof EndPoint.Wrapper secured) {
+            socket = secured.unwrap();
+        }
+        byAddress.remove(socket);
+        byToken.add(socket, token);
+        if (!socket.isOpen()) {
+            byToken.remove(socket);
+        }
     }
 
     /** Takes up a renewed certificate for new connections. */
     void refresh() {
         Credentials.Material newest = credentials.material();
         if (!newest.equals(material)) {
-            material = newest;
             try {
                 tls.reload(factory -> factory.setSslContext(credentials.sslContext()));
+                material = newest;
             } catch (Exception e) {
                 LOG.warn("The API cannot take up its new certificate", e);
             }

@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Problem;
-import tv.tiercast.api.model.Role;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonWriter;
@@ -64,7 +63,7 @@ final class OpenApi {
                 .put(
                         "description",
                         "At most " + kind.callsPerSecond + " such calls a second, and " + kind.callsAtOnce + " at once."
-                                + (kind.role == Role.OPERATOR ? " Needs the operator role." : ""));
+                                + (kind.roles.isEmpty() ? "" : " Needs the role " + kind.rolesInWords() + "."));
         if (kind == Endpoint.Kind.OPEN) {
             call.putArray("security");
         }

@@ -9,8 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import tv.tiercast.api.model.Health;
-import tv.tiercast.api.service.ApiException;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonReader;
@@ -19,8 +19,12 @@ import tv.tiercast.runtime.BadInputException;
 
 /** An endpoint with what answers it, given the request and the caller's name. */
 record Route<Q extends Message, A extends Message>(Endpoint<Q, A> endpoint, BiFunction<Q, String, A> handler) {
-    void serve(Context http, Gate gate) {
-        A answer = gate.pass(endpoint.kind(), http.header("Authorization"), who -> handler.apply(read(http), who));
+    /** {@code who} has been admitted. */
+    void serve(Context http, String who, Gate gate, BodyReader bodies) {
+        Function<byte[], A> call = body -> gate.run(endpoint.kind(), () -> handler.apply(read(http, body), who));
+        A answer = endpoint.hasBody()
+                ? bodies.withBody(http, who, endpoint.kind().maxBodyBytes, call)
+                : call.apply(new byte[0]);
         boolean unready = endpoint.equals(Endpoints.READY) && answer instanceof Health health && !health.getReady();
         reply(http, unready ? 503 : 200, answer);
     }
@@ -36,14 +40,14 @@ record Route<Q extends Message, A extends Message>(Endpoint<Q, A> endpoint, BiFu
                 .result(binary ? answer.toByteArray() : JsonWriter.compact(answer));
     }
 
-    private Q read(Context http) {
+    private Q read(Context http, byte[] body) {
         Message.Builder request = endpoint.request().newBuilderForType();
         Map<String, String> parameters = new LinkedHashMap<>();
         if (endpoint.hasBody()) {
             if (http.queryString() != null) {
                 throw new BadInputException("this call takes its fields in the body, not in the URL");
             }
-            readBody(http, request);
+            parse(http, body, request);
         } else {
             http.queryParamMap().forEach((name, values) -> parameters.put(name, String.join(",", values)));
         }
@@ -52,15 +56,8 @@ record Route<Q extends Message, A extends Message>(Endpoint<Q, A> endpoint, BiFu
         return Endpoint.build(endpoint.request(), request);
     }
 
-    private void readBody(Context http, Message.Builder into) {
-        int limit = endpoint.kind().maxBodyBytes;
+    private static void parse(Context http, byte[] body, Message.Builder into) {
         try {
-            byte[] body = http.req().getContentLengthLong() > limit
-                    ? null
-                    : http.bodyInputStream().readNBytes(limit + 1);
-            if (body == null || body.length > limit) {
-                throw new ApiException(413, "this call takes a body of at most " + limit + " bytes");
-            }
             if (Endpoint.PROTOBUF.equals(http.contentType())) {
                 into.mergeFrom(body);
             } else if (body.length > 0) {

@@ -7,24 +7,30 @@ import tv.tiercast.api.service.BudgetCalls;
 import tv.tiercast.api.service.ConfigCalls;
 import tv.tiercast.api.service.Fleet;
 import tv.tiercast.api.service.MembershipCalls;
+import tv.tiercast.api.service.PriorityCalls;
 import tv.tiercast.api.service.Replanner;
+import tv.tiercast.api.service.RevocationCalls;
 import tv.tiercast.api.service.SiteCalls;
 import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.service.TicketCalls;
 import tv.tiercast.api.service.TokenCalls;
 import tv.tiercast.api.service.ViewerCalls;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.runtime.keys.Credentials;
 
 /** Which code answers which endpoint. */
 final class Routes {
     private Routes() {}
 
-    static List<Route<?, ?>> of(Backend backend, Fleet fleet, StatusCalls status, AuditLog audit) {
+    static List<Route<?, ?>> of(
+            Backend backend, Fleet fleet, StatusCalls status, AuditLog audit, Credentials credentials) {
         SiteCalls sites = new SiteCalls(backend);
         ViewerCalls viewers = new ViewerCalls(backend);
         BudgetCalls budgets = new BudgetCalls(backend);
         TicketCalls tickets = new TicketCalls(backend, audit);
         TokenCalls tokens = new TokenCalls(backend, audit);
+        PriorityCalls priorities = new PriorityCalls(backend, audit);
+        RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
         MembershipCalls members = new MembershipCalls(backend, audit);
         Replanner replanner = new Replanner(backend, fleet);
         ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit);
@@ -51,12 +57,17 @@ final class Routes {
                 new Route<>(Endpoints.CONFIG_PREVIEW, (change, who) -> configs.preview(change)),
                 new Route<>(Endpoints.CONFIG_APPLY, configs::apply),
                 new Route<>(Endpoints.TICKET, (request, who) -> tickets.issue(request)),
+                new Route<>(Endpoints.PRIORITIES, (request, who) -> priorities.list(request)),
+                new Route<>(Endpoints.PRIORITY_SET, priorities::set),
+                new Route<>(Endpoints.PRIORITY_CLEAR, priorities::clear),
                 new Route<>(Endpoints.TICKET_KEYS, (none, who) -> tickets.keys()),
                 new Route<>(Endpoints.TICKET_KEY_ADD, (none, who) -> tickets.addKey(who)),
                 new Route<>(Endpoints.TICKET_KEY_RETIRE, tickets::retireKey),
                 new Route<>(Endpoints.TOKENS, (none, who) -> tokens.tokens()),
                 new Route<>(Endpoints.TOKEN_ADD, tokens::add),
                 new Route<>(Endpoints.TOKEN_REVOKE, tokens::revoke),
+                new Route<>(Endpoints.REVOCATIONS, (none, who) -> revocations.list()),
+                new Route<>(Endpoints.REVOCATION_ADD, revocations::add),
                 new Route<>(Endpoints.AUDIT, (none, who) -> audit.trail()),
                 new Route<>(Endpoints.CONTROLLER_ADD, members::add),
                 new Route<>(Endpoints.CONTROLLER_DRAIN, members::drain),

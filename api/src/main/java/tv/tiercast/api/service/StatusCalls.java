@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -26,13 +25,12 @@ import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 
 /** The cluster's state, and this controller's health. */
 public final class StatusCalls {
-    private static final Duration CERTIFICATE_WARNING = Duration.ofDays(30);
-
     private final Backend backend;
     private final Fleet fleet;
 
@@ -43,7 +41,7 @@ public final class StatusCalls {
             Instant expiry = credentials.notAfter();
             return new HealthCheck(
                     "certificate",
-                    Instant.now().plus(CERTIFICATE_WARNING).isBefore(expiry),
+                    Instant.now().plus(LinkGuard.EXPIRY_WARNING).isBefore(expiry),
                     false,
                     "expires " + expiry);
         });

@@ -17,6 +17,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.BadInputException;
@@ -51,12 +52,19 @@ public final class TicketCalls {
         if (!Priorities.isValid(priority)) {
             throw new BadInputException("'priority' is critical, premium, standard or basic");
         }
+        Priority overridden =
+                SettingsEdits.overridesOf(backend.settings(), site).get(request.getViewer());
+        if (overridden == PriorityOverrides.REVOKED) {
+            throw ApiException.conflict("the tickets of viewer " + request.getViewer() + " at site " + site
+                    + " are revoked; give it a priority first");
+        }
         long expiresS = request.getExpiresInS() == 0 ? 0 : Instant.now().getEpochSecond() + request.getExpiresInS();
         Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
                 .issue(request.getViewer(), priority, expiresS);
         return IssuedTicket.newBuilder()
                 .setTicket(ticket.toText())
                 .setSite(site)
+                .setPriority(overridden == null ? priority : overridden)
                 .setAgent(agentOf(site))
                 .build();
     }

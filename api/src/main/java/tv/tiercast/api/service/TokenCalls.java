@@ -34,8 +34,8 @@ public final class TokenCalls {
             throw new BadInputException(
                     "a token's 'name' is 1 to 64 letters, digits and, after the first, any of _ . @ -");
         }
-        if (request.getRole() != Role.READ_ONLY && request.getRole() != Role.OPERATOR) {
-            throw new BadInputException("a token's 'role' is read_only or operator");
+        if (request.getRole() == Role.ROLE_UNSPECIFIED || request.getRole() == Role.UNRECOGNIZED) {
+            throw new BadInputException("a token's 'role' is read_only, operator, poller or subscriber_system");
         }
         if (!request.getToken().isEmpty()) {
             throw new BadInputException("leave 'token' out: the cluster chooses it");

@@ -1,11 +1,16 @@
 package tv.tiercast.api.setup;
 
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.CertificateParsingException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +31,7 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
+import tv.tiercast.runtime.keys.Revocation;
 
 /**
  * The operator's folder of keys. It stays on the operator's machine; each node gets only its own
@@ -109,7 +115,26 @@ public final class ClusterKeys {
     /** Gives a node a new key and certificate, with the role, sites and hosts that it had. */
     public Path renew(String name, int days) {
         Credentials old = Credentials.load(folder.resolve(name));
+        awaitSecondAfter(old.identity().issued());
         return enrol(old.identity(), hostsOf(old), days);
+    }
+
+    /**
+     * Signs a revocation of every certificate that a node has had. Any later renewal is spared.
+     *
+     * @param keepNewest also spare the one that is in this folder
+     */
+    public Revocation revoke(String name, boolean keepNewest) {
+        if (!nodes().contains(name)) {
+            throw new BadInputException(folder + " has no node named '" + name + "'; 'tiercast keys list' names them");
+        }
+        Instant newest = Credentials.load(folder.resolve(name)).identity().issued();
+        if (keepNewest) {
+            return pki.revoke(name, newest);
+        }
+        Instant last = Comparators.max(newest, Instant.now().truncatedTo(ChronoUnit.SECONDS));
+        awaitSecondAfter(last);
+        return pki.revoke(name, last.plusSeconds(1));
     }
 
     /** The names of the enrolled nodes, controllers included. */
@@ -150,6 +175,12 @@ public final class ClusterKeys {
             throw new UncheckedIOException(e);
         }
         return BearerTokens.record(name, role, token);
+    }
+
+    /** A revocation tells certificates apart by the second of their issue. */
+    private static void awaitSecondAfter(Instant second) {
+        Duration left = Duration.between(Instant.now(), second.plusSeconds(1));
+        Uninterruptibles.sleepUninterruptibly(Comparators.min(left, Duration.ofSeconds(1)));
     }
 
     private static String controllerName(int id) {

@@ -1,11 +1,13 @@
 package tv.tiercast.api.wire;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.runtime.BadInputException;
 
@@ -24,27 +26,35 @@ public record Endpoint<Q extends Message, A extends Message>(
 
     /** Who may make a call, and the limits that it shares with others of its kind. */
     public enum Kind {
-        /** Needs no token. */
-        OPEN(Role.ROLE_UNSPECIFIED, 1000, 8, 0),
-        READ(Role.READ_ONLY, 1000, 24, 0),
+        /** Needs no token. Its rate is for each address. */
+        OPEN(1000, 8, 0),
+        /** How a client finds a controller that has a quorum. */
+        LOCATE(1000, 8, 0, Role.OPERATOR, Role.READ_ONLY, Role.POLLER, Role.SUBSCRIBER_SYSTEM),
+        READ(1000, 24, 0, Role.OPERATOR, Role.READ_ONLY),
         /** Replans sites, and changes nothing. */
-        STUDY(Role.READ_ONLY, 20, 2, 16 << 20),
+        STUDY(20, 2, 16 << 20, Role.OPERATOR, Role.READ_ONLY),
         /** Kept apart, so that nothing else can crowd a cut out. */
-        BUDGET(Role.OPERATOR, 1000, 64, 4 << 20),
-        READING(Role.OPERATOR, 1000, 16, 4 << 20),
-        TICKET(Role.OPERATOR, 10_000, 16, 4 << 10),
-        CHANGE(Role.OPERATOR, 20, 4, 16 << 20);
+        BUDGET(1000, 64, 4 << 20, Role.OPERATOR),
+        READING(1000, 16, 4 << 20, Role.OPERATOR, Role.POLLER),
+        TICKET(10_000, 16, 4 << 10, Role.OPERATOR, Role.SUBSCRIBER_SYSTEM),
+        PRIORITY(20, 16, 4 << 10, Role.OPERATOR, Role.SUBSCRIBER_SYSTEM),
+        CHANGE(20, 4, 16 << 20, Role.OPERATOR);
 
-        public final Role role;
+        public final ImmutableList<Role> roles;
         public final int callsPerSecond;
         public final int callsAtOnce;
         public final int maxBodyBytes;
 
-        Kind(Role role, int callsPerSecond, int callsAtOnce, int maxBodyBytes) {
-            this.role = role;
+        Kind(int callsPerSecond, int callsAtOnce, int maxBodyBytes, Role... roles) {
+            this.roles = ImmutableList.copyOf(roles);
             this.callsPerSecond = callsPerSecond;
             this.callsAtOnce = callsAtOnce;
             this.maxBodyBytes = maxBodyBytes;
+        }
+
+        /** Such as "operator or poller". */
+        public String rolesInWords() {
+            return roles.stream().map(JsonWriter::label).collect(Collectors.joining(" or "));
         }
     }
 

@@ -17,7 +17,12 @@ import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.IssuedTicket;
 import tv.tiercast.api.model.Leaders;
+import tv.tiercast.api.model.PriorityOutcome;
+import tv.tiercast.api.model.PriorityOverride;
+import tv.tiercast.api.model.PriorityOverrideList;
 import tv.tiercast.api.model.ReadingsRequest;
+import tv.tiercast.api.model.RevocationList;
+import tv.tiercast.api.model.SignedRevocation;
 import tv.tiercast.api.model.Site;
 import tv.tiercast.api.model.SiteList;
 import tv.tiercast.api.model.SiteRequest;
@@ -65,7 +70,7 @@ public final class Endpoints {
     public static final Endpoint<Empty, Leaders> LEADERS = new Endpoint<>(
             "GET",
             "/v1/leaders",
-            Kind.READ,
+            Kind.LOCATE,
             Empty.getDefaultInstance(),
             Leaders.getDefaultInstance(),
             "Each shard's leader, from this controller's memory");
@@ -166,6 +171,27 @@ public final class Endpoints {
             IssuedTicket.getDefaultInstance(),
             "Issues a viewer's ticket");
 
+    public static final Endpoint<SiteRequest, PriorityOverrideList> PRIORITIES = new Endpoint<>(
+            "GET",
+            "/v1/sites/{site}/priorities",
+            Kind.READ,
+            SiteRequest.getDefaultInstance(),
+            PriorityOverrideList.getDefaultInstance(),
+            "The viewers whose tickets are overridden");
+    public static final Endpoint<PriorityOverride, PriorityOutcome> PRIORITY_SET = new Endpoint<>(
+            "PUT",
+            "/v1/sites/{site}/priorities/{viewer}",
+            Kind.PRIORITY,
+            PriorityOverride.getDefaultInstance(),
+            PriorityOutcome.getDefaultInstance(),
+            "Overrides the priority in a viewer's tickets, or revokes them");
+    public static final Endpoint<ViewerRequest, Empty> PRIORITY_CLEAR = new Endpoint<>(
+            "DELETE",
+            "/v1/sites/{site}/priorities/{viewer}",
+            Kind.PRIORITY,
+            ViewerRequest.getDefaultInstance(),
+            Empty.getDefaultInstance(),
+            "Lets a viewer's tickets count again");
     public static final Endpoint<Empty, TicketKeyList> TICKET_KEYS = new Endpoint<>(
             "GET",
             "/v1/ticket-keys",
@@ -214,6 +240,20 @@ public final class Endpoints {
             TokenList.getDefaultInstance(),
             "Revokes a token");
 
+    public static final Endpoint<Empty, RevocationList> REVOCATIONS = new Endpoint<>(
+            "GET",
+            "/v1/revocations",
+            Kind.READ,
+            Empty.getDefaultInstance(),
+            RevocationList.getDefaultInstance(),
+            "The nodes whose earlier certificates are revoked");
+    public static final Endpoint<SignedRevocation, RevocationList> REVOCATION_ADD = new Endpoint<>(
+            "POST",
+            "/v1/revocations",
+            Kind.CHANGE,
+            SignedRevocation.getDefaultInstance(),
+            RevocationList.getDefaultInstance(),
+            "Revokes a node's certificates, on the authority's signature");
     public static final Endpoint<Empty, AuditTrail> AUDIT = new Endpoint<>(
             "GET",
             "/v1/audit",

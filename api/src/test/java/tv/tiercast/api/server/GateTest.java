@@ -36,10 +36,9 @@ class GateTest {
 
     @Test
     void aThirdStudyAtOnceIsRefusedAndItsPlaceIsNotLost() {
-        assertThatThrownBy(() -> gate.pass(
+        assertThatThrownBy(() -> gate.run(
                         Endpoint.Kind.STUDY,
-                        READER,
-                        first -> gate.pass(Endpoint.Kind.STUDY, READER, second -> pass(Endpoint.Kind.STUDY, READER))))
+                        () -> gate.run(Endpoint.Kind.STUDY, () -> pass(Endpoint.Kind.STUDY, READER))))
                 .hasMessageContaining("2 such calls at once");
         assertThat(pass(Endpoint.Kind.STUDY, READER)).isEqualTo("r");
     }
@@ -51,7 +50,17 @@ class GateTest {
         assertThatThrownBy(() -> pass(Endpoint.Kind.READ, warmUp)).hasMessageContaining("not one of this cluster's");
     }
 
+    @Test
+    void oneAddressCannotUseUpTheHealthChecks() {
+        for (int i = 0; i < Endpoint.Kind.OPEN.callsPerSecond; i++) {
+            pass(Endpoint.Kind.OPEN, "");
+        }
+        assertThatThrownBy(() -> pass(Endpoint.Kind.OPEN, "")).hasMessageContaining("such calls a second");
+        assertThat(gate.admit(Endpoint.Kind.OPEN, null, "192.0.2.2")).isEqualTo("192.0.2.2");
+    }
+
     private String pass(Endpoint.Kind kind, String authorization) {
-        return gate.pass(kind, authorization, name -> name);
+        String name = gate.admit(kind, authorization, "192.0.2.1");
+        return gate.run(kind, () -> name);
     }
 }

@@ -3,6 +3,7 @@ package tv.tiercast.cli.operate;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,11 +20,13 @@ import tv.tiercast.cli.Screen;
 
 @Command(
         name = "access",
-        description = "Manages API tokens and the keys behind viewers' tickets.",
+        description = "Manages API tokens, revoked certificates and the keys behind viewers' tickets.",
         subcommands = {
             AccessCommand.Show.class,
             AccessCommand.Grant.class,
             AccessCommand.Revoke.class,
+            RevokeCertificateCommand.class,
+            RevokeCertificateCommand.Listing.class,
             AccessCommand.Rotate.class,
             AccessCommand.Retire.class
         })
@@ -38,13 +41,34 @@ public final class AccessCommand {
         }
     }
 
-    @Command(name = "grant", description = "Makes an API token. It is shown this once.")
+    /** At most one of these. */
+    static final class Powers {
+        @Option(names = "--operator", description = "Let it do anything.")
+        private boolean operator;
+
+        @Option(names = "--poller", description = "Let it push link readings, and nothing else.")
+        private boolean poller;
+
+        @Option(
+                names = "--subscriber-system",
+                description = "Let it issue tickets and set viewers' priorities, and nothing else.")
+        private boolean subscriberSystem;
+
+        Role role() {
+            if (poller || subscriberSystem) {
+                return poller ? Role.POLLER : Role.SUBSCRIBER_SYSTEM;
+            }
+            return operator ? Role.OPERATOR : Role.READ_ONLY;
+        }
+    }
+
+    @Command(name = "grant", description = "Makes an API token, read-only by default. It is shown this once.")
     static final class Grant extends ClientCommand {
         @Parameters(paramLabel = "NAME", description = "Who will hold it. The audit trail shows this name.")
         private String name;
 
-        @Option(names = "--operator", description = "Let it change things. Otherwise it is read-only.")
-        private boolean operator;
+        @ArgGroup
+        private Powers powers = new Powers();
 
         @Option(
                 names = "--profile",
@@ -54,10 +78,8 @@ public final class AccessCommand {
 
         @Override
         int run(OperatorClient client) {
-            Token request = Token.newBuilder()
-                    .setName(name)
-                    .setRole(operator ? Role.OPERATOR : Role.READ_ONLY)
-                    .build();
+            Token request =
+                    Token.newBuilder().setName(name).setRole(powers.role()).build();
             Token made = client.call(Endpoints.TOKEN_ADD, request);
             if (profile == null) {
                 return show(made, (token, screen) -> screen.line(token.getToken()));

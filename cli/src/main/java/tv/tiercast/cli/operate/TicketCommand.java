@@ -7,6 +7,8 @@ import picocli.CommandLine.Parameters;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.TicketRequest;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.cli.Screen;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.ledger.Priority;
 
 @Command(
@@ -57,6 +59,10 @@ public final class TicketCommand extends ClientCommand {
                     issued.getAgent().isEmpty()
                             ? "No agent is known for the site."
                             : "The site's agent is at " + issued.getAgent());
+            if (Priorities.isValid(issued.getPriority()) && issued.getPriority() != request.getPriority()) {
+                progress("An override makes this viewer " + Screen.words(issued.getPriority())
+                        + "; see 'tiercast priority'.");
+            }
             screen.line(issued.getTicket());
         });
     }

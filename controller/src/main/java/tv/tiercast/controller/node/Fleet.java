@@ -6,12 +6,15 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -28,6 +31,7 @@ public final class Fleet {
     private final Settings settings;
     private final Lineup lineup;
     private final Int2LongOpenHashMap baseKbps;
+    private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
     private final Int2LongOpenHashMap uplinkKbps;
     private final Map<Integer, List<Declaration>> restored;
 
@@ -42,6 +46,7 @@ public final class Fleet {
                 : settings.getRestoredDeclarationsList().stream()
                         .collect(groupingBy(
                                 SiteDeclaration::getSite, mapping(SiteDeclaration::getDeclaration, toList())));
+        settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
         NetworkConfig config = settings.getConfig();
         if (previous != null && previous.lineup.version() == config.getVersion()) {
             this.lineup = previous.lineup;
@@ -116,12 +121,19 @@ public final class Fleet {
         return restored.getOrDefault(site, List.of());
     }
 
-    public long keysVersion() {
-        return settings.getTicketKeysVersion();
+    public long keysVersion(int site) {
+        return settings.getTicketKeysVersion() + overridesOf(site).getVersion();
     }
 
+    /** With the overrides, so that an agent can never check a ticket without them. */
     public SiteKeys keysOf(int site) {
-        return MasterKeys.forSite(settings.getTicketKeysList(), keysVersion(), site);
+        return MasterKeys.forSite(settings.getTicketKeysList(), keysVersion(site), site).toBuilder()
+                .setOverrides(overridesOf(site).getOverrides())
+                .build();
+    }
+
+    private SiteOverrides overridesOf(int site) {
+        return overrides.getOrDefault(site, SiteOverrides.getDefaultInstance());
     }
 
     private static Settings parse(Directory directory) {

@@ -1,9 +1,11 @@
 package tv.tiercast.controller.operator;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 /** Builds the values that {@link Operator#updateSettings} and a new cluster take. */
 public final class SettingsEdits {
@@ -34,11 +36,31 @@ public final class SettingsEdits {
                 .build();
     }
 
+    public static PriorityOverrides overridesOf(Settings settings, int site) {
+        int row = overridesRow(settings, site);
+        return row < 0
+                ? PriorityOverrides.NONE
+                : new PriorityOverrides(settings.getOverrides(row).getOverrides());
+    }
+
+    /** A site keeps its row when it has no override left, so that its version never falls. */
+    public static Settings withOverrides(Settings settings, int site, PriorityOverrides overrides) {
+        int row = overridesRow(settings, site);
+        Settings.Builder next = settings.toBuilder();
+        SiteOverrides.Builder own = row < 0 ? next.addOverridesBuilder().setSite(site) : next.getOverridesBuilder(row);
+        own.setVersion(own.getVersion() + 1).setOverrides(overrides.columns());
+        return next.build();
+    }
+
     public static Settings withTicketKeys(Settings settings, List<TicketKey> masterKeys) {
         return settings.toBuilder()
                 .clearTicketKeys()
                 .addAllTicketKeys(masterKeys)
                 .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
                 .build();
+    }
+
+    private static int overridesRow(Settings settings, int site) {
+        return Iterables.indexOf(settings.getOverridesList(), row -> row.getSite() == site);
     }
 }

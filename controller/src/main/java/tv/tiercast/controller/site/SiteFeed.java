@@ -83,8 +83,8 @@ final class SiteFeed {
         }
         int site = log.ledger().site();
         Fleet fleet = host.node().fleet();
-        if (sentKeysVersion != fleet.keysVersion()) {
-            sentKeysVersion = fleet.keysVersion();
+        if (sentKeysVersion != fleet.keysVersion(site)) {
+            sentKeysVersion = fleet.keysVersion(site);
             host.outbox().add(link, ToSite.newBuilder().setSite(site).setKeys(fleet.keysOf(site)));
         }
         long from = Math.max(sentVersion, contact.haveVersion());

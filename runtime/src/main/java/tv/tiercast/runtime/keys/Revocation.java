@@ -28,7 +28,7 @@ public record Revocation(String name, Instant issuedBefore, String signature) {
     public static Revocation parse(String text) {
         Matcher parts = TEXT.matcher(text);
         if (!parts.matches()) {
-            throw new BadInputException("not a revocation; 'tiercast keys revoke' makes one");
+            throw new BadInputException("not a revocation; 'tiercast access revoke-certificate' makes one");
         }
         return new Revocation(parts.group(1), Instant.ofEpochSecond(Long.parseLong(parts.group(2))), parts.group(3));
     }

@@ -1,0 +1,99 @@
+package tv.tiercast.cli.operate;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.PriorityOutcome;
+import tv.tiercast.api.model.PriorityOverride;
+import tv.tiercast.api.model.SiteRequest;
+import tv.tiercast.api.model.ViewerRequest;
+import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.cli.Screen;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.runtime.BadInputException;
+
+@Command(
+        name = "priority",
+        description = {
+            "Changes or revokes one viewer's priority, with no re-tune.",
+            "",
+            "It overrides all of the viewer's tickets for the site, old and new, until it is cleared. Without a viewer,"
+                    + " it lists the site's overrides."
+        })
+public final class PriorityCommand extends ClientCommand {
+    /** What may be ruled. */
+    enum Ruling {
+        CRITICAL,
+        PREMIUM,
+        STANDARD,
+        BASIC,
+        REVOKE,
+        CLEAR
+    }
+
+    @Parameters(index = "0", arity = "0..1", paramLabel = "VIEWER", description = "The viewer's number.")
+    private @Nullable Long viewer;
+
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "RULING",
+            description =
+                    "critical, premium, standard or basic; revoke, to let it only watch on, as basic; or clear, to"
+                            + " let its tickets count again.")
+    private @Nullable Ruling ruling;
+
+    @Option(names = "--site", required = true, paramLabel = "ID", description = "The site's number or name.")
+    private String site;
+
+    @Override
+    int run(OperatorClient client) {
+        if (viewer == null) {
+            return list(client);
+        }
+        if (ruling == null) {
+            throw new BadInputException("after the viewer, give critical, premium, standard, basic, revoke or clear");
+        }
+        if (ruling == Ruling.CLEAR) {
+            return show(
+                    client.call(
+                            Endpoints.PRIORITY_CLEAR,
+                            ViewerRequest.newBuilder()
+                                    .setSite(site)
+                                    .setViewer(viewer)
+                                    .build()),
+                    (none, screen) -> screen.line("Cleared: the viewer's tickets count again, old ones too."));
+        }
+        PriorityOverride request = PriorityOverride.newBuilder()
+                .setSite(site)
+                .setViewer(viewer)
+                .setRevoked(ruling == Ruling.REVOKE)
+                .setPriority(ruling == Ruling.REVOKE ? Priority.BASIC : Priority.valueOf(ruling.name()))
+                .build();
+        return show(client.call(Endpoints.PRIORITY_SET, request), (outcome, screen) -> screen.line(words(outcome)));
+    }
+
+    private int list(OperatorClient client) {
+        return show(
+                client.call(
+                        Endpoints.PRIORITIES,
+                        SiteRequest.newBuilder().setSite(site).build()),
+                (list, screen) -> screen.table(
+                        "VIEWER|PRIORITY",
+                        list.getOverridesList(),
+                        each -> List.of(
+                                Long.toString(each.getViewer()),
+                                each.getRevoked() ? "revoked" : Screen.words(each.getPriority()))));
+    }
+
+    private static String words(PriorityOutcome outcome) {
+        return switch (outcome.getState()) {
+            case IN_FORCE -> "In force.";
+            case NOT_WATCHING -> "Saved. The viewer is not watching at this site now.";
+            default -> "Saved, and pending: the site applies it as soon as it can.";
+        };
+    }
+}

@@ -1,0 +1,46 @@
+package tv.tiercast.protocol.ticket;
+
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.ViewerOverrides;
+
+/** What an operator has ruled for single viewers of one site, above their tickets. The viewers are in rising order. */
+public record PriorityOverrides(ViewerOverrides columns) {
+    /** In place of a priority: the viewer's tickets are revoked. */
+    public static final Priority REVOKED = Priority.PRIORITY_UNSPECIFIED;
+
+    /** They travel with the site's keys, in a forwarder's note of at most 64 KiB. */
+    public static final int MAX_PER_SITE = 5000;
+
+    public static final PriorityOverrides NONE = new PriorityOverrides(ViewerOverrides.getDefaultInstance());
+
+    public List<Long> viewers() {
+        return columns.getViewerList();
+    }
+
+    /** Null if the viewer's tickets count. */
+    public @Nullable Priority get(long viewer) {
+        int row = Collections.binarySearch(viewers(), viewer);
+        return row < 0 || row >= columns.getPriorityCount() ? null : columns.getPriority(row);
+    }
+
+    /** A copy with this ruling for the viewer, or with none. */
+    public PriorityOverrides with(long viewer, @Nullable Priority priority) {
+        int found = Collections.binarySearch(viewers(), viewer);
+        int before = found < 0 ? -found - 1 : found;
+        ViewerOverrides.Builder next = ViewerOverrides.newBuilder();
+        copy(0, before, next);
+        if (priority != null) {
+            next.addViewer(viewer).addPriority(priority);
+        }
+        copy(found < 0 ? before : before + 1, viewers().size(), next);
+        return new PriorityOverrides(next.build());
+    }
+
+    private void copy(int from, int to, ViewerOverrides.Builder into) {
+        into.addAllViewer(viewers().subList(from, to))
+                .addAllPriorityValue(columns.getPriorityValueList().subList(from, to));
+    }
+}
