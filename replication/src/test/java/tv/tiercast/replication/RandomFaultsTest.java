@@ -3,6 +3,7 @@ package tv.tiercast.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -28,6 +29,47 @@ class RandomFaultsTest {
     @MethodSource("seeds")
     void nothingAppliedIsLostAndTheClusterHeals(long seed) {
         assertThat(play(seed).entries()).isPositive();
+    }
+
+    /** One controller comes and goes, so that it is shut out and let in again, while any copy of another's disk may return. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void nothingAppliedIsLostAroundAnAbsence(long seed) {
+        boolean moving = seed % 2 == 1;
+        TestCluster cluster = TestCluster.started(seed, moving ? 4 : 3, 2);
+        SplittableRandom random = cluster.world.random();
+        int forgetful = random.nextInt(cluster.machines.size());
+        SimDisk disk = cluster.machine(forgetful).disk();
+        List<SimDisk.Copy> copies = new ArrayList<>(List.of(disk.copy()));
+        for (int round = 0; round < 4; round++) {
+            if (moving) {
+                drainOne(cluster, random);
+            }
+            Machine absent = cluster.machine(random.nextInt(cluster.machines.size()));
+            List<Machine> present = cluster.machines.stream()
+                    .filter(each -> !each.equals(absent))
+                    .toList();
+            if (random.nextBoolean()) {
+                absent.kill();
+            } else {
+                cluster.world.network().partition(List.of(absent), present);
+                cluster.run(4_500);
+            }
+            int returnsAt = random.nextInt(2, 10);
+            cluster.run(random.nextInt(1_500));
+            for (int fault = 0; fault < 12; fault++) {
+                if (fault == returnsAt) {
+                    cluster.world.network().healAll();
+                    crash(cluster, absent, Duration.ZERO, () -> {});
+                }
+                copies.add(disk.copy());
+                SimDisk.Copy old = copies.get(random.nextInt(copies.size()));
+                strike(cluster, random, fault < returnsAt ? present : cluster.machines, forgetful, old);
+                cluster.run(random.nextInt(3) == 0 ? random.nextInt(10) : random.nextInt(700));
+            }
+            heal(cluster);
+            cluster.awaitSettled(0);
+        }
     }
 
     /** There is no spare follower to commit with, and no new entry to prompt a send. */
@@ -105,16 +147,12 @@ class RandomFaultsTest {
                 cluster.machines.stream().map(machine -> machine.disk().copy()).toList();
         for (int round = 0; round < 3; round++) {
             if (moving) {
-                int drained = random.nextInt(4);
-                for (int id = 0; id < 4; id++) {
-                    cluster.await(cluster.node(0).cluster.drain(id, false));
-                }
-                cluster.await(cluster.node(0).cluster.drain(drained, true));
+                drainOne(cluster, random);
             }
             // The start-up rule covers one bad disk at a time.
             int forgetful = random.nextInt(cluster.machines.size());
             for (int fault = 0; fault < 12; fault++) {
-                strike(cluster, random, forgetful, old.get(forgetful));
+                strike(cluster, random, cluster.machines, forgetful, old.get(forgetful));
                 cluster.run(random.nextInt(3) == 0 ? random.nextInt(10) : random.nextInt(500));
             }
             heal(cluster);
@@ -123,16 +161,25 @@ class RandomFaultsTest {
         return cluster;
     }
 
-    private static void strike(TestCluster cluster, SplittableRandom random, int forgetful, SimDisk.Copy old) {
-        int id = random.nextInt(cluster.machines.size());
+    private static void drainOne(TestCluster cluster, SplittableRandom random) {
+        int drained = random.nextInt(4);
+        for (int id = 0; id < 4; id++) {
+            cluster.await(cluster.node(0).cluster.drain(id, false));
+        }
+        cluster.await(cluster.node(0).cluster.drain(drained, true));
+    }
+
+    private static void strike(
+            TestCluster cluster, SplittableRandom random, List<Machine> among, int forgetful, SimDisk.Copy old) {
+        int id = cluster.machines.indexOf(among.get(random.nextInt(among.size())));
         Machine machine = cluster.machine(id);
         Machine other = cluster.others(id).get(random.nextInt(cluster.machines.size() - 1));
         SimNetwork network = cluster.world.network();
         Duration length = Duration.ofMillis(random.nextInt(random.nextBoolean() ? 80 : 1_500));
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(12)) {
             case 0 -> crash(cluster, machine, length, machine::kill);
             case 1 -> crash(cluster, machine, length, machine::powerLoss);
-            case 2 -> cluster.machines.forEach(each -> crash(cluster, each, length, each::powerLoss));
+            case 2 -> among.forEach(each -> crash(cluster, each, length, each::powerLoss));
             case 3 -> {
                 Machine victim = cluster.machine(forgetful);
                 crash(cluster, victim, length, victim::kill);
@@ -150,6 +197,11 @@ class RandomFaultsTest {
             case 6 -> cluster.world.after(length, network.partition(machine, other)::heal);
             case 7 -> cluster.world.after(length, network.blockOneWay(List.of(machine), cluster.others(id))::heal);
             case 8 -> network.resetLinks(machine, other);
+            case 9 -> cluster.world.after(length, network.blockOneWay(cluster.others(id), List.of(machine))::heal);
+            case 10 -> {
+                machine.setSendDelay(Duration.ofMillis(random.nextInt(20)), Duration.ofMillis(1 + random.nextInt(5)));
+                cluster.world.after(Duration.ofMillis(1_500), () -> machine.setSendDelay(Duration.ZERO, Duration.ZERO));
+            }
             default -> machine.disk().setSyncTime(Duration.ofMillis(1 + random.nextInt(60)));
         }
     }

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
@@ -24,15 +25,20 @@ import tv.tiercast.replication.Replica;
 public final class Balancer {
     public static final int REPLICAS = 3;
 
+    private static final long UNDO_MOVE_MS = 10_000;
+
+    /** Long enough for a machine to reboot. */
+    private static final long LOST_MS = 180_000;
+
     private final Directory directory;
     private final IntPredicate isUp;
-    private final IntPredicate isLongDown;
+    private final IntToLongFunction downMs;
     private final List<Integer> active;
 
-    public Balancer(Directory directory, IntPredicate isUp, IntPredicate isLongDown) {
+    public Balancer(Directory directory, IntPredicate isUp, IntToLongFunction downMs) {
         this.directory = directory;
         this.isUp = isUp;
-        this.isLongDown = isLongDown;
+        this.downMs = downMs;
         active = directory.members().stream()
                 .map(Member::id)
                 .filter(directory::isActive)
@@ -59,22 +65,22 @@ public final class Balancer {
     private Optional<Edit> undoStuckMove(int shard) {
         Placement now = directory.placement(shard);
         int newcomer = now.replicas().get(now.replicas().size() - 1);
-        boolean stuck = !directory.isActive(newcomer) || isLongDown.test(newcomer);
+        boolean stuck = !directory.isActive(newcomer) || downMs.applyAsLong(newcomer) > UNDO_MOVE_MS;
         return now.moving() && now.leaving() != newcomer && stuck
                 ? Optional.of(Edit.place(shard, now, new Placement(now.replicas(), newcomer)))
                 : Optional.empty();
     }
 
-    /** Adds a missing replica, or replaces one on a member that is draining or gone. */
+    /** Adds a missing replica, or replaces one on a member that is draining, gone or lost. */
     private Optional<Edit> refill(int shard) {
         List<Integer> replicas = directory.placement(shard).replicas();
         int leaving = replicas.size() < REPLICAS
                 ? Replica.NOBODY
                 : replicas.stream()
-                        .filter(id -> !active.contains(id))
-                        .findFirst()
+                        .filter(id -> !active.contains(id) || isLost(id))
+                        .max(Comparator.comparing(this::isLost))
                         .orElse(Replica.NOBODY);
-        if ((leaving == Replica.NOBODY && replicas.size() >= REPLICAS) || !canMove(shard)) {
+        if ((leaving == Replica.NOBODY && replicas.size() >= REPLICAS) || !canMove(shard, leaving)) {
             return Optional.empty();
         }
         return active.stream()
@@ -97,7 +103,7 @@ public final class Balancer {
             return Optional.empty();
         }
         boolean passLead = leaderCount(from) > leaderCount(to) + 1;
-        return shards().filter(shard -> holds(from, shard) && !holds(to, shard) && canMove(shard))
+        return shards().filter(shard -> holds(from, shard) && !holds(to, shard) && canMove(shard, from))
                 .boxed()
                 .max(Comparator.comparing(shard -> leads(from, shard) == passLead))
                 .map(shard -> move(shard, from, to));
@@ -142,10 +148,14 @@ public final class Balancer {
         return Edit.place(shard, now, new Placement(replicas, from));
     }
 
-    /** The newcomer's start-up rule needs an answer from each of them. */
-    private boolean canMove(int shard) {
+    /** The newcomer's start-up rule needs an answer from each of them, except the one whose place it takes. */
+    private boolean canMove(int shard, int leaving) {
         return directory.placement(shard).replicas().stream()
-                .allMatch(id -> isUp.test(id) || directory.gone().contains(id));
+                .allMatch(id -> isUp.test(id) || directory.gone().contains(id) || (id == leaving && isLost(id)));
+    }
+
+    private boolean isLost(int id) {
+        return downMs.applyAsLong(id) > LOST_MS;
     }
 
     private Optional<Edit> first(IntFunction<Optional<Edit>> step) {

@@ -48,6 +48,10 @@ final class FailureDetector {
                 .toList();
     }
 
+    List<Integer> linked() {
+        return List.copyOf(peers.keySet());
+    }
+
     void onPulseOpened(int id) {
         Peer peer = new Peer();
         peer.heardAtTick = ticks;

@@ -186,6 +186,6 @@ final class Inbox implements LinkHandler {
     }
 
     private void publishPeers() {
-        handler.onPeersChanged(detector.up());
+        handler.onPeersChanged(detector.up(), detector.linked());
     }
 }

@@ -9,8 +9,8 @@ import tv.tiercast.runtime.Link;
 public interface MeshHandler {
     void onMessage(int from, PeerMessage message);
 
-    /** The peers that are up, by rising id. */
-    void onPeersChanged(List<Integer> up);
+    /** The peers that are up, and those whose pulse link is at least open, by rising id. */
+    void onPeersChanged(List<Integer> up, List<Integer> linked);
 
     /** A link to or from the peer has opened, so messages sent before may have been lost. */
     void onReconnected(int peer);

@@ -246,7 +246,7 @@ public final class ClusterNode implements Cluster {
         roster.tick(nowMs);
         if (keeper != null && keeper.leads()) {
             roster.declaredGone().forEach(id -> editor.suggest(Edit.gone(id)));
-            new Balancer(roster.directory(), roster::isUp, id -> roster.isLongDown(id, nowMs))
+            new Balancer(roster.directory(), roster::isUp, id -> roster.downMs(id, nowMs))
                     .next()
                     .ifPresent(editor::suggest);
         }
@@ -293,8 +293,8 @@ public final class ClusterNode implements Cluster {
         }
 
         @Override
-        public void onPeersChanged(List<Integer> up) {
-            roster.setUp(up);
+        public void onPeersChanged(List<Integer> up, List<Integer> linked) {
+            roster.setPeers(up, linked);
             shards.forEach(ShardReplica::onPeersChanged);
             LOG.info("In touch with controllers {}", up);
         }

@@ -23,7 +23,13 @@ import tv.tiercast.runtime.Link;
 final class Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final long FETCH_MS = 500;
-    private static final long LONG_DOWN_MS = 10_000;
+
+    /** A process that has died must ask every replica before it works again, so shutting it out costs nothing. */
+    private static final long ABSENT_IF_CLOSED_MS = 500;
+
+    /** One that is paused or cut off could have gone on with just one of the others. */
+    private static final long ABSENT_IF_SILENT_MS = 5_000;
+
     private static final byte[] FETCH =
             PeerMessage.newBuilder().setFetchDirectory(true).build().toByteArray();
 
@@ -32,6 +38,8 @@ final class Roster {
     private volatile DirectoryState state = DirectoryState.getDefaultInstance();
     private volatile Directory directory = Directories.view(state);
     private volatile List<Integer> up = List.of();
+    private volatile List<Integer> linked = List.of();
+    private volatile List<Integer> absent = List.of();
     private volatile List<Integer> declaredGone = List.of();
     private volatile long announcedVersion;
     private @Nullable Long fetchedMs;
@@ -60,8 +68,13 @@ final class Roster {
         return declaredGone.contains(member) || directory.gone().contains(member);
     }
 
-    boolean isLongDown(int member, long nowMs) {
-        return nowMs - downSinceMs.getOrDefault(member, nowMs) > LONG_DOWN_MS;
+    boolean isAbsent(int member) {
+        return absent.contains(member) && !isUp(member);
+    }
+
+    /** 0 if it is up. */
+    long downMs(int member, long nowMs) {
+        return nowMs - downSinceMs.getOrDefault(member, nowMs);
     }
 
     /** Declared gone, but not yet in the directory. */
@@ -70,13 +83,17 @@ final class Roster {
     }
 
     /** Called by the loop that reads the peers' links. */
-    void setUp(List<Integer> peers) {
-        up = peers;
+    void setPeers(List<Integer> nowUp, List<Integer> nowLinked) {
+        up = nowUp;
+        linked = nowLinked;
     }
 
     void tick(long nowMs) {
         directory.members().forEach(member -> downSinceMs.putIfAbsent(member.id(), nowMs));
         downSinceMs.keySet().removeIf(id -> isUp(id) || directory.member(id).isEmpty());
+        absent = downSinceMs.keySet().stream()
+                .filter(id -> downMs(id, nowMs) >= (linked.contains(id) ? ABSENT_IF_SILENT_MS : ABSENT_IF_CLOSED_MS))
+                .toList();
     }
 
     void adopt(DirectoryState newer) {

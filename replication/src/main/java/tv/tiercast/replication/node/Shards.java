@@ -96,6 +96,11 @@ final class Shards implements Host {
     }
 
     @Override
+    public boolean isAbsent(int member) {
+        return roster.isAbsent(member);
+    }
+
+    @Override
     public void watchPeersClosely() {
         mesh.watchPeersClosely();
     }

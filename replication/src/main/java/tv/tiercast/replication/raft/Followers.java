@@ -62,6 +62,7 @@ public final class Followers {
 
     /** Forgets how far the follower had come, and finds out afresh. */
     public void probe(int id) {
+        count.forget(id);
         resume(id, 0, log.last().getIndex() + 1);
     }
 
@@ -110,7 +111,6 @@ public final class Followers {
     private void resume(int id, long matchIndex, long nextIndex) {
         FollowerState follower = find(id);
         if (follower != null) {
-            count.forget(id);
             follower.matchIndex(matchIndex);
             follower.nextIndex(nextIndex);
             follower.resetRequestBackoff();

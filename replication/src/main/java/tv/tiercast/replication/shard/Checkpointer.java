@@ -21,6 +21,7 @@ final class Checkpointer {
     private static final long SHARED_LOG_SNAPSHOTS = 32;
 
     private final Shard shard;
+    private final Exclusion exclusion;
     private final NodeStore store;
     private final double stagger;
     private long snapshotBytes;
@@ -32,8 +33,9 @@ final class Checkpointer {
     private @Nullable ChunkPump pump;
 
     /** {@code stagger}, from 1 to 2, keeps shards and replicas from all saving at once. */
-    Checkpointer(Shard shard, NodeStore store, StoredShard stored, double stagger) {
+    Checkpointer(Shard shard, Exclusion exclusion, NodeStore store, StoredShard stored, double stagger) {
         this.shard = shard;
+        this.exclusion = exclusion;
         this.store = store;
         this.stagger = stagger;
         note(stored);
@@ -85,6 +87,7 @@ final class Checkpointer {
     private Checkpoint begin() {
         loggedBytes = 0;
         return shard.raft.checkpoint().toBuilder()
+                .setPledges(exclusion.pledges())
                 .setLogPosition(store.beginCheckpoint(shard.number))
                 .build();
     }

@@ -16,6 +16,9 @@ public interface Host {
 
     boolean isUp(int member);
 
+    /** Whether the member has been down for long enough to be shut out. */
+    boolean isAbsent(int member);
+
     /** For the next moments, a shorter silence counts as being down. */
     void watchPeersClosely();
 

@@ -14,7 +14,9 @@ import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.raft.RaftCore;
 import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.store.StoredShard;
+import tv.tiercast.replication.wire.LogRecord;
 import tv.tiercast.replication.wire.PeerMessage;
+import tv.tiercast.replication.wire.Pledges;
 import tv.tiercast.replication.wire.Position;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.storage.AppendLog;
@@ -30,6 +32,7 @@ public final class ShardReplica implements Replica {
     private final RaftCore raft;
     private final AppendLog log;
     private final Effects effects;
+    private final Exclusion exclusion;
     private final StartupRule startup;
     private final Succession succession;
     private final Following following;
@@ -56,10 +59,11 @@ public final class ShardReplica implements Replica {
         effects = new Effects(host, loop, log);
         raft = new RaftCore(number, host.self(), stored.checkpoint(), effects);
         shard = new Shard(number, loop, host, raft, this::isWarmingUp);
-        startup = new StartupRule(shard, random.nextLong());
+        exclusion = new Exclusion(shard, log, stored.checkpoint().getPledges(), random, this::store, this::floor);
+        startup = new StartupRule(shard, exclusion, random.nextLong());
         succession = new Succession(shard, startup, log);
         following = new Following(shard, startup, log);
-        checkpointer = new Checkpointer(shard, store, stored, random.nextDouble(1, 2));
+        checkpointer = new Checkpointer(shard, exclusion, store, stored, random.nextDouble(1, 2));
         machine = machines.apply(this);
         if (!stored.chunks().isEmpty()) {
             machine.restore(stored.chunks());
@@ -140,7 +144,7 @@ public final class ShardReplica implements Replica {
                 served(),
                 raft.commitIndex(),
                 raft.last().getIndex(),
-                startup.awaited());
+                startup.isDone() && startup.awaited().isEmpty() && !served() ? exclusion.awaited() : startup.awaited());
     }
 
     /** Whether its log has shown that it was once removed from the group. Its state is then of no use. */
@@ -164,6 +168,9 @@ public final class ShardReplica implements Replica {
         }
         shard.tick();
         startup.tick(leader() != NOBODY);
+        if (startup.isDone() && !installing) {
+            exclusion.tick();
+        }
         if (leadership != null && !leadership.isOver()) {
             long lastIndex = raft.last().getIndex();
             effects.notices.sendOwed(raft.commitIndex(), raft.followers()::update);
@@ -204,7 +211,27 @@ public final class ShardReplica implements Replica {
         return machine.isWarmingUp();
     }
 
+    private Position floor() {
+        return startup.floor();
+    }
+
+    private void store(Pledges pledges) {
+        effects.store(LogRecord.newBuilder()
+                .setShard(shard.number)
+                .setTerm(raft.term())
+                .setPledges(pledges)
+                .build());
+    }
+
     private void dispatch(int from, PeerMessage message) {
+        if (message.hasPledgeNote()) {
+            exclusion.onNote(from, message);
+            return;
+        }
+        if (exclusion.ignores(from)) {
+            withFollower(from, Follower::onConfused);
+            return;
+        }
         int term = message.getTerm();
         switch (message.getBodyCase()) {
             case APPEND -> {

@@ -1,9 +1,12 @@
 package tv.tiercast.replication.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import tv.tiercast.replication.raft.Positions;
+import tv.tiercast.replication.wire.Members;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.replication.wire.Position;
 import tv.tiercast.replication.wire.StartAnswer;
@@ -13,6 +16,8 @@ import tv.tiercast.replication.wire.StartAnswer;
  * replica for its term and last entry it takes no part. Then it adopts the highest term as if it had
  * voted in it, and from then on it neither votes for nor stands with a log behind the highest entry.
  *
+ * <p>An absent replica's answer is done without if another knows all that it could say. See {@link Exclusion}.
+ *
  * <p>That entry may not have reached a disk, and may die with its holder. So a replica that stays behind
  * it with no leader asks everyone again, and takes the new answers in place of the old.
  */
@@ -20,15 +25,18 @@ final class StartupRule {
     private static final long ASK_AGAIN_MS = 300;
 
     private final Shard shard;
+    private final Exclusion exclusion;
     private final Map<Integer, PeerMessage> answers = new TreeMap<>();
     private long question;
     private Position floor = Positions.NONE;
     private long contentMs;
     private boolean asking = true;
     private boolean done;
+    private boolean vouchedFor;
 
-    StartupRule(Shard shard, long question) {
+    StartupRule(Shard shard, Exclusion exclusion, long question) {
         this.shard = shard;
+        this.exclusion = exclusion;
         this.question = question;
     }
 
@@ -41,13 +49,19 @@ final class StartupRule {
         return floor;
     }
 
+    /** Whether the floor came from the holder of a pledge, which knew all that this replica ever acknowledged. */
+    boolean isVouchedFor() {
+        return vouchedFor;
+    }
+
     List<Integer> awaited() {
         if (!asking) {
             return List.of();
         }
-        return shard.placement().replicas().stream()
+        List<Integer> silent = shard.placement().replicas().stream()
                 .filter(id -> id != shard.self() && !answers.containsKey(id) && !shard.host.isGone(id))
                 .toList();
+        return silent.size() == 1 && mayDoWithout(silent.get(0)) ? List.of() : silent;
     }
 
     void tick(boolean hasLeader) {
@@ -68,7 +82,11 @@ final class StartupRule {
         StartAnswer.Builder answer = StartAnswer.newBuilder()
                 .setQuestion(theirQuestion)
                 .setLast(shard.raft.isVoter() ? shard.raft.last() : Positions.NONE)
-                .setDirectoryVersion(shard.host.directory().version());
+                .setDirectoryVersion(shard.host.directory().version())
+                .setMembers(shard.raft.last().getIndex() > 0 ? shard.raft.members() : Members.getDefaultInstance())
+                .setStarted(done);
+        exclusion.remind(to).ifPresent(answer::setHeld);
+        exclusion.givenTo(to).ifPresent(answer::setGiven);
         shard.send(to, PeerMessage.newBuilder().setStartAnswer(answer));
     }
 
@@ -89,12 +107,56 @@ final class StartupRule {
             term = Math.max(term, answer.getTerm());
             floor = Positions.later(floor, answer.getStartAnswer().getLast());
         }
+        vouchedFor = answers.values().stream()
+                .map(PeerMessage::getStartAnswer)
+                .anyMatch(answer -> answer.hasHeld() && answer.getStarted());
         if (!done) {
             shard.raft.adoptTerm(term);
+            Map<Integer, StartAnswer> byPeer = new TreeMap<>();
+            answers.forEach((peer, answer) -> byPeer.put(peer, answer.getStartAnswer()));
+            exclusion.onStarted(byPeer);
         }
         done = true;
         asking = false;
         contentMs = shard.nowMs();
+    }
+
+    /** A member that this replica's directory does not list may have helped to decide things, and has not been asked. */
+    private boolean mayDoWithout(int absent) {
+        List<Members> groups = answers.values().stream()
+                .map(answer -> answer.getStartAnswer().getMembers())
+                .toList();
+        return groups.stream().allMatch(group -> shard.placement().replicas().containsAll(group.getAllList()))
+                && (answers.keySet().stream().anyMatch(peer -> vouches(peer, absent, groups))
+                        || isTakingThePlaceOf(absent, groups));
+    }
+
+    /** A holder that is starting too may have its pledge from an old disk, so this disk must bear it out. */
+    private boolean vouches(int holder, int absent, List<Members> groups) {
+        StartAnswer answer = requireNonNull(answers.get(holder)).getStartAnswer();
+        long ticket = answer.getHeld().getTicket();
+        return answer.hasHeld()
+                && answer.getHeld().getAbsent() == absent
+                && groups.stream()
+                        .allMatch(group -> group.getAllCount() == 0
+                                || group.getVotersList().contains(holder))
+                && (answer.getStarted()
+                        || exclusion
+                                .givenTo(holder)
+                                .filter(pledge -> pledge.getTicket() == ticket)
+                                .isPresent());
+    }
+
+    /** While two of three voters have not seen it promoted, nothing can have been decided on a newcomer's word. */
+    private boolean isTakingThePlaceOf(int absent, List<Members> groups) {
+        return shard.placement().leaving() == absent
+                && shard.host.isAbsent(absent)
+                && answers.size() == 2
+                && answers.values().stream()
+                        .allMatch(answer -> answer.getStartAnswer().getStarted())
+                && groups.stream()
+                        .allMatch(group -> group.getVotersList().containsAll(answers.keySet())
+                                && !group.getVotersList().contains(shard.self()));
     }
 
     /** An old directory may name the wrong replicas. */

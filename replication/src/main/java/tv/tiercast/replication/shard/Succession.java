@@ -44,9 +44,9 @@ final class Succession {
         this.log = log;
     }
 
-    /** A replica with no state has nowhere to keep a term, and so no vote. */
+    /** A replica with no state has no vote unless vouched for, so that two empty disks stop a shard and lose nothing. */
     boolean mayVoteFor(Position candidate) {
-        return shard.raft.last().getIndex() > 0 && !Positions.isBehind(candidate, startup.floor());
+        return hasVote() && !Positions.isBehind(candidate, startup.floor());
     }
 
     boolean canStand() {
@@ -110,10 +110,13 @@ final class Succession {
                 || shard.nowMs() - winnableSinceMs > DEFER_MS + DEFER_PER_RANK_MS * shard.rank(shard.self());
     }
 
+    private boolean hasVote() {
+        return shard.raft.last().getIndex() > 0 || startup.isVouchedFor();
+    }
+
     private void report() {
         Position last = shard.raft.last();
-        Position demanded =
-                last.getIndex() == 0 ? Positions.of(Integer.MAX_VALUE, 0) : Positions.later(last, startup.floor());
+        Position demanded = hasVote() ? Positions.later(last, startup.floor()) : Positions.of(Integer.MAX_VALUE, 0);
         Vacancy vacancy = Vacancy.newBuilder()
                 .setLast(last)
                 .setDemanded(demanded)

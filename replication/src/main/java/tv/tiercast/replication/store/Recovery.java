@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.wire.Checkpoint;
 import tv.tiercast.replication.wire.Entry;
 import tv.tiercast.replication.wire.LogRecord;
+import tv.tiercast.replication.wire.Pledges;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.DamagedFileException;
@@ -90,16 +91,19 @@ final class Recovery {
         final StoredShard stored;
         final List<Entry> entries;
         int term;
+        Pledges pledges;
         boolean hasGap;
 
         Replay(StoredShard stored) {
             this.stored = stored;
             entries = new ArrayList<>(stored.checkpoint().getLaterList());
             term = stored.checkpoint().getTerm();
+            pledges = stored.checkpoint().getPledges();
         }
 
         void apply(LogRecord record) {
             term = Math.max(term, record.getTerm());
+            pledges = record.hasPledges() ? record.getPledges() : pledges;
             if (record.getEntriesCount() == 0) {
                 return;
             }
@@ -116,6 +120,7 @@ final class Recovery {
         StoredShard result() {
             Checkpoint checkpoint = stored.checkpoint().toBuilder()
                     .setTerm(term)
+                    .setPledges(pledges)
                     .clearLater()
                     .addAllLater(entries)
                     .build();

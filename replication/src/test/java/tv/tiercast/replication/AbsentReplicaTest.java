@@ -1,0 +1,169 @@
+package tv.tiercast.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimDisk;
+
+/** One controller is down, and others restart. {@link Chain} fails these tests if an applied entry is lost. */
+class AbsentReplicaTest {
+    enum Disk {
+        KEPT,
+        EMPTY,
+        COPIED_BEFORE,
+        COPIED_AFTER
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eachSurvivorCanRestartInTurnWithAnyDisk(Disk disk) {
+        TestCluster cluster = TestCluster.started(1, 3, 3);
+        List<SimDisk.Copy> before = copies(cluster);
+        cluster.machine(0).kill();
+        cluster.run(1_500);
+        List<SimDisk.Copy> after = copies(cluster);
+
+        for (int id : List.of(1, 2, 2, 1)) {
+            cluster.run(1_000);
+            Machine machine = cluster.machine(id);
+            machine.kill();
+            cluster.takeLongestGapMs();
+            switch (disk) {
+                case KEPT -> {}
+                case EMPTY -> machine.disk().erase();
+                case COPIED_BEFORE -> machine.disk().restore(before.get(id));
+                case COPIED_AFTER -> machine.disk().restore(after.get(id));
+            }
+            machine.restart();
+            cluster.awaitProgress();
+            assertThat(cluster.takeLongestGapMs()).isLessThan(1_500);
+        }
+
+        cluster.machine(0).restart();
+        cluster.awaitSettled(0);
+        cluster.machine(1).kill();
+        cluster.awaitProgress();
+    }
+
+    @Test
+    void bothSurvivorsCanLosePowerAfterTheThirdHasFallenSilent() {
+        TestCluster cluster = TestCluster.started(2, 3, 3);
+        cluster.machine(0).powerLoss();
+        cluster.run(6_000);
+
+        for (int round = 0; round < 3; round++) {
+            cluster.others(0).forEach(Machine::powerLoss);
+            cluster.others(0).forEach(Machine::restart);
+            cluster.awaitProgress();
+            cluster.run(3_000);
+        }
+    }
+
+    /** The copy says that 0 is out, as it once was. Since then 0 and 1 have committed entries that 2 lacks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyFromAnEarlierAbsenceElectsNobody(boolean theOtherRestartsToo) {
+        TestCluster cluster = TestCluster.started(3, 3, 1);
+        cluster.machine(0).kill();
+        cluster.run(1_500);
+        SimDisk.Copy old = cluster.machine(1).disk().copy();
+        cluster.machine(0).restart();
+        cluster.awaitSettled(0);
+        cluster.world.network().partition(List.of(cluster.machine(2)), cluster.others(2));
+        cluster.run(1_000);
+
+        cluster.others(2).forEach(Machine::kill);
+        cluster.machine(1).disk().restore(old);
+        cluster.run(100);
+        int entries = cluster.entries();
+        cluster.world.network().healAll();
+        cluster.machine(1).restart();
+        if (theOtherRestartsToo) {
+            cluster.machine(2).restart();
+        }
+        cluster.run(8_000);
+
+        assertThat(cluster.entries()).isEqualTo(entries);
+        assertThat(awaitedBy(cluster, 1)).containsExactly(0);
+        cluster.machine(0).restart();
+        cluster.awaitSettled(0);
+    }
+
+    /** Were 0 and 1 to go on alone, 2 would later vouch for a 1 that had forgotten it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theAbsentOneIsLetBackInOnlyByBoth(boolean giverHasForgotten) {
+        TestCluster cluster = TestCluster.started(4, 3, 1);
+        SimDisk.Copy old = cluster.machine(1).disk().copy();
+        cluster.machine(0).pause();
+        cluster.run(6_000);
+        if (giverHasForgotten) {
+            cluster.machine(1).kill();
+            cluster.machine(1).disk().restore(old);
+            cluster.machine(1).restart();
+            cluster.awaitProgress();
+        }
+
+        cluster.world.network().partition(List.of(cluster.machine(2)), cluster.others(2));
+        cluster.run(100);
+        int entries = cluster.entries();
+        cluster.machine(0).resume();
+        cluster.run(3_000);
+
+        assertThat(cluster.entries()).isEqualTo(entries);
+        assertThat(awaitedBy(cluster, 1)).containsExactly(2);
+        cluster.machine(2).kill();
+        cluster.await(cluster.node(1).cluster.declareGone(2));
+        cluster.awaitProgress();
+    }
+
+    @Test
+    void aShortAbsenceShutsNobodyOut() {
+        TestCluster cluster = TestCluster.started(5, 3, 3);
+        cluster.machine(0).pause();
+        cluster.run(4_000);
+
+        cluster.machine(1).kill();
+        cluster.machine(0).resume();
+
+        cluster.run(100);
+        cluster.awaitProgress();
+    }
+
+    @Test
+    void aLostControllerIsReplacedUnaskedAndGetsShardsAgainIfItReturns() {
+        TestCluster cluster = TestCluster.started(6, 4, 4);
+        cluster.loaded = false;
+        cluster.machine(0).powerLoss();
+        cluster.run(175_000);
+        assertThat(cluster.node(1).directory.version()).isEqualTo(1);
+
+        cluster.loaded = true;
+        cluster.run(20_000);
+
+        Directory directory = cluster.node(1).directory;
+        assertThat(directory.keepers().replicas()).containsExactlyInAnyOrder(1, 2, 3);
+        assertThat(directory.shards())
+                .allSatisfy(shard -> assertThat(shard.replicas()).containsExactlyInAnyOrder(1, 2, 3));
+        cluster.machine(1).kill();
+        cluster.awaitProgress();
+        cluster.machine(1).restart();
+        cluster.machine(0).restart();
+        cluster.run(1_000);
+        cluster.awaitSettled(0);
+        assertThat(cluster.node(0).cluster.status().shards()).hasSize(3);
+    }
+
+    private static List<SimDisk.Copy> copies(TestCluster cluster) {
+        return cluster.machines.stream().map(machine -> machine.disk().copy()).toList();
+    }
+
+    private static List<Integer> awaitedBy(TestCluster cluster, int id) {
+        return cluster.node(id).cluster.status().shards().get(0).awaited();
+    }
+}
