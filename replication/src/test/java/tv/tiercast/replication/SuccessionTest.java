@@ -21,7 +21,7 @@ class SuccessionTest {
         PAUSE(50),
         ISOLATE(50),
         MUTE(50),
-        DEAFEN(1_100);
+        DEAFEN(50);
 
         final long allowedGapMs;
 

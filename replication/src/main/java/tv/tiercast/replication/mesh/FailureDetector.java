@@ -2,12 +2,14 @@ package tv.tiercast.replication.mesh;
 
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Decides which peers are up: those whose pulse link is open and who were heard within the last few
  * ticks. Silence is counted in ticks of the loop that reads the sockets, never by the clock, so this
  * node's own pause is not taken for everyone else's death.
+ *
+ * <p>A peer that cannot hear this node is no use either. Its pulses say so, and count as that much silence.
  *
  * <p>While viewers wait for a leader, a false alarm costs less than a late one. A peer is then given only as much
  * silence as it has lately been seen to come back from.
@@ -25,14 +27,15 @@ final class FailureDetector {
     private static final int LONGEST_FALSE_ALARM_TICKS = 250 / TICK_MS;
     private static final int FORGET_ONE_EVERY_TICKS = 2_000 / TICK_MS;
 
-    private final Map<Integer, Peer> peers = new TreeMap<>();
+    private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
     private final Runnable onChange;
-    private long ticks;
+    private volatile long ticks;
     private long urgentUntilTick;
 
     private static final class Peer {
         boolean up = true;
-        long heardAtTick;
+        volatile long heardAtTick;
+        long inTouchAtTick;
         int falseAlarms;
         long usualSilentTicks = URGENT_SILENT_TICKS;
     }
@@ -55,6 +58,7 @@ final class FailureDetector {
     void onPulseOpened(int id) {
         Peer peer = new Peer();
         peer.heardAtTick = ticks;
+        peer.inTouchAtTick = ticks;
         peers.put(id, peer);
         onChange.run();
     }
@@ -65,13 +69,32 @@ final class FailureDetector {
         }
     }
 
+    /** For how many ticks the peer has been silent; 0 if no longer than between two pulses. Any thread may call it. */
+    int unheardTicks(int id) {
+        Peer peer = peers.get(id);
+        long silentTicks = peer == null ? Integer.MAX_VALUE : Math.min(Integer.MAX_VALUE, ticks - peer.heardAtTick);
+        return silentTicks > URGENT_SILENT_TICKS ? (int) silentTicks : 0;
+    }
+
+    /** A pulse from a peer that has not heard this node. After a silence both ways, ours is given time to arrive. */
+    void onHeardUnheeded(int id, int unheardTicks) {
+        Peer peer = peers.get(id);
+        if (peer != null && ticks - peer.heardAtTick > SILENT_TICKS) {
+            onHeard(id);
+        } else if (peer != null) {
+            peer.heardAtTick = ticks;
+            peer.inTouchAtTick = Math.max(peer.inTouchAtTick, ticks - unheardTicks);
+        }
+    }
+
     void onHeard(int id) {
         Peer peer = peers.get(id);
         if (peer == null) {
             return;
         }
-        long silentTicks = ticks - peer.heardAtTick;
+        long silentTicks = ticks - peer.inTouchAtTick;
         peer.heardAtTick = ticks;
+        peer.inTouchAtTick = ticks;
         if (silentTicks <= LONGEST_FALSE_ALARM_TICKS) {
             peer.usualSilentTicks = Math.max(peer.usualSilentTicks, Math.min(SILENT_TICKS, silentTicks));
         }
@@ -106,7 +129,7 @@ final class FailureDetector {
         for (Peer peer : peers.values()) {
             long patience = (ticks < urgentUntilTick ? peer.usualSilentTicks : SILENT_TICKS)
                     + (long) TICKS_PER_FALSE_ALARM * Math.max(0, peer.falseAlarms - FREE_FALSE_ALARMS);
-            if (peer.up && ticks - peer.heardAtTick > patience) {
+            if (peer.up && ticks - peer.inTouchAtTick > patience) {
                 peer.up = false;
                 changed = true;
             }

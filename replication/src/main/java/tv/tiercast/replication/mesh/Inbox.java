@@ -50,6 +50,11 @@ final class Inbox implements LinkHandler {
         }
     }
 
+    /** Any thread may call it. */
+    int unheardTicks(int peer) {
+        return detector.unheardTicks(peer);
+    }
+
     void announce() {
         byte[] notice = handler.notice(false).toByteArray();
         callers.keySet().forEach(link -> link.send(notice));
@@ -91,12 +96,12 @@ final class Inbox implements LinkHandler {
     }
 
     private void receive(Link link, Hello caller, byte[] frame) throws InvalidProtocolBufferException {
-        detector.onHeard(caller.getFrom());
+        PeerMessage message = frame.length == 0 ? PeerMessage.getDefaultInstance() : PeerMessage.parseFrom(frame);
         if (frame.length == 0) {
-            return;
-        }
-        PeerMessage message = PeerMessage.parseFrom(frame);
-        if (message.hasFetchDirectory()) {
+            detector.onHeard(caller.getFrom());
+        } else if (message.hasUnheardTicks()) {
+            detector.onHeardUnheeded(caller.getFrom(), message.getUnheardTicks());
+        } else if (message.hasFetchDirectory()) {
             link.send(handler.notice(true).toByteArray());
         } else if (caller.getCluster() != 0) {
             handler.onMessage(caller.getFrom(), message);

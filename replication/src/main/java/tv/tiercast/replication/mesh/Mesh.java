@@ -140,6 +140,17 @@ public final class Mesh {
     }
 
     private void pulse() {
-        peers.values().forEach(links -> links.get(PULSE_LANE).send(PULSE));
+        Inbox listening = inbox;
+        peers.forEach((id, links) -> {
+            int unheardTicks = listening == null ? 0 : listening.unheardTicks(id);
+            links.get(PULSE_LANE)
+                    .send(
+                            unheardTicks == 0
+                                    ? PULSE
+                                    : PeerMessage.newBuilder()
+                                            .setUnheardTicks(unheardTicks)
+                                            .build()
+                                            .toByteArray());
+        });
     }
 }
