@@ -213,6 +213,26 @@ class SuccessionTest {
         assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(15);
     }
 
+    /** The survivors miss each other's reports for a moment, so that votes often split. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void slowDisksMakeAnElectionSlowButNeverEndless(long seed) {
+        TestCluster cluster = TestCluster.started(seed, 3, 3);
+        cluster.machines.forEach(machine -> machine.disk().setSyncTime(Duration.ofMillis(200)));
+        for (int round = 0; round < 6; round++) {
+            cluster.run(3_000);
+            cluster.takeLongestGapMs();
+            cluster.machine(round % 3).pause();
+            cluster.run(10L * round);
+            cluster.machine((round + 1) % 3).pause();
+            cluster.run(100);
+            cluster.machine((round + 1) % 3).resume();
+            cluster.run(4_000);
+            assertThat(cluster.takeLongestGapMs()).isLessThan(2_000);
+            cluster.machine(round % 3).resume();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {5, 6, 7, 8, 9, 10, 11, 12})
     void aLeaderIsElectedEvenIfEveryDiskIsSlow(long seed) {

@@ -145,7 +145,7 @@ public final class RaftCore {
                 state.committedGroupMembers().getLogIndex());
     }
 
-    /** Becomes a candidate in the next term. */
+    /** Becomes a candidate in the next term. Pass it no vote until that term is durable. */
     public void stand() {
         node.toCandidate(false);
     }
@@ -208,6 +208,9 @@ public final class RaftCore {
                 }
             } else if (message instanceof InstallSnapshotRequest) {
                 effects.sendSnapshot(to);
+            } else if (message instanceof VoteRequest request) {
+                Position last = Positions.of(request.getLastLogTerm(), request.getLastLogIndex());
+                effects.send(to, out.setVoteRequest(last).build());
             } else if (encodeAnswer(message, out)) {
                 effects.sendWhenDurable(to, out.build());
             }
@@ -227,8 +230,6 @@ public final class RaftCore {
                 out.getAppendAckBuilder().setDurable(ack.getLastLogIndex()).setFlow(ack.getFlowControlSequenceNumber());
             } else if (message instanceof AppendEntriesFailureResponse reject) {
                 out.getAppendRejectBuilder().setHint(hint()).setFlow(reject.getFlowControlSequenceNumber());
-            } else if (message instanceof VoteRequest request) {
-                out.setVoteRequest(Positions.of(request.getLastLogTerm(), request.getLastLogIndex()));
             } else if (message instanceof VoteResponse vote) {
                 out.getVoteBuilder().setGranted(vote.isGranted()).setLast(last());
             } else {

@@ -9,7 +9,7 @@ public interface RaftEffects {
     /** Queues a record for the disk. */
     void store(LogRecord record);
 
-    /** Sends an append, which need not wait for the leader's own disk. */
+    /** Sends an append or a request for a vote, which need not wait for the sender's own disk. */
     void send(int to, PeerMessage message);
 
     /** Sends once everything stored so far is durable. */

@@ -39,7 +39,7 @@ final class Effects implements RaftEffects {
 
     @Override
     public void send(int to, PeerMessage message) {
-        if (notices.shouldSend(to, message.getAppend())) {
+        if (!message.hasAppend() || notices.shouldSend(to, message.getAppend())) {
             host.send(to, message);
         }
     }

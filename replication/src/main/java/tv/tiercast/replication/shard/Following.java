@@ -17,6 +17,7 @@ final class Following {
     private final AppendLog log;
     private Beat beat = Beat.getDefaultInstance();
     private long heardMs;
+    private long leaderUpMs;
     private long catchUpTo = Long.MAX_VALUE;
 
     Following(Shard shard, StartupRule startup, AppendLog log) {
@@ -25,10 +26,18 @@ final class Following {
         this.log = log;
     }
 
+    /** An election takes several syncs. Where those are slow, a leader that stumbles is given a part of one to recover. */
     int livingLeader() {
         int leader = shard.raft.leader();
-        boolean alive = leader != Replica.NOBODY && shard.host.isUp(leader) && shard.nowMs() - heardMs < SILENCE_MS;
-        return alive ? leader : Replica.NOBODY;
+        if (leader == Replica.NOBODY || shard.nowMs() - heardMs >= SILENCE_MS) {
+            return Replica.NOBODY;
+        }
+        if (shard.host.isUp(leader)) {
+            leaderUpMs = shard.nowMs();
+            return leader;
+        }
+        long graceMs = log.lastSyncNanos() / 4_000_000;
+        return shard.nowMs() - leaderUpMs + Shard.TICK_MS <= graceMs ? leader : Replica.NOBODY;
     }
 
     boolean served() {

@@ -2,6 +2,8 @@ package tv.tiercast.replication.shard;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -38,9 +40,11 @@ public final class ShardReplica implements Replica {
     private final Following following;
     private final Checkpointer checkpointer;
     private final SnapshotTransfer incoming = new SnapshotTransfer();
+    private final Map<Integer, PeerMessage> earlyVotes = new TreeMap<>();
     private final ShardMachine machine;
     private @Nullable Leadership leadership;
     private Role role = new Role(0, NOBODY, false, false);
+    private int durableCandidacy;
     private boolean installing;
     private boolean closed;
 
@@ -243,7 +247,7 @@ public final class ShardReplica implements Replica {
             case SNAPSHOT_PART -> incoming.gather(message).ifPresent(chunks -> install(from, message, chunks));
             case VACANCY -> onVacancy(from, message);
             case VOTE_REQUEST -> onVoteRequest(from, message);
-            case VOTE -> raft.receive(from, message);
+            case VOTE -> onVote(from, message);
             case TAKE_OVER -> {
                 if (term == raft.term() && message.getTakeOver().equals(raft.last()) && succession.canStand()) {
                     stand();
@@ -292,6 +296,15 @@ public final class ShardReplica implements Replica {
         }
     }
 
+    /** Candidate and voters sync at the same time, but nobody leads in a term that is not on its own disk. */
+    private void onVote(int from, PeerMessage vote) {
+        if (vote.getTerm() == raft.term() && vote.getTerm() != durableCandidacy) {
+            earlyVotes.put(from, vote);
+        } else {
+            raft.receive(from, vote);
+        }
+    }
+
     /** Nothing more is logged or answered until the snapshot is durable, so the log on disk never has a gap. */
     private void install(int from, PeerMessage lastPart, List<ByteString> chunks) {
         raft.receive(from, lastPart);
@@ -311,7 +324,13 @@ public final class ShardReplica implements Replica {
         raft.stand();
         succession.onVoted();
         int term = raft.term();
-        afterSync(() -> raft.winIfAlone(term));
+        afterSync(() -> {
+            durableCandidacy = term;
+            raft.winIfAlone(term);
+            Map<Integer, PeerMessage> waited = new TreeMap<>(earlyVotes);
+            earlyVotes.clear();
+            waited.forEach(this::receive);
+        });
     }
 
     private void settle() {

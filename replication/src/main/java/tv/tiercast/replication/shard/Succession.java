@@ -15,7 +15,7 @@ import tv.tiercast.storage.AppendLog;
 /**
  * Elections without a random wait. A replica that knows no living leader reports a vacancy, with its
  * last entry. Once a majority has, all of them see the same winner: the longest log, among equals one
- * that is not warming up, and then the first in the placement. Only that one stands, so votes seldom
+ * that is neither new nor warming up, and then the first in the placement. Only that one stands, so votes seldom
  * split, and a replica that is alone in its doubt never raises the term.
  */
 final class Succession {
@@ -85,7 +85,7 @@ final class Succession {
         winnableSinceMs = NEVER;
         log.afterSync(shard.loop, () -> {
             if (quietTerm == term) {
-                quietUntilMs = shard.nowMs() + ELECTION_MS;
+                quietUntilMs = shard.nowMs() + ELECTION_MS + voteSyncMs();
             }
         });
     }
@@ -107,7 +107,13 @@ final class Succession {
         winnableSinceMs = Math.min(winnableSinceMs, shard.nowMs());
         // A better candidate may be unable to win, so nobody defers for ever.
         return voters.stream().noneMatch(this::isBetter)
-                || shard.nowMs() - winnableSinceMs > DEFER_MS + DEFER_PER_RANK_MS * shard.rank(shard.self());
+                || shard.nowMs() - winnableSinceMs
+                        > DEFER_MS + voteSyncMs() + DEFER_PER_RANK_MS * shard.rank(shard.self());
+    }
+
+    /** A vote may wait for the sync that is under way, and then for its own. */
+    private long voteSyncMs() {
+        return 2 * log.lastSyncNanos() / 1_000_000;
     }
 
     private boolean hasVote() {
@@ -121,7 +127,7 @@ final class Succession {
                 .setLast(last)
                 .setDemanded(demanded)
                 .setCanStand(canStand() && isMajorityUp(voter -> true))
-                .setWarmingUp(shard.warmingUp.getAsBoolean())
+                .setWarmingUp(shard.warmingUp.getAsBoolean() || lastLeader == Replica.NOBODY)
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {
