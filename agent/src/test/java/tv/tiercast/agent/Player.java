@@ -30,6 +30,7 @@ final class Player implements SessionHost {
     Assignment assignment = Assignment.getDefaultInstance();
     Answer settled;
     int bandwidthKbps = 50_000;
+    int received;
     int lossPpm;
     long reportDelayMs;
     boolean reporting = true;
@@ -56,6 +57,7 @@ final class Player implements SessionHost {
         }
         port = rig.home.network().bind(Address.loopback(0), rig.homeLoop, (from, data, length) -> {
             if (!deaf) {
+                received++;
                 session.onDatagram(data, length, nowUs());
             }
         });

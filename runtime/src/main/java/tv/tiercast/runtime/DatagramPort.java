@@ -18,6 +18,17 @@ public interface DatagramPort {
         send(to, data, length);
     }
 
+    /**
+     * For the handler: the port that answers from the very address that the present datagram was sent to. It differs
+     * from this one only if this one is bound to every address, and it closes with it.
+     */
+    default DatagramPort replyPort() {
+        return this;
+    }
+
+    /** For the handler: about how many datagrams it has been given since none was last waiting. */
+    int readInARow();
+
     Address address();
 
     void close();

@@ -16,6 +16,8 @@ final class SimPort extends SimSocket implements DatagramPort {
     private final SimLoop loop;
     private final Network.DatagramHandler handler;
     private final byte[] received = new byte[Network.MAX_DATAGRAM_BYTES];
+    private int waiting;
+    private int readInARow;
 
     SimPort(
             SimProcess process,
@@ -43,14 +45,22 @@ final class SimPort extends SimSocket implements DatagramPort {
         });
     }
 
+    @Override
+    public int readInARow() {
+        return readInARow;
+    }
+
     void receive(InetSocketAddress from, byte[] data) {
         if (loop.backlog() < BUFFERED_DATAGRAMS) {
+            waiting++;
             loop.deliver(this, () -> {
+                readInARow++;
                 if (isOpen()) {
                     int length = Math.min(data.length, received.length);
                     System.arraycopy(data, 0, received, 0, length);
                     handler.onDatagram(from, received, length);
                 }
+                readInARow = --waiting == 0 ? 0 : readInARow;
             });
         }
     }

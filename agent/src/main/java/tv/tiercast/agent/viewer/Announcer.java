@@ -8,6 +8,7 @@ import tv.tiercast.protocol.viewer.ToViewer;
 final class Announcer {
     private static final long FIRST_REPEAT_MS = 50;
     private static final int LONGEST_DOUBLING = 6;
+    private static final int DOUBLINGS_BEHIND = 3;
 
     /** A viewer whose session has ended may be gone for good. It is still told whenever it speaks. */
     private static final int TELLINGS_OF_AN_END = 3;
@@ -18,6 +19,7 @@ final class Announcer {
     private final List<Session> unconfirmed = new ArrayList<>();
     private final Runnable wake;
     private long dueMs = Long.MAX_VALUE;
+    private long behindMs;
 
     // A pass over the list: where it goes on, and how many of those before that stay, closed up at the front.
     private int next;
@@ -37,6 +39,11 @@ final class Announcer {
                 unconfirmed.add(session);
             }
         }
+    }
+
+    /** Confirmations may be waiting in the lane's socket, and a repeat would only draw another. */
+    void onBehind(long nowMs) {
+        behindMs = nowMs;
     }
 
     /** Sends a message with the present assignment on it. */
@@ -94,7 +101,11 @@ final class Announcer {
         kept = 0;
     }
 
-    private static long dueMs(Session session) {
+    private long dueMs(Session session) {
+        if (session.tellings > 0 && behindMs > session.toldMs) {
+            return session.toldMs
+                    + (FIRST_REPEAT_MS << Math.min(session.tellings + DOUBLINGS_BEHIND, LONGEST_DOUBLING));
+        }
         return session.tellings == 0
                 ? 0
                 : session.toldMs + (FIRST_REPEAT_MS << Math.min(session.tellings - 1, LONGEST_DOUBLING));

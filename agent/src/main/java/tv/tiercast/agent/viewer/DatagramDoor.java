@@ -15,15 +15,6 @@ import tv.tiercast.runtime.Network;
 
 /** A lane's UDP port. It lets in only datagrams that a ticket's holder sealed, and says what is wrong with the rest. */
 public final class DatagramDoor {
-    /** Past this rate, a lane reads only as many of each viewer's reports as keep its state fresh. */
-    static final int MAX_REPORTS_PER_S = 250_000;
-
-    /**
-     * After a restart every viewer must say Hello again. Those that only report are asked to at this rate, so that the
-     * others, which wait for an answer or an assignment, do not queue behind them.
-     */
-    static final int MAX_RECALLS_PER_S = 10_000;
-
     private static final Logger LOG = LoggerFactory.getLogger(DatagramDoor.class);
 
     private static final long WARN_EVERY_MS = 60_000;
@@ -34,8 +25,7 @@ public final class DatagramDoor {
     private final Entrance lane;
     private final DatagramPort port;
     private final byte[] out = new byte[Datagrams.MAX_BYTES];
-    private final Allowance reports = new Allowance(MAX_REPORTS_PER_S, 100);
-    private final Allowance recalls = new Allowance(MAX_RECALLS_PER_S, 20);
+    private final Triage triage = new Triage();
     private final FlatReport report = new FlatReport();
     private boolean open;
     private long quietUntilMs;
@@ -58,32 +48,45 @@ public final class DatagramDoor {
         if (!open || !Datagrams.framed(length) || data[0] == Datagrams.TO_VIEWER) {
             return;
         }
-        Cause fault = data[0] == Datagrams.FROM_VIEWER ? admit(from, data, length) : Cause.UNKNOWN_VERSION;
-        if (fault != null && length >= IDENTIFY_BYTES) {
-            port.send(from, out, Datagrams.writeIdentify(out, Datagrams.site(data), Datagrams.viewer(data), fault));
+        long nowMs = lane.siteTimeUs() / 1_000;
+        long viewer = Datagrams.viewer(data);
+        boolean flat = data[0] == Datagrams.FROM_VIEWER && report.read(data, length);
+        if (!flat && !triage.wantsMessage(from, viewer, nowMs)) {
+            return;
+        }
+        Cause fault = data[0] == Datagrams.FROM_VIEWER ? admit(from, data, length, flat, nowMs) : Cause.UNKNOWN_VERSION;
+        if (fault != null && length >= IDENTIFY_BYTES && (!flat || triage.wantsMessage(from, viewer, nowMs))) {
+            port.replyPort().send(from, out, Datagrams.writeIdentify(out, Datagrams.site(data), viewer, fault));
         }
     }
 
-    /** Returns what was wrong with the datagram, if anything. */
-    private @Nullable Cause admit(InetSocketAddress from, byte[] data, int length) {
+    /** Returns what was wrong with the datagram, if anything. With {@code flat}, it has been read into the report. */
+    private @Nullable Cause admit(InetSocketAddress from, byte[] data, int length, boolean flat, long nowMs) {
         int site = Datagrams.site(data);
         long viewer = Datagrams.viewer(data);
         Reception reception = lane.reception(site);
         if (reception == null) {
             return Cause.UNKNOWN_SITE;
         }
-        long nowMs = lane.siteTimeUs() / 1_000;
-        boolean flat = report.read(data, length);
+        if (triage.observe(port.readInARow(), nowMs)) {
+            reception.onBehind(nowMs);
+            warnOfBacklog(nowMs);
+        }
         FromViewer message = flat ? FromViewer.getDefaultInstance() : Datagrams.readFromViewer(data, length);
         if (message == null || (!flat && message.getBodyCase() == FromViewer.BodyCase.BODY_NOT_SET)) {
             return Cause.MALFORMED;
         }
         if (message.hasHello()) {
-            return greet(reception, message.getHello(), from, data, length, nowMs);
+            return triage.wantsHello(from, viewer, nowMs)
+                    ? greet(reception, message.getHello(), from, data, length, nowMs)
+                    : null;
         }
         Session session = reception.find(viewer);
         boolean isReport = flat || message.hasReport();
-        if (session != null && isReport && overloaded(nowMs) && Reception.canSpareReport(session, nowMs)) {
+        if (session != null
+                && isReport
+                && !triage.wantsReport(nowMs - session.newestReportMs, nowMs)
+                && !reception.hasNewsFor(session)) {
             return null;
         }
         Credential ticket = session == null ? null : session.sealerOf(data, length);
@@ -98,7 +101,7 @@ public final class DatagramDoor {
         }
         boolean recall = !isReport
                 || reception.hasNewsFor(session)
-                || (reception.hasLastingClock(nowMs) && recalls.draw(1, nowMs));
+                || (reception.hasLastingClock(nowMs) && triage.mayRecall(nowMs));
         return !recall ? null : ticket == null ? Cause.UNKNOWN_VIEWER : Cause.WRONG_CLOCK;
     }
 
@@ -110,6 +113,7 @@ public final class DatagramDoor {
         }
         Credential ticket = reception.keyring().credential(viewer, hello.getClaims());
         if (ticket == null || !Datagrams.verify(ticket.key(), data, length)) {
+            triage.onBadTicket(from, nowMs);
             return Cause.BAD_TICKET;
         }
         if (!reception.honours(viewer, ticket)) {
@@ -120,17 +124,17 @@ public final class DatagramDoor {
         return null;
     }
 
-    private boolean overloaded(long nowMs) {
-        boolean over = !reports.draw(1, nowMs);
-        if (over && nowMs >= quietUntilMs) {
+    private void warnOfBacklog(long nowMs) {
+        if (nowMs >= quietUntilMs) {
             quietUntilMs = nowMs + WARN_EVERY_MS;
             LOG.warn(
-                    "{} gets over {} reports a second, and is shedding some; add a lane", address(), MAX_REPORTS_PER_S);
+                    "{} is behind with its datagrams, and sheds reports. If this recurs, add a lane or a core",
+                    address());
         }
-        return over;
     }
 
     private final class Sender implements Endpoint {
+        private final DatagramPort replyPort = port.replyPort();
         private final InetSocketAddress address;
         private final int site;
         private final long viewer;
@@ -145,12 +149,13 @@ public final class DatagramDoor {
 
         @Override
         public void send(ToViewer message) {
-            port.send(address, out, Datagrams.write(out, site, viewer, message, ticket.key()));
+            replyPort.send(address, out, Datagrams.write(out, site, viewer, message, ticket.key()));
         }
 
         @Override
         public long fingerprint() {
-            return (long) address.hashCode() << 16 | address.getPort();
+            return Triage.fingerprint(address)
+                    ^ (long) replyPort.address().host().hashCode() << 32;
         }
     }
 }

@@ -19,9 +19,6 @@ public final class Reception {
     /** A report this soon after a telling may have crossed it. */
     private static final long CROSSING_MS = 250;
 
-    /** Under overload, a viewer's reports are thinned to one in this time, which keeps its state fresh. */
-    private static final long SHED_SPACING_MS = 2_500;
-
     private final Sessions sessions;
     private final RequestDesk desk;
     private final Announcer announcer;
@@ -79,9 +76,10 @@ public final class Reception {
         announcer.send(session, from, reply, nowMs);
     }
 
-    /** Whether this viewer's next report can be left unread without its state going stale. */
-    static boolean canSpareReport(Session session, long nowMs) {
-        return nowMs - session.newestReportMs < SHED_SPACING_MS;
+    /** The lane is behind with its datagrams, so a viewer that seems silent may not be. */
+    void onBehind(long nowMs) {
+        announcer.onBehind(nowMs);
+        sessions.onBehind();
     }
 
     /** Any message but a Hello. Returns false if it is dated on another clock, or ahead of ours. */

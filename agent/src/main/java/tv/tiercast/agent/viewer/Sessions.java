@@ -22,9 +22,10 @@ final class Sessions {
     private final List<Session> all = new ArrayList<>();
     private final Announcer announcer;
 
-    /** Time for which the site has been running. It stands still in an outage, and while this process is paused. */
+    /** Time for which the site has been running. It stands still in an outage, an overload or a pause. */
     private long runningMs;
 
+    private boolean behind;
     private long sweepAtMs = SILENCE_MS;
 
     Sessions(Announcer announcer) {
@@ -54,9 +55,15 @@ final class Sessions {
         session.heardAtRunningMs = runningMs;
     }
 
+    /** The time that {@link #run} is next told of does not count. */
+    void onBehind() {
+        behind = true;
+    }
+
     /** Counts running time. Silent members go to {@code expire}; other silent sessions are forgotten. */
     void run(long elapsedMs, Consumer<Session> expire) {
-        runningMs += elapsedMs;
+        runningMs += behind ? 0 : elapsedMs;
+        behind = false;
         if (runningMs < sweepAtMs) {
             return;
         }

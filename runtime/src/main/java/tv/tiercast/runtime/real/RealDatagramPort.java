@@ -3,6 +3,7 @@ package tv.tiercast.runtime.real;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -11,6 +12,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
@@ -27,14 +29,50 @@ final class RealDatagramPort implements DatagramPort {
     private static final int BUFFER_BYTES = 16 << 20; // the kernel lowers this to its own limit
 
     private final RealLoop loop;
+    private final DatagramHandler handler;
     private final Channel channel;
     private final Address address;
     private final Runnable flush = this::flush;
     private final Bundles bundles;
+    private final @Nullable AddressPorts companions;
     private int unflushed;
     private boolean flushDue;
 
+    // Of the datagram that is being handled, which may have come to a companion.
+    private RealDatagramPort receiver = this;
+    private @Nullable InetSocketAddress recipient;
+    private int readInARow;
+
     RealDatagramPort(Address wanted, RealLoop loop, DatagramHandler handler) {
+        InetSocketAddress local = wanted.resolve();
+        boolean everyAddress = !local.isUnresolved() && local.getAddress().isAnyLocalAddress();
+        Bootstrap bootstrap = bootstrap(loop, new Reader(this, this));
+        if (everyAddress && Transport.EPOLL) {
+            bootstrap.option(EpollChannelOption.IP_RECVORIGDSTADDR, true);
+        }
+        this.loop = loop;
+        this.handler = handler;
+        this.channel = RealNetwork.bound(bootstrap.bind(local), wanted);
+        this.bundles = new Bundles(channel);
+        this.address = RealNetwork.addressOf(channel, wanted);
+        this.companions = everyAddress ? new AddressPorts(channel, own -> new RealDatagramPort(own, this)) : null;
+    }
+
+    /** A companion is made on the loop, so it cannot wait to be bound. Until it is, it is not {@link #isActive}. */
+    private RealDatagramPort(InetSocketAddress local, RealDatagramPort wildcard) {
+        this.loop = wildcard.loop;
+        this.handler = wildcard.handler;
+        this.channel = bootstrap(loop, new Reader(wildcard, this))
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .register()
+                .channel();
+        channel.bind(local).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        this.bundles = new Bundles(channel);
+        this.address = new Address(local.getAddress().getHostAddress(), local.getPort());
+        this.companions = null;
+    }
+
+    private static Bootstrap bootstrap(RealLoop loop, Reader reader) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.netty())
                 .channel(Transport.datagramChannel())
@@ -44,15 +82,27 @@ final class RealDatagramPort implements DatagramPort {
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new FixedRecvByteBufAllocator(Network.MAX_DATAGRAM_BYTES * (Transport.EPOLL ? BATCH : 1))
-                                .maxMessagesPerRead(BATCHES_PER_READ * (Transport.EPOLL ? 1 : BATCH)))
-                .handler(new Reader(loop, handler));
+                                .maxMessagesPerRead(BATCH * BATCHES_PER_READ))
+                .handler(reader);
         if (Transport.EPOLL) {
             bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, Network.MAX_DATAGRAM_BYTES);
         }
-        this.loop = loop;
-        this.channel = RealNetwork.bound(bootstrap.bind(wanted.resolve()), wanted);
-        this.bundles = new Bundles(channel);
-        this.address = RealNetwork.addressOf(channel, wanted);
+        return bootstrap;
+    }
+
+    boolean isActive() {
+        return channel.isActive();
+    }
+
+    @Override
+    public DatagramPort replyPort() {
+        RealDatagramPort own = companions == null || recipient == null ? null : companions.at(recipient, loop.nowMs());
+        return own != null ? own : receiver;
+    }
+
+    @Override
+    public int readInARow() {
+        return receiver.readInARow;
     }
 
     @Override
@@ -100,17 +150,31 @@ final class RealDatagramPort implements DatagramPort {
 
     @Override
     public void close() {
-        loop.afterTurn(channel::close);
+        loop.afterTurn(() -> {
+            channel.close();
+            if (companions != null) {
+                companions.close();
+            }
+        });
     }
 
+    /** Reads one socket, for the port that the handler knows. */
     private static final class Reader extends ChannelInboundHandlerAdapter {
-        private final RealLoop loop;
-        private final DatagramHandler handler;
+        private final RealDatagramPort port;
+        private final RealDatagramPort socket;
         private final byte[] data = new byte[Network.MAX_DATAGRAM_BYTES];
+        private int readInTurn;
 
-        Reader(RealLoop loop, DatagramHandler handler) {
-            this.loop = loop;
-            this.handler = handler;
+        Reader(RealDatagramPort port, RealDatagramPort socket) {
+            this.port = port;
+            this.socket = socket;
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            // A turn ends early only when the socket is empty.
+            socket.readInARow = readInTurn < BATCH * BATCHES_PER_READ ? 0 : Math.min(socket.readInARow, 1 << 30);
+            readInTurn = 0;
         }
 
         @Override
@@ -119,13 +183,17 @@ final class RealDatagramPort implements DatagramPort {
             InetSocketAddress from = packet.sender();
             int length = Math.min(data.length, packet.content().readableBytes());
             packet.content().readBytes(data, 0, length);
+            port.receiver = socket;
+            port.recipient = socket.companions == null ? null : packet.recipient();
             packet.release();
+            socket.readInARow++;
+            readInTurn++;
             try {
-                if (!loop.stopped()) {
-                    handler.onDatagram(from, data, length);
+                if (!port.loop.stopped()) {
+                    port.handler.onDatagram(from, data, length);
                 }
             } catch (Throwable error) {
-                loop.failed(error);
+                port.loop.failed(error);
             }
         }
 
