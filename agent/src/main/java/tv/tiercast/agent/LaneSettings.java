@@ -16,7 +16,7 @@ import tv.tiercast.runtime.SiteSet;
  */
 public record LaneSettings(
         SiteSet sites, Address listen, @Nullable Address advertise, Address forwarder, Map<Address, Address> routes) {
-    private static final Set<String> EVERY_INTERFACE = Set.of("0.0.0.0", "::", "[::]");
+    private static final Set<String> EVERY_INTERFACE = Set.of("0.0.0.0", "::");
 
     public LaneSettings {
         routes = Map.copyOf(routes);

@@ -142,7 +142,14 @@ class WebPlayersTest {
 
         Address next = site.startAgent(WebSettings.PLAIN);
         awaitText(inbox, next.toString());
-        assertThat(call("/v1/assignment", null).location).isEqualTo("http://" + next + "/v1/assignment");
+        String location = call("/v1/assignment", null).location;
+        assertThat(location).isEqualTo("http://" + next + "/v1/assignment?ticket=" + ticket);
+        HttpRequest withoutAuthorization =
+                HttpRequest.newBuilder(URI.create(location)).build();
+        assertThat(client.sendAsync(withoutAuthorization, HttpResponse.BodyHandlers.ofString())
+                        .join()
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     @Test

@@ -3,6 +3,7 @@ package tv.tiercast.client;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,11 @@ public final class Viewer {
 
     /** Any free port, on loopback unless the agent is elsewhere. */
     public static Address localAddressFor(InetSocketAddress agent) {
-        return agent.getAddress().isLoopbackAddress() ? Address.loopback(0) : new Address("0.0.0.0", 0);
+        boolean loopback = agent.getAddress().isLoopbackAddress();
+        if (agent.getAddress() instanceof Inet6Address) {
+            return new Address(loopback ? "::1" : "::", 0);
+        }
+        return loopback ? Address.loopback(0) : new Address("0.0.0.0", 0);
     }
 
     /**

@@ -76,14 +76,20 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 ? cmcd(request, query)
                 : route(path, request);
         long after = path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
+        Ticket ticket = ticket(request, query);
         return new HttpExchange(
                 door,
-                ticket(request, query),
+                ticket,
                 call,
                 after,
-                context.executor(),
-                agent -> scheme + "://" + agent + uri,
+                context.channel(),
+                agent -> scheme + "://" + agent + withTicket(uri, query, ticket),
                 response -> respond(context, response));
+    }
+
+    /** Browsers and most libraries drop {@code Authorization} when a redirect leads to another origin. */
+    private static String withTicket(String uri, Map<String, List<String>> query, Ticket ticket) {
+        return query.containsKey("ticket") ? uri : uri + (uri.contains("?") ? "&" : "?") + "ticket=" + ticket.toText();
     }
 
     private static Call route(String path, FullHttpRequest request) {

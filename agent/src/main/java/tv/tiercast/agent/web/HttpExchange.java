@@ -3,10 +3,10 @@ package tv.tiercast.agent.web;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -49,17 +49,17 @@ final class HttpExchange implements WebDoor.Visitor {
             Ticket ticket,
             Call call,
             long afterNumber,
-            EventExecutor executor,
+            Channel channel,
             UnaryOperator<String> urlAt,
             Consumer<FullHttpResponse> respond) {
         this.door = door;
-        this.visit = new WebDoor.Visit(ticket, this, executor);
+        this.visit = new WebDoor.Visit(ticket, this, channel);
         this.call = call;
         this.afterNumber = afterNumber;
         this.urlAt = urlAt;
         this.respond = respond;
-        timeout = executor.schedule(
-                this::conclude, afterNumber == NO_WAIT ? ANSWER_WITHIN_MS : LONG_POLL_MS, MILLISECONDS);
+        timeout = channel.eventLoop()
+                .schedule(this::conclude, afterNumber == NO_WAIT ? ANSWER_WITHIN_MS : LONG_POLL_MS, MILLISECONDS);
         door.call(visit, call, Math.max(0, afterNumber));
     }
 

@@ -102,7 +102,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         message.remove("type");
         if (type.equals("hello")) {
             WebDoor.Visit next =
-                    new WebDoor.Visit(PlayerJson.ticket(PlayerJson.text(message, "ticket")), this, channel.eventLoop());
+                    new WebDoor.Visit(PlayerJson.ticket(PlayerJson.text(message, "ticket")), this, channel);
             if (visit != null && !sameViewer(visit, next)) {
                 throw Rejection.badRequest("a socket serves one viewer");
             }

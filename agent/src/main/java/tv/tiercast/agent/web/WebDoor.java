@@ -8,7 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.concurrent.Executor;
+import io.netty.channel.Channel;
 import tv.tiercast.agent.viewer.Credential;
 import tv.tiercast.agent.viewer.Endpoint;
 import tv.tiercast.agent.viewer.Entrance;
@@ -45,14 +45,16 @@ final class WebDoor {
         void onRejected(Rejection rejection);
     }
 
-    /** One connection's stay, during which it hears all that is sent to its viewer, on {@code executor}. */
-    record Visit(Ticket ticket, Visitor visitor, Executor executor) {}
+    /** One connection's stay, during which it hears all that is sent to its viewer, on the channel's loop. */
+    record Visit(Ticket ticket, Visitor visitor, Channel channel) {}
 
     private final Entrance lane;
+    private final WebConnections connections;
     private final ListMultimap<Mailbox, Visit> visits = ArrayListMultimap.create(16, 1);
     private long lastRequestId;
 
-    WebDoor(Entrance lane) {
+    WebDoor(Entrance lane, WebConnections connections) {
+        this.connections = connections;
         this.lane = lane;
     }
 
@@ -61,9 +63,9 @@ final class WebDoor {
         lane.loop().execute(() -> {
             try {
                 take(visit, call, heldNumber);
-                visit.executor.execute(visit.visitor::onTaken);
+                visit.channel.eventLoop().execute(visit.visitor::onTaken);
             } catch (Rejection rejection) {
-                visit.executor.execute(() -> visit.visitor.onRejected(rejection));
+                visit.channel.eventLoop().execute(() -> visit.visitor.onRejected(rejection));
             }
         });
     }
@@ -85,6 +87,7 @@ final class WebDoor {
                 throw new Rejection(TOO_MANY_REQUESTS, "a viewer may have " + MAX_VISITS_PER_VIEWER + " calls open");
             }
             visits.put(mailbox, visit);
+            connections.onTicket(visit.channel, ticket.viewer());
         }
         long nowUs = lane.siteTimeUs();
         reception.onHello(ticket.viewer(), credential, 0, mailbox, nowUs / 1_000);
@@ -99,7 +102,7 @@ final class WebDoor {
             throw new Rejection(CONFLICT, "the call is dated on another clock, or ahead of this one; read it again");
         }
         if (session.isOutOfStep()) {
-            visit.executor.execute(visit.visitor::onOutOfStep);
+            visit.channel.eventLoop().execute(visit.visitor::onOutOfStep);
         }
     }
 
@@ -140,7 +143,7 @@ final class WebDoor {
         }
         lastRequestId = Math.max(lastRequestId + 1, nowUs);
         RequestId id = wish.id() != null ? wish.id() : new RequestId(clockId, lastRequestId);
-        visit.executor.execute(() -> visit.visitor.onRequest(id));
+        visit.channel.eventLoop().execute(() -> visit.visitor.onRequest(id));
         Request.Builder request = Request.newBuilder()
                 .setMadeUnder(id.madeUnder())
                 .setId(id.id())
@@ -158,7 +161,7 @@ final class WebDoor {
         @Override
         public void send(ToViewer message) {
             for (Visit visit : door.visits.get(this)) {
-                visit.executor.execute(() -> visit.visitor.onMessage(message));
+                visit.channel.eventLoop().execute(() -> visit.visitor.onMessage(message));
             }
         }
 

@@ -29,7 +29,6 @@ import tv.tiercast.runtime.real.Transport;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows from a close
 public final class WebGateway extends ChannelInitializer<Channel> {
-    static final int MAX_CONNECTIONS = 50_000;
     static final int MAX_MESSAGE_BYTES = 4_096;
 
     private static final Logger LOG = LoggerFactory.getLogger(WebGateway.class);
@@ -41,17 +40,18 @@ public final class WebGateway extends ChannelInitializer<Channel> {
 
     private final WebDoor door;
     private final @Nullable SslContext tls;
-    private int connections;
+    private final WebConnections connections;
 
-    private WebGateway(WebDoor door, @Nullable SslContext tls) {
-        this.door = door;
+    private WebGateway(Entrance lane, WebConnections connections, @Nullable SslContext tls) {
+        this.door = new WebDoor(lane, connections);
+        this.connections = connections;
         this.tls = tls;
     }
 
     /** It stops with the platform. */
     public static void start(RealPlatform platform, Entrance lane, WebSettings settings) {
         ChannelFuture bound = new ServerBootstrap()
-                .childHandler(new WebGateway(new WebDoor(lane), settings.loadTls()))
+                .childHandler(new WebGateway(lane, new WebConnections(platform.lobby()), settings.loadTls()))
                 .group(platform.newLoop("web-" + lane.address().port()).netty())
                 .channel(Transport.serverChannel())
                 .childOption(ChannelOption.TCP_NODELAY, true)
@@ -65,12 +65,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
-        if (connections >= MAX_CONNECTIONS) {
-            channel.close();
-            return;
-        }
-        connections++;
-        channel.closeFuture().addListener(closed -> connections--);
+        connections.onOpened(channel);
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }

@@ -16,13 +16,13 @@ public final class Lobby {
     private static final int MOST_STRANGERS = 8192;
 
     private final ConnectionPool<Channel> strangers =
-            new ConnectionPool<>(shareOfFiles(4, MOST_STRANGERS), Channel::close);
+            new ConnectionPool<>(shareOfFiles(0.125, MOST_STRANGERS), Channel::close);
 
-    /** One part in {@code parts} of the files that this process may open, but no more than {@code most}. */
-    public static int shareOfFiles(int parts, int most) {
+    /** This share of the files that this process may open, but no more than {@code most}. */
+    public static int shareOfFiles(double share, int most) {
         return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                         && unix.getMaxFileDescriptorCount() > 0
-                ? (int) Math.min(most, unix.getMaxFileDescriptorCount() / parts)
+                ? (int) Math.min(most, unix.getMaxFileDescriptorCount() * share)
                 : most;
     }
 

@@ -1,0 +1,31 @@
+package tv.tiercast.agent.web;
+
+import io.netty.channel.Channel;
+import tv.tiercast.runtime.ConnectionPool;
+import tv.tiercast.runtime.real.Lobby;
+
+/** Bounds a lane's web connections: in the node's lobby until they show a genuine ticket, and then by viewer. */
+@SuppressWarnings("FutureReturnValueIgnored") // nothing follows from a close
+final class WebConnections {
+    private static final int MAX_CONNECTIONS = 50_000;
+
+    private final Lobby lobby;
+    private final ConnectionPool<Channel> byViewer =
+            new ConnectionPool<>(Lobby.shareOfFiles(0.8, MAX_CONNECTIONS), Channel::close);
+
+    WebConnections(Lobby lobby) {
+        this.lobby = lobby;
+    }
+
+    void onOpened(Channel channel) {
+        lobby.enter(channel);
+    }
+
+    /** Any thread may call it. */
+    void onTicket(Channel channel, long viewer) {
+        if (lobby.leave(channel)) {
+            byViewer.add(channel, viewer);
+            channel.closeFuture().addListener(closed -> byViewer.remove(channel));
+        }
+    }
+}
