@@ -5,13 +5,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 
 /**
  * A checksummed log of records, which any thread may append to. All that arrives during one sync is
- * written with the next. A crash keeps a prefix of the records, and a failed write stops the node.
+ * written with the next. A crash keeps a prefix of the records, and by default a failed write stops the node.
  *
  * <p>Positions count bytes since the log began. The usual way to bound a log is to note {@link #end},
  * write the state to a {@link SnapshotFile} after {@link #afterSync}, then {@link #dropBefore} it.
@@ -20,8 +21,7 @@ public final class AppendLog {
     private static final int BATCH_BYTES = 8 << 20;
     private static final long MAX_BACKLOG_BYTES = 512 << 20;
 
-    private final Platform platform;
-    private final String name;
+    private final Consumer<IOException> onFailure;
     private final Loop writer;
     private final Loop upkeep;
     private final Segments segments;
@@ -30,6 +30,7 @@ public final class AppendLog {
     private long end;
     private long durable;
     private boolean writing;
+    private boolean abandoned;
     private volatile long syncNanos;
 
     /** Receives the records found on disk, oldest first. */
@@ -37,16 +38,23 @@ public final class AppendLog {
         void onRecord(long position, byte[] record) throws IOException;
     }
 
+    /** The loops on which a log waits for its disk. A log that replaces another may take over its loops. */
+    public record Loops(Loop writer, Loop upkeep) {
+        public static Loops named(String name, Platform platform) {
+            return new Loops(platform.newLoop(name + "-sync"), platform.newLoop(name + "-upkeep"));
+        }
+    }
+
     private record Waiter(long position, Loop loop, Runnable task) {}
 
-    private AppendLog(Platform platform, Disk disk, String name, LogRecovery.Result found) throws IOException {
-        this.platform = platform;
-        this.name = name;
+    private AppendLog(Disk disk, String name, LogRecovery.Result found, Loops loops, Consumer<IOException> onFailure)
+            throws IOException {
+        this.onFailure = onFailure;
         end = found.end();
         durable = end;
-        writer = platform.newLoop(name + "-sync");
-        upkeep = platform.newLoop(name + "-upkeep");
-        segments = new Segments(disk, new SegmentNames(name), found, upkeep, this::fail);
+        writer = loops.writer();
+        upkeep = loops.upkeep();
+        segments = new Segments(disk, new SegmentNames(name), found, upkeep, onFailure);
     }
 
     /**
@@ -56,7 +64,30 @@ public final class AppendLog {
      * @throws DamagedFileException after giving the reader the records that precede the damage
      */
     public static AppendLog open(Platform platform, Disk disk, String name, Reader reader) throws IOException {
-        return new AppendLog(platform, disk, name, LogRecovery.run(disk, new SegmentNames(name), reader));
+        LogRecovery.Result found = LogRecovery.run(disk, new SegmentNames(name), reader);
+        return new AppendLog(
+                disk,
+                name,
+                found,
+                Loops.named(name, platform),
+                error -> platform.fail("cannot write the " + name + " log: " + error.getMessage(), error));
+    }
+
+    /** The same for a node that can do without its log. On a failure, which any thread may report, it calls {@link #abandon}. */
+    public static AppendLog open(Loops loops, Disk disk, String name, Reader reader, Consumer<IOException> onFailure)
+            throws IOException {
+        return new AppendLog(disk, name, LogRecovery.run(disk, new SegmentNames(name), reader), loops, onFailure);
+    }
+
+    /** Writes and deletes nothing more. From now on {@link #afterSync} does not wait, nor do the tasks that it holds. */
+    public synchronized void abandon() {
+        if (!abandoned) {
+            abandoned = true;
+            unwritten.clear();
+            segments.stop();
+            writer.execute(segments::close);
+            release(end);
+        }
     }
 
     /** Renames the files of a log that is not open to {@code *.damaged}, so that the next one starts empty. */
@@ -71,7 +102,10 @@ public final class AppendLog {
     /** Queues a record, which the caller must not change afterwards. */
     public synchronized void append(byte[] record) {
         if (end - durable > MAX_BACKLOG_BYTES) {
-            fail(new IOException("the disk has fallen " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind"));
+            onFailure.accept(new IOException("the disk has fallen " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind"));
+        }
+        if (abandoned) {
+            return;
         }
         unwritten.add(record);
         end += Batch.span(record);
@@ -83,7 +117,7 @@ public final class AppendLog {
 
     /** Gives the task to the loop once every record appended so far is durable. Tasks keep their order. */
     public synchronized void afterSync(Loop loop, Runnable task) {
-        if (durable == end) {
+        if (durable == end || abandoned) {
             loop.execute(task);
         } else {
             waiters.add(new Waiter(end, loop, task));
@@ -117,11 +151,14 @@ public final class AppendLog {
 
     private void write() {
         Batch batch = takeBatch();
+        if (batch.records().isEmpty()) {
+            return; // abandoned
+        }
         long began = writer.nowNanos();
         try {
             segments.write(batch);
         } catch (IOException e) {
-            fail(e);
+            onFailure.accept(e);
             return;
         }
         syncNanos = writer.nowNanos() - began;
@@ -139,17 +176,17 @@ public final class AppendLog {
 
     private synchronized void onDurable(long position) {
         durable = position;
-        while (!waiters.isEmpty() && waiters.element().position() <= durable) {
-            Waiter waiter = waiters.remove();
-            waiter.loop().execute(waiter.task());
-        }
+        release(durable);
         writing = !unwritten.isEmpty();
         if (writing) {
             writer.execute(this::write);
         }
     }
 
-    private void fail(IOException error) {
-        platform.fail("cannot write the " + name + " log: " + error.getMessage(), error);
+    private void release(long position) {
+        while (!waiters.isEmpty() && waiters.element().position() <= position) {
+            Waiter waiter = waiters.remove();
+            waiter.loop().execute(waiter.task());
+        }
     }
 }

@@ -34,6 +34,7 @@ final class Segments {
 
     private volatile @Nullable Open spare;
     private volatile long start;
+    private volatile boolean stopped;
 
     private record Open(long number, DiskFile file, int zeroedBytes) {}
 
@@ -80,7 +81,7 @@ final class Segments {
     void dropBefore(long position) {
         upkeep.execute(() -> {
             try {
-                while (!full.isEmpty() && full.element().end() <= position) {
+                while (!stopped && !full.isEmpty() && full.element().end() <= position) {
                     Segment oldest = full.remove();
                     disk.delete(names.of(oldest.number()));
                     disk.syncFolder(); // one at a time, or a crash could leave a hole in the log
@@ -92,6 +93,32 @@ final class Segments {
         });
     }
 
+    /** No more files are made or deleted. Any thread may call it. */
+    void stop() {
+        stopped = true;
+    }
+
+    /** Call it on the writer's loop, after {@link #stop}. */
+    void close() {
+        close(current.file());
+        upkeep.execute(() -> {
+            Open unused = spare;
+            if (unused != null) {
+                close(unused.file());
+            }
+        });
+    }
+
+    private void close(@Nullable DiskFile file) {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            onFailure.accept(e);
+        }
+    }
+
     private void writeHere(Batch batch) throws IOException {
         current.file().write(offset, batch.encode(offset));
         current.file().sync();
@@ -99,16 +126,22 @@ final class Segments {
     }
 
     private void prepare(long number, int bytes) {
+        if (stopped) {
+            return;
+        }
+        DiskFile file = null;
         try {
-            DiskFile file = disk.open(names.of(number));
+            file = disk.open(names.of(number));
             ByteBuffer zeros = ByteBuffer.allocate(Math.min(bytes, ZERO_STEP_BYTES));
             for (int at = 0; at < bytes; at += zeros.capacity()) {
                 file.write(at, zeros.clear());
                 file.sync(); // in steps, so that the log's own sync never queues behind much
             }
             disk.syncFolder();
-            upkeep.execute(() -> spare = new Open(number, file, bytes));
+            Open ready = new Open(number, file, bytes);
+            upkeep.execute(() -> spare = ready);
         } catch (IOException e) {
+            close(file);
             onFailure.accept(e);
         }
     }

@@ -1,0 +1,33 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Times are simulated. A simulated sync takes from a half to one and a half times its stated length. */
+class SlowSyncTest {
+    private static final String BUSY_SITES = """
+            name: slow-sync
+            duration_s: 16
+            round_trip_ms: 10
+            sites: {count: 4, viewers: 100}
+            zaps_per_hour: 200
+            events:
+              - {at_s: 1, do: degrade, node: %s, fsync_ms: %d}
+              - {at_s: 5, do: budget, sites: 0-1, to_share_of_need: 0.3, for_s: 3}
+              - {at_s: 7.3, do: budget, sites: 2-3, to_share_of_need: 0.3, by: link, for_s: 3}
+              - {at_s: 13.1, do: budget, to_share_of_need: 0.2}
+            """;
+
+    @ParameterizedTest
+    @CsvSource({"all-controllers, 200", "all-controllers, 500", "forwarder-of-site-0, 1000"})
+    void aCutOrARequestWaitsOnlyForTheSyncUnderWayAndItsOwn(String node, int syncMs) {
+        SimulatedRun run = SimulatedRun.of(1, BUSY_SITES.formatted(node, syncMs));
+
+        double twoSyncsMs = 2 * 1.5 * syncMs;
+        assertThat(run.figure("/time_to_fit_ms/max")).isBetween(syncMs / 2.0, twoSyncsMs + 50);
+        // The slowest requests are those that wait behind the same viewer's previous one.
+assertThat(run.figure("/tune_ms/p50")).isBetween(syncMs / 2.0, 2.0 * syncMs);
+    }
+}
