@@ -127,7 +127,7 @@ final class Intake {
      */
     private void checkAfterUnsaved(List<SiteRecord> records) {
         if (ahead == null && unsaved.size() > MOST_CHECKED_AGAIN) {
-            ahead = Ledger.fromSnapshot(base.snapshot());
+            ahead = new Ledger(base);
             ahead.applyAll(unsaved);
         }
         if (ahead != null) {

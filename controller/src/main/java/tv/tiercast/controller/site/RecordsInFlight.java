@@ -72,7 +72,7 @@ final class RecordsInFlight {
         if (steps.isEmpty()) {
             return log.ledger();
         }
-        Ledger copy = ahead != null ? ahead : Ledger.fromSnapshot(log.ledger().snapshot());
+        Ledger copy = ahead != null ? ahead : new Ledger(log.ledger());
         ahead = copy;
         for (Step step : steps) {
             SiteRecord record = step.record();

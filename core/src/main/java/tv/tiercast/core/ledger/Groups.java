@@ -20,7 +20,7 @@ public final class Groups {
     private static final int MEMBERS_BY_RANK = 5;
     private static final int WIDTH = MEMBERS_BY_RANK + Priorities.COUNT;
 
-    private final Int2IntOpenHashMap firstOfChannel = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap firstOfChannel;
     private int[] rows = new int[8 * WIDTH];
     private long[] addresses = new long[8];
     private int limit;
@@ -28,9 +28,9 @@ public final class Groups {
     private int carried;
     private long loadKbps;
 
-    Groups() {
-        firstOfChannel.defaultReturnValue(NONE);
-    }
+    Groups() { firstOfChannel = new Int2IntOpenHashMap(); firstOfChannel.defaultReturnValue(NONE); }
+
+Groups(Groups original) { firstOfChannel = original.firstOfChannel.clone(); rows = original.rows.clone(); addresses = original.addresses.clone(); limit = original.limit; firstFree = original.firstFree; carried = original.carried; loadKbps = original.loadKbps; }
 
     /** Ids are below this; skip those that are not {@link #isOpen}. */
     public int limit() {

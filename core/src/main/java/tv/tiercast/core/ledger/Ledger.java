@@ -23,8 +23,8 @@ public final class Ledger {
     public static final int MAX_CHANNEL = 65_535;
 
     private final int site;
-    private final Groups groups = new Groups();
-    private final Members members = new Members(groups);
+    private final Groups groups;
+    private final Members members;
     private final List<String> deviceNames = new ArrayList<>();
     private long version;
     private Budget budget = Budget.getDefaultInstance();
@@ -36,8 +36,10 @@ public final class Ledger {
 
     /** An empty ledger at version 0, with a budget of nothing. */
     public Ledger(int site) {
-        this.site = site;
-    }
+        this.site = site; groups = new Groups(); members = new Members(groups); }
+
+/** An independent copy with the same slots and group ids, made with a few array copies. */
+public Ledger(Ledger original) { site = original.site; groups = new Groups(original.groups); members = new Members(original.members, groups); deviceNames.addAll(original.deviceNames); version = original.version; setBudget(original.budget); owner = original.owner; throughSeq = original.throughSeq; configVersion = original.configVersion; }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
     public static Ledger fromSnapshot(SiteSnapshot snapshot) {

@@ -20,7 +20,7 @@ final class Members {
     static final int INTS = 4;
 
     private final Groups groups;
-    private final ViewerIndex slots = new ViewerIndex();
+    private final ViewerIndex slots;
     private long[] longs = new long[8 * LONGS];
     private int[] ints = new int[8 * INTS];
     private int parked;
@@ -28,8 +28,10 @@ final class Members {
 
     Members(Groups groups) {
         this.groups = groups;
-        slots.defaultReturnValue(NONE);
-    }
+        slots = new ViewerIndex(); slots.defaultReturnValue(NONE); }
+
+/** A copy, whose {@code groups} are a copy of the original's. */
+Members(Members original, Groups groups) { this.groups = groups; slots = original.slots.copy(); longs = original.longs.clone(); ints = original.ints.clone(); parked = original.parked; lowered = original.lowered; }
 
     static int traits(int rank, int reason, int device) {
         return device << 10 | (reason & 0xff) << 2 | rank;

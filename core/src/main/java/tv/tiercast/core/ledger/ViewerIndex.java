@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 public final class ViewerIndex extends Long2IntOpenHashMap {
     private static final long serialVersionUID = 1;
 
-    /** Brings the table into the processor's cache. The caller must keep the result, or the compiler drops the reads. */
+    ViewerIndex copy() { return (ViewerIndex) clone(); }
+
+/** Brings the table into the processor's cache. The caller must keep the result, or the compiler drops the reads. */
     public int prefetch() {
         return Prefetch.of(key) + Prefetch.of(value);
     }
