@@ -31,7 +31,7 @@ public final class ForwarderNode {
     /** Reads the saved tables and starts serving. The node stops with its platform. */
     public ForwarderNode(Platform platform, ForwarderSettings settings) {
         Map<Integer, SavedTable> tables = new TreeMap<>();
-        TableLog log = openLog(platform, settings, tables);
+        TableFolder folder = openFolder(platform, settings, tables);
         int count = settings.loops() > 0
                 ? settings.loops()
                 : Math.min(settings.sites().size(), Math.min(MOST_LOOPS_UNASKED, platform.cores() / 2));
@@ -42,7 +42,7 @@ public final class ForwarderNode {
         Loop first = loops.get(0);
         long startNanos = first.nowNanos();
         LongSupplier clockUs = () -> (first.nowNanos() - startNanos) / 1_000;
-        Supplier<NodeVitals> vitals = () -> log.vitals().toBuilder()
+        Supplier<NodeVitals> vitals = () -> folder.vitals().toBuilder()
                 .addAllConcerns(ExpiryConcern.of(
                         platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
                 .build();
@@ -51,15 +51,15 @@ public final class ForwarderNode {
             List<SavedTable> share = tables.values().stream()
                     .filter(table -> Reception.laneOf(table.ledger().site(), loops.size()) == lanes.size())
                     .toList();
-            lanes.add(new Lane(loop, log, vitals, clockUs, share));
+            lanes.add(new Lane(loop, folder, vitals, clockUs, share));
         }
-        first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> log.compactIfDue(lanes));
+        first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> folder.tend(lanes));
         AtomicInteger links = new AtomicInteger();
         listener = platform.network()
                 .listen(
                         settings.listen(),
                         () -> loops.get(Math.floorMod(links.getAndIncrement(), loops.size())),
-                        new Reception(settings.sites(), lanes, new SavedRevocations(platform, log.disk()), clockUs));
+                        new Reception(settings.sites(), lanes, new SavedRevocations(platform, folder.disk()), clockUs));
     }
 
     /** Where it listens. */
@@ -67,9 +67,10 @@ public final class ForwarderNode {
         return listener.address();
     }
 
-    private static TableLog openLog(Platform platform, ForwarderSettings settings, Map<Integer, SavedTable> tables) {
+    private static TableFolder openFolder(
+            Platform platform, ForwarderSettings settings, Map<Integer, SavedTable> tables) {
         try {
-            return TableLog.open(platform, settings, tables);
+            return new TableFolder(platform, settings, tables);
         } catch (IOException e) {
             throw new OperationFailedException("cannot use the folder " + settings.folder() + ": " + e.getMessage(), e);
         }

@@ -89,11 +89,6 @@ final class Intake {
                 .build();
     }
 
-    /** True until the site has a table, an epoch or a note. */
-    boolean isUntouched() {
-        return version() == 0 && epoch == 0 && note.isEmpty();
-    }
-
     long epoch() {
         return epoch;
     }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -24,24 +26,29 @@ final class Lane {
     private static final long CHECKPOINT_PAUSE_MS = 2;
 
     private final Loop loop;
-    private final TableLog log;
+    private final TableFolder folder;
     private final LongSupplier clockUs;
     private final Outbox outbox;
     private final Int2ObjectOpenHashMap<Site> byId = new Int2ObjectOpenHashMap<>();
     private final List<Site> sites = new ArrayList<>();
+    /** The sites of which the present log holds the whole table, so that an install can be saved as it is. */
+    private final IntSet wholeInLog = new IntOpenHashSet();
+
+    private TableLog log;
     private int batchesAtDisk;
     private int tick;
     private final Supplier<NodeVitals> ownVitals;
     private NodeVitals vitals;
 
-    Lane(Loop loop, TableLog log, Supplier<NodeVitals> ownVitals, LongSupplier clockUs, List<SavedTable> saved) {
+    Lane(Loop loop, TableFolder folder, Supplier<NodeVitals> ownVitals, LongSupplier clockUs, List<SavedTable> saved) {
         this.loop = loop;
-        this.log = log;
+        this.folder = folder;
+        this.log = folder.log();
         this.ownVitals = ownVitals;
         this.vitals = ownVitals.get();
         this.clockUs = clockUs;
         this.outbox = new Outbox(clockUs);
-        saved.forEach(this::add);
+        saved.forEach(table -> wholeInLog.add(add(table).id()));
         loop.every(TICK_MS, MILLISECONDS, this::onTick);
     }
 
@@ -58,6 +65,7 @@ final class Lane {
 
     /** Carries out calls that the link is allowed to make. */
     void onCalls(Link link, List<ForwarderCall> calls) {
+        followLog();
         long nowUs = clockUs.getAsLong();
         List<byte[]> entries = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
@@ -85,12 +93,14 @@ final class Lane {
 
     /** Writes every site's whole table to the log, a few at a time, so that older entries can go. */
     void checkpoint(int fromIndex, Runnable whenSaved) {
+        followLog();
         List<byte[]> entries = new ArrayList<>();
         int index = fromIndex;
         for (int bytes = 0; index < sites.size() && bytes < CHECKPOINT_BYTES_PER_TURN; index++) {
             Site site = sites.get(index);
             byte[] entry = TableLog.entry(site.id(), site.intake().checkpoint());
             entries.add(entry);
+            wholeInLog.add(site.id());
             bytes += entry.length;
         }
         int next = index;
@@ -101,16 +111,25 @@ final class Lane {
     private Runnable install(Link link, Site site, ForwarderCall call, List<byte[]> entries) {
         long acceptedUs = clockUs.getAsLong();
         Install install = call.getInstall();
-        boolean firstOfSite = site.intake().isUntouched();
+
         Intake.Outcome outcome = site.intake().offer(install, acceptedUs);
         if (outcome instanceof Intake.Accepted accepted) {
             // A site's first entry is whole, so that reading the log can always start from a snapshot.
-            entries.add(TableLog.entry(site.id(), firstOfSite ? site.intake().checkpoint() : install));
+            entries.add(TableLog.entry(
+                    site.id(), wholeInLog.add(site.id()) ? site.intake().checkpoint() : install));
             return () -> site.onSaved(link, accepted, acceptedUs, clockUs.getAsLong());
         }
         Rejected rejected = ((Intake.Refused) outcome).rejected();
         return () ->
                 outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected));
+    }
+
+    private void followLog() {
+        TableLog present = folder.log();
+        if (!present.equals(log)) {
+            log = present;
+            wholeInLog.clear();
+        }
     }
 
     private void afterSaving(List<byte[]> entries, List<Runnable> answers) {

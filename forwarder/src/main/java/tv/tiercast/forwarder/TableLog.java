@@ -5,18 +5,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.Install;
-import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
-import tv.tiercast.runtime.Platform;
-import tv.tiercast.runtime.Release;
 import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.DamagedFileException;
+import tv.tiercast.storage.UnknownFormatException;
 
 /**
  * Every accepted install, in one log that all lanes share, so that one sync serves them all. There is
@@ -25,39 +25,55 @@ import tv.tiercast.storage.DamagedFileException;
  */
 final class TableLog {
     private static final Logger LOG = LoggerFactory.getLogger(TableLog.class);
-    private static final String NAME = "tables";
+    static final String NAME = "tables";
     private static final byte FORMAT = 1;
 
-    private final Disk disk;
-    private final AppendLog log;
     private final long compactAfterBytes;
     private final AtomicBoolean compacting = new AtomicBoolean();
+    private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
+    private volatile @Nullable AppendLog opened;
     private volatile long compactAt;
 
-    private TableLog(Disk disk, AppendLog log, long compactAfterBytes) {
-        this.disk = disk;
-        this.log = log;
+    TableLog(long compactAfterBytes) {
         this.compactAfterBytes = compactAfterBytes;
-        this.compactAt = log.start() + compactAfterBytes;
     }
 
     /**
      * Reads the saved tables into {@code tables}. A damaged log is set aside whole: what precedes the
      * damage could be long out of date, and the agents mend an empty table like any other.
      */
-    static TableLog open(Platform platform, ForwarderSettings settings, Map<Integer, SavedTable> tables)
-            throws IOException {
-        Disk disk = platform.disk(settings.folder());
+    void open(AppendLog.Loops loops, Disk disk, Map<Integer, SavedTable> tables) throws IOException {
+        AppendLog.Reader reader = (position, entry) -> replay(entry, tables);
         AppendLog log;
         try {
-            log = AppendLog.open(platform, disk, NAME, (position, entry) -> replay(entry, tables));
+            log = AppendLog.open(loops, disk, NAME, reader, this::onFailure);
         } catch (DamagedFileException e) {
-            LOG.warn("Starting with empty tables, for the agents to fill: {}", e.getMessage());
+            LOG.warn("Setting the saved tables aside, for the agents to replace: {}", e.getMessage());
             tables.clear();
             AppendLog.setAside(disk, NAME);
-            log = AppendLog.open(platform, disk, NAME, (position, entry) -> replay(entry, tables));
+            log = AppendLog.open(loops, disk, NAME, reader, this::onFailure);
         }
-        return new TableLog(disk, log, settings.compactAfterBytes());
+        compactAt = log.start() + compactAfterBytes;
+        opened = log;
+        if (failure() != null) {
+            log.abandon();
+        }
+    }
+
+    /** From now on nothing is saved, and nothing waits for the disk. */
+    void onFailure(IOException error) {
+        if (failure.compareAndSet(null, error)) {
+            LOG.warn("Delivering from memory, as the tables cannot be saved: {}", error.getMessage());
+        }
+        AppendLog log = opened;
+        if (log != null) {
+            log.abandon();
+        }
+    }
+
+    @Nullable
+    IOException failure() {
+        return failure.get();
     }
 
     static byte[] entry(int site, Install install) {
@@ -69,32 +85,30 @@ final class TableLog {
         return entry;
     }
 
-    /** Gives {@code whenSaved} to the loop once these entries and all earlier ones are durable. */
+    /** Gives {@code whenSaved} to the loop once these entries and all earlier ones are durable, or the log has failed. */
     void append(List<byte[]> entries, Loop loop, Runnable whenSaved) {
-        entries.forEach(log::append);
-        log.afterSync(loop, whenSaved);
-    }
-
-    Disk disk() {
-        return disk;
-    }
-
-    /** What the forwarder says of itself. Any thread may call it. */
-    NodeVitals vitals() {
-        NodeVitals.Builder vitals = NodeVitals.newBuilder().setRole("forwarder").setVersion(Release.VERSION);
-        try {
-            vitals.setDiskFreeBytes(disk.freeBytes());
-        } catch (IOException e) {
-            vitals.addConcernsBuilder().setName("disk").setDetail("its free space cannot be read: " + e.getMessage());
+        AppendLog log = opened;
+        if (log == null) {
+            loop.execute(whenSaved);
+        } else {
+            entries.forEach(log::append);
+            log.afterSync(loop, whenSaved);
         }
-        return vitals.build();
     }
 
     void compactIfDue(List<Lane> lanes) {
-        long from = log.end();
-        if (from < compactAt || !compacting.compareAndSet(false, true)) {
+        AppendLog log = opened;
+        if (log != null && log.end() >= compactAt) {
+            compact(lanes);
+        }
+    }
+
+    void compact(List<Lane> lanes) {
+        AppendLog log = opened;
+        if (log == null || !compacting.compareAndSet(false, true)) {
             return;
         }
+        long from = log.end();
         AtomicInteger lanesLeft = new AtomicInteger(lanes.size());
         Runnable laneDone = () -> {
             if (lanesLeft.decrementAndGet() == 0) {
@@ -109,7 +123,8 @@ final class TableLog {
 
     private static void replay(byte[] entry, Map<Integer, SavedTable> tables) throws IOException {
         if (entry[0] != FORMAT) {
-            throw new IOException("its tables are in format " + entry[0] + "; this release reads format " + FORMAT);
+            throw new UnknownFormatException(
+                    "its tables are in format " + entry[0] + "; this release reads format " + FORMAT);
         }
         ForwarderCall call = ForwarderCall.parser().parseFrom(entry, 1, entry.length - 1);
         SavedTable table = tables.get(call.getSite());

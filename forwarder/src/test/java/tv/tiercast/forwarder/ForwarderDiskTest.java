@@ -19,6 +19,7 @@ import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity.Role;
 
 class ForwarderDiskTest {
@@ -92,15 +93,59 @@ class ForwarderDiskTest {
     }
 
     @Test
-    void aFullDiskStopsTheForwarderWithTheCause() {
+    void behindAFullDiskItDeliversFromMemorySaysSoAndSavesAgainWhenThereIsRoom() {
         Rig rig = new Rig(1);
         Rig.Peer agent = rig.connect(Role.AGENT, "all");
+        agent.open(0);
+        rig.forwarder.disk().fill(0);
+        IntStream.range(0, 4_000).forEach(round -> sendRound(rig, agent, round));
+        assertThat(confirmedVersion(agent, 3)).isEqualTo(500);
+        assertThat(concerns(agent)).singleElement().asString().contains("No space left");
+
+        rig.forwarder.disk().unfill();
+        // Site 7 has no more installs, and is saved all the same.
+        IntStream.range(4_000, 8_000)
+                .filter(round -> round % SITES != 7)
+                .forEach(round -> sendRound(rig, agent, round));
         rig.world.runFor(ofMillis(50));
-        rig.forwarder.tolerateFailure().disk().fill(0);
-        for (int round = 0; round < 5_000 && rig.forwarder.isRunning(); round++) {
-            sendRound(rig, agent, round);
+        assertThat(concerns(agent)).isEmpty();
+        rig.forwarder.powerLoss();
+        rig.forwarder.restart();
+        Rig.Peer successor = rig.connect(Role.AGENT, "all");
+        for (int site = 0; site < SITES; site++) {
+            Table table = successor.open(site);
+            assertThat(table.getSnapshot().getVersion()).isEqualTo(site == 7 ? 500 : 1_000);
+            assertIsATrueTable(table, site);
         }
-        assertThat(rig.forwarder.failure().orElseThrow()).hasMessageContaining("No space left");
+    }
+
+    @Test
+    void aCrashWhileTheDiskIsFullOrJustAfterLeavesATrueTableThatItServes() {
+        for (int seed = 0; seed < 20; seed++) {
+            Rig rig = new Rig(seed);
+            Rig.Peer agent = rig.connect(Role.AGENT, "all");
+            IntStream.range(0, 400).forEach(round -> sendRound(rig, agent, round));
+            rig.forwarder.disk().fill(seed);
+            IntStream.range(400, 2_900).forEach(round -> sendRound(rig, agent, round));
+            if (seed % 2 == 0) {
+                rig.forwarder.disk().unfill();
+            }
+            IntStream.range(2_900, 2_980 + 2 * seed).forEach(round -> sendRound(rig, agent, round));
+            rig.forwarder.powerLoss();
+            rig.forwarder.restart();
+
+            Table table = rig.connect(Role.AGENT, "all").open(3);
+            assertThat(table.getSnapshot().getVersion()).isGreaterThanOrEqualTo(50);
+            assertIsATrueTable(table, 3);
+        }
+    }
+
+    private static List<String> concerns(Rig.Peer agent) {
+        List<ForwarderEvent> counts =
+                agent.events.stream().filter(ForwarderEvent::hasCounters).toList();
+        return counts.get(counts.size() - 1).getCounters().getVitals().getConcernsList().stream()
+                .map(Concern::getDetail)
+                .toList();
     }
 
     private static void sendRound(Rig rig, Rig.Peer agent, int round) {

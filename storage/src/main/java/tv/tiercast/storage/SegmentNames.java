@@ -26,7 +26,7 @@ record SegmentNames(String log) {
                 continue;
             }
             if (Integer.parseInt(name.group(1)) != FORMAT) {
-                throw new IOException(
+                throw new UnknownFormatException(
                         file + " is in log format " + name.group(1) + "; this release reads format " + FORMAT);
             }
             if (name.group(2).matches("\\d{12}")) {

@@ -28,9 +28,20 @@ public final class Groups {
     private int carried;
     private long loadKbps;
 
-    Groups() { firstOfChannel = new Int2IntOpenHashMap(); firstOfChannel.defaultReturnValue(NONE); }
+    Groups() {
+        firstOfChannel = new Int2IntOpenHashMap();
+        firstOfChannel.defaultReturnValue(NONE);
+    }
 
-Groups(Groups original) { firstOfChannel = original.firstOfChannel.clone(); rows = original.rows.clone(); addresses = original.addresses.clone(); limit = original.limit; firstFree = original.firstFree; carried = original.carried; loadKbps = original.loadKbps; }
+    Groups(Groups original) {
+        firstOfChannel = original.firstOfChannel.clone();
+        rows = original.rows.clone();
+        addresses = original.addresses.clone();
+        limit = original.limit;
+        firstFree = original.firstFree;
+        carried = original.carried;
+        loadKbps = original.loadKbps;
+    }
 
     /** Ids are below this; skip those that are not {@link #isOpen}. */
     public int limit() {

@@ -36,10 +36,23 @@ public final class Ledger {
 
     /** An empty ledger at version 0, with a budget of nothing. */
     public Ledger(int site) {
-        this.site = site; groups = new Groups(); members = new Members(groups); }
+        this.site = site;
+        groups = new Groups();
+        members = new Members(groups);
+    }
 
-/** An independent copy with the same slots and group ids, made with a few array copies. */
-public Ledger(Ledger original) { site = original.site; groups = new Groups(original.groups); members = new Members(original.members, groups); deviceNames.addAll(original.deviceNames); version = original.version; setBudget(original.budget); owner = original.owner; throughSeq = original.throughSeq; configVersion = original.configVersion; }
+    /** An independent copy with the same slots and group ids, made with a few array copies. */
+    public Ledger(Ledger original) {
+        site = original.site;
+        groups = new Groups(original.groups);
+        members = new Members(original.members, groups);
+        deviceNames.addAll(original.deviceNames);
+        version = original.version;
+        setBudget(original.budget);
+        owner = original.owner;
+        throughSeq = original.throughSeq;
+        configVersion = original.configVersion;
+    }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
     public static Ledger fromSnapshot(SiteSnapshot snapshot) {

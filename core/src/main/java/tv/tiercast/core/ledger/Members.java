@@ -28,10 +28,19 @@ final class Members {
 
     Members(Groups groups) {
         this.groups = groups;
-        slots = new ViewerIndex(); slots.defaultReturnValue(NONE); }
+        slots = new ViewerIndex();
+        slots.defaultReturnValue(NONE);
+    }
 
-/** A copy, whose {@code groups} are a copy of the original's. */
-Members(Members original, Groups groups) { this.groups = groups; slots = original.slots.copy(); longs = original.longs.clone(); ints = original.ints.clone(); parked = original.parked; lowered = original.lowered; }
+    /** A copy, whose {@code groups} are a copy of the original's. */
+    Members(Members original, Groups groups) {
+        this.groups = groups;
+        slots = original.slots.copy();
+        longs = original.longs.clone();
+        ints = original.ints.clone();
+        parked = original.parked;
+        lowered = original.lowered;
+    }
 
     static int traits(int rank, int reason, int device) {
         return device << 10 | (reason & 0xff) << 2 | rank;

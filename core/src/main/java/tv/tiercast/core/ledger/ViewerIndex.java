@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 public final class ViewerIndex extends Long2IntOpenHashMap {
     private static final long serialVersionUID = 1;
 
-    ViewerIndex copy() { return (ViewerIndex) clone(); }
+    ViewerIndex copy() {
+        return (ViewerIndex) clone();
+    }
 
-/** Brings the table into the processor's cache. The caller must keep the result, or the compiler drops the reads. */
+    /** Brings the table into the processor's cache. The caller must keep the result, or the compiler drops the reads. */
     public int prefetch() {
         return Prefetch.of(key) + Prefetch.of(value);
     }

@@ -9,12 +9,14 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.simulator.World;
 
 /** Plays the twists, and writes them into the history as faults. */
 final class TwistPlayer {
     private static final int FIRST_FAULT_ID = 1_000_000;
+    private static final long SAVED_AGAIN_US = 2_000_000;
 
     private final World world;
     private final SimFleet fleet;
@@ -54,8 +56,9 @@ final class TwistPlayer {
                 yield record(twist, node, resetOften(machine(node), 20 + pick));
             }
             case FULL_DISK -> {
-                Node node = pick / 6 % 2 == 0 ? controller : Node.forwarder(host);
-                yield record(twist, node, fleet.host(node).fillDisk());
+                yield pick / 6 % 2 == 0
+                        ? record(twist, controller, fleet.host(controller).fillDisk())
+                        : fillForwarder(twist, Node.forwarder(host));
             }
             case RIVAL_AGENT -> {
                 fleet.rivalAgent(host).startIfAllowed();
@@ -76,6 +79,17 @@ final class TwistPlayer {
                 }
                 yield () -> {};
             }
+        };
+    }
+
+    /** A forwarder must not stop. Until it has saved its tables again, a crash leaves it with an old disk. */
+    private Runnable fillForwarder(Twist twist, Node forwarder) {
+        SimDisk disk = machine(forwarder).disk();
+        disk.fill(twist.pick() % 200);
+        Runnable noteEnd = record(twist, forwarder, " disk=full", () -> {});
+        return () -> {
+            disk.unfill();
+            log.at(log.nowUs() + SAVED_AGAIN_US, noteEnd);
         };
     }
 
@@ -115,13 +129,17 @@ final class TwistPlayer {
 
     /** Writes down that a twist began, and returns {@code undo} together with writing down its end. */
     private Runnable record(Twist twist, Node node, Runnable undo) {
+        return record(twist, node, "", undo);
+    }
+
+    private Runnable record(Twist twist, Node node, String detail, Runnable undo) {
         int id = nextId++;
         Fault.Builder fault = Fault.newBuilder()
                 .setId(id)
                 .setKind(Fault.Kind.DEGRADE)
                 .setTarget(Fault.Target.valueOf(node.kind().name()))
                 .addNodes(node.toString())
-                .setDetail(twist.kind().toString());
+                .setDetail(twist.kind() + detail);
         if (node.kind() != Node.Kind.CONTROLLER) {
             fleet.sitesOf(node.index()).stream().forEach(fault::addSites);
         }
