@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SkewedClock;
 
 /** A machine that runs one program, and the faults that can strike it. Its disk outlives the program. */
 public final class Machine {
@@ -19,7 +20,7 @@ public final class Machine {
     private final @Nullable Identity identity;
     private final SplittableRandom random;
     private final SimDisk disk;
-    private final SimClock clock = new SimClock();
+    private final SkewedClock clock = new SkewedClock();
     private @Nullable SimProcess process;
     private @Nullable Function<Platform, ?> launcher;
     private @Nullable Object program;
@@ -101,13 +102,18 @@ public final class Machine {
 
     /** A pause in which the monotonic clock stands still too. */
     public void sleep() {
-        clock.setAsleep(true, world.timeline().nowNanos());
+        setClockStopped(true);
         pause();
     }
 
     public void wake() {
-        clock.setAsleep(false, world.timeline().nowNanos());
+        setClockStopped(false);
         resume();
+    }
+
+    /** Only for a machine that is paused meanwhile. */
+    public void setClockStopped(boolean stopped) {
+        clock.setStopped(stopped, world.timeline().nowNanos());
     }
 
     /** The monotonic clock runs this much fast, or slow if it is negative. */
@@ -180,7 +186,7 @@ public final class Machine {
         return requireNonNull(identity, () -> name + " has no certificate, so it cannot use links");
     }
 
-    SimClock clock() {
+    SkewedClock clock() {
         return clock;
     }
 

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.SkewedClock;
 
 /** A loop that wakes after a random delay, so that a node's loops interleave differently by seed. */
 final class SimLoop implements Loop {
@@ -49,7 +50,7 @@ final class SimLoop implements Loop {
         return new SimTimer(task, unit.toNanos(period)).arm(unit.toNanos(period));
     }
 
-    private SimClock clock() {
+    private SkewedClock clock() {
         return process.machine().clock();
     }
 

@@ -82,7 +82,7 @@ final class Requester implements SessionHost, Runnable {
     /** The session's timer. It waits behind what has arrived, where the answer may be. */
     @Override
     public void run() {
-        lane().inbox.inOrder(atUs -> session.onTimer(lane().inbox.clockUs()));
+        lane().inbox.inOrder(atUs -> viewer.onTimer());
     }
 
     @Override
@@ -102,7 +102,7 @@ final class Requester implements SessionHost, Runnable {
 
     @Override
     public void wakeAt(long atUs) {
-        lane().pacer.at(atUs, this);
+        lane().pacer.at(viewer.labTimeUs(atUs), this);
     }
 
     @Override
@@ -212,7 +212,7 @@ final class Requester implements SessionHost, Runnable {
     private void begin(Wish wish) {
         open = wish;
         sent = false;
-        session.request(wish.channel, lane().inbox.clockUs());
+        session.request(wish.channel, viewer.ownClockUs());
     }
 
     private void record(Wish wish, RequestSent.Builder request) {

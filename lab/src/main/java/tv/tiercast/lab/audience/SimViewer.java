@@ -51,6 +51,8 @@ final class SimViewer {
     private long zapAtUs = UNPLANNED;
     private long leaveAtUs = NEVER;
     private boolean present = true;
+    private long asleepSinceUs = NEVER;
+    private long sleptUs;
 
     SimViewer(SimSite site, ViewerProfile profile, Ticket ticket) {
         this.site = site;
@@ -82,7 +84,7 @@ final class SimViewer {
     }
 
     void tune(int channel, long dueUs) {
-        if (present && channel != channel()) {
+        if (present && !isAsleep() && channel != channel()) {
             requester.tune(channel, dueUs);
         }
     }
@@ -92,6 +94,7 @@ final class SimViewer {
         if (!present || !site.lane.mayAsk(dueUs)) {
             return false;
         }
+        wake();
         present = false;
         site.lane.gauges.viewers--;
         requester.leave(dueUs);
@@ -124,7 +127,15 @@ final class SimViewer {
 
     /** Returns false once it need not be called again. */
     boolean onSecond(long dueUs, int second) {
-        if (present && dueUs > measuredUs) {
+        if (isAsleep() && !site.lane.mayAsk(dueUs)) {
+            wake(); // in time to hear its last assignment
+        }
+        if (present && dueUs > measuredUs && isAsleep()) {
+            measuredUs = dueUs;
+            measurementWithheld = true;
+            ReportTrail.put(trail, dueUs, 0, 0, AgentPort.LOST);
+            recordBounds();
+        } else if (present && dueUs > measuredUs) {
             measure(dueUs, second, true);
             if (Math.min(zapAtUs, leaveAtUs) < dueUs + Pacer.US_PER_SECOND && site.lane.habitsRun()) {
                 planNextSecond(dueUs);
@@ -134,7 +145,54 @@ final class SimViewer {
     }
 
     void onDatagram(byte[] data, int length) {
-        session.onDatagram(data, length, site.lane.inbox.clockUs());
+        if (!isAsleep()) {
+            session.onDatagram(data, length, ownClockUs());
+        }
+    }
+
+    void onTimer() {
+        if (!isAsleep()) {
+            session.onTimer(ownClockUs());
+        }
+    }
+
+    /** Returns false if it is asleep already, or waits for an answer. Its client is never told of the sleep. */
+    boolean fallAsleep() {
+        if (isAsleep() || session.busy()) {
+            return false;
+        }
+        asleepSinceUs = site.lane.inbox.clockUs();
+        return true;
+    }
+
+    /** Half of those who wake a device do it by asking for a channel. */
+    void wakeToZap() {
+        wake();
+        Lane lane = site.lane;
+        if (lane.random.nextBoolean()) {
+            tune(lane.population.habits().nextChannel(channel(), lane.random), lane.pacer.dueUs());
+        }
+    }
+
+    long ownClockUs() {
+        return Math.min(asleepSinceUs, site.lane.inbox.clockUs()) - sleptUs;
+    }
+
+    long labTimeUs(long ownUs) {
+        return ownUs + sleptUs;
+    }
+
+    private boolean isAsleep() {
+        return asleepSinceUs != NEVER;
+    }
+
+    private void wake() {
+        if (isAsleep()) {
+            sleptUs += site.lane.inbox.clockUs() - asleepSinceUs;
+            asleepSinceUs = NEVER;
+            site.lane.pacer.at(
+                    site.lane.pacer.nowUs() + Pacer.US_PER_SECOND, requester); // timers that it slept through
+        }
     }
 
     void sendMessage(int length) {
@@ -175,7 +233,7 @@ final class SimViewer {
         }
         int reportedKbps = paced ? Measurement.UNKNOWN : bandwidthKbps;
         measuredUs = atUs;
-        session.measured(atUs, reportedKbps, Math.min(heldKbps, bandwidthKbps), lossPpm, link.burstPackets());
+        session.measured(atUs - sleptUs, reportedKbps, Math.min(heldKbps, bandwidthKbps), lossPpm, link.burstPackets());
         int delayMs = AgentPort.LOST;
         if (watched) {
             site.lane.counts.countSecond(rank, picture(bandwidthKbps, ownLossPpm, dropped));

@@ -33,7 +33,9 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
                 continue;
             }
             audience.schedule(event);
-            if (action instanceof Action.LastMile || action instanceof Action.DelayReports) {
+            if (action instanceof Action.Sleep sleep) {
+                at(event.atS(), () -> putToSleep(sleep.share(), event.untilS()));
+            } else if (action instanceof Action.LastMile || action instanceof Action.DelayReports) {
                 at(event.atS(), () -> setConditions(event.atS()));
                 at(event.untilS(), () -> setConditions(event.untilS()));
             }
@@ -76,6 +78,13 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
         if (Double.isFinite(atS)) {
             lane.pacer.at(startUs + BudgetSchedule.micros(atS), task);
         }
+    }
+
+    private void putToSleep(double share, double untilS) {
+        List<SimViewer> sleepers = viewers()
+                .filter(viewer -> lane.random.nextDouble() < share && viewer.fallAsleep())
+                .toList();
+        at(untilS, () -> sleepers.forEach(SimViewer::wakeToZap));
     }
 
     private void setConditions(double nowS) {

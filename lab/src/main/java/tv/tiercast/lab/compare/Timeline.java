@@ -58,10 +58,12 @@ public final class Timeline {
         return Arrays.binarySearch(sampled, tick);
     }
 
-    /** Faults of processes and networks, which a comparison has no use for. */
+    /** Faults of processes, networks and clocks, which a comparison has no use for. */
     public long ignoredEvents() {
         return events.stream()
-                .filter(event -> event.action() instanceof Action.OnNode || event.action() instanceof Action.CutOff)
+                .filter(event -> event.action() instanceof Action.OnNode
+                        || event.action() instanceof Action.CutOff
+                        || event.action() instanceof Action.Sleep)
                 .count();
     }
 

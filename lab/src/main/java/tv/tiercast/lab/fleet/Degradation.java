@@ -10,20 +10,25 @@ import tv.tiercast.runtime.DiskFile;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SkewedClock;
+import tv.tiercast.runtime.real.RealLoop;
 
-/** A slow disk and a wrong wall clock for the node in this process, as the runner orders them. */
+/** A slow disk and wrong clocks for the node in this process, as the runner orders them. */
 public final class Degradation {
+    private final SkewedClock clock = new SkewedClock();
     private volatile double fsyncMs;
     private volatile double clockOffsetS;
 
-    static String order(double fsyncMs, double clockOffsetS) {
-        return fsyncMs + " " + clockOffsetS;
+    static String order(double fsyncMs, double clockOffsetS, double clockRatePpm, boolean clockStopped) {
+        return fsyncMs + " " + clockOffsetS + " " + clockRatePpm + " " + clockStopped;
     }
 
     public void obey(String order) {
-        String[] words = order.split(" ", 2);
+        String[] words = order.split(" ", -1);
         fsyncMs = Double.parseDouble(words[0]);
         clockOffsetS = Double.parseDouble(words[1]);
+        clock.setRatePpm(Double.parseDouble(words[2]), System.nanoTime());
+        clock.setStopped(Boolean.parseBoolean(words[3]), System.nanoTime());
     }
 
     public Platform applyTo(Platform platform) {
@@ -46,7 +51,9 @@ public final class Degradation {
 
         @Override
         public Loop newLoop(String name) {
-            return real.newLoop(name);
+            RealLoop loop = (RealLoop) real.newLoop(name);
+            loop.setClock(clock);
+            return loop;
         }
 
         @Override

@@ -24,6 +24,8 @@ import tv.tiercast.runtime.SiteSet;
 public final class ProcessStage implements Stage {
     private static final int PROBE_TIMEOUT_MS = 100;
 
+    private static final Duration ORDER_READ_WITHIN = Duration.ofMillis(10);
+
     private record Slowed(Action.Degrade by, List<Node> nodes) {}
 
     private final Layout layout;
@@ -32,6 +34,7 @@ public final class ProcessStage implements Stage {
     private final Wiring wiring;
     private final Executor restarts;
     private final Multiset<Node> paused = HashMultiset.create();
+    private final Multiset<Node> asleep = HashMultiset.create();
     private final List<Slowed> slowed = new CopyOnWriteArrayList<>();
 
     /**
@@ -77,7 +80,9 @@ public final class ProcessStage implements Stage {
         if (fault instanceof Action.Kill || fault instanceof Action.Pause) {
             List<Runnable> undo = here.stream()
                     .filter(node -> child(node).isUp())
-                    .map(node -> fault instanceof Action.Kill kill ? kill(node, kill.disk()) : pause(node))
+                    .map(node -> fault instanceof Action.Kill kill
+                            ? kill(node, kill.disk())
+                            : ((Action.Pause) fault).clockStops() ? sleep(node) : pause(node))
                     .toList();
             return undo.isEmpty() && !here.isEmpty()
                     ? Optional.empty()
@@ -127,6 +132,18 @@ public final class ProcessStage implements Stage {
         });
     }
 
+    private Runnable sleep(Node node) {
+        asleep.add(node);
+        orderDegradation(node);
+        Uninterruptibles.sleepUninterruptibly(ORDER_READ_WITHIN);
+        Runnable resume = pause(node);
+        return () -> {
+            asleep.remove(node);
+            orderDegradation(node);
+            resume.run();
+        };
+    }
+
     private Runnable pause(Node node) {
         paused.add(node);
         child(node).signal("STOP");
@@ -146,7 +163,9 @@ public final class ProcessStage implements Stage {
         child(node)
                 .tell(Degradation.order(
                         on.stream().mapToDouble(Action.Degrade::fsyncMs).sum(),
-                        on.stream().mapToDouble(Action.Degrade::clockOffsetS).sum()));
+                        on.stream().mapToDouble(Action.Degrade::clockOffsetS).sum(),
+                        on.stream().mapToDouble(Action.Degrade::clockRatePpm).reduce(0, (first, last) -> last),
+                        asleep.contains(node)));
     }
 
     private Child child(Node node) {

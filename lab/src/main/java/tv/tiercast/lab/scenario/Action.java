@@ -92,6 +92,14 @@ public sealed interface Action {
         }
     }
 
+    /** That share of the viewers' devices sleeps, and their clocks stand still. */
+    record Sleep(SiteSet sites, double share) implements OnSites {
+        @Override
+        public Sleep at(SiteSet others) {
+            return new Sleep(others, share);
+        }
+    }
+
     record CutOff(SiteSet sites) implements OnSites {
         @Override
         public CutOff at(SiteSet others) {
@@ -107,7 +115,8 @@ public sealed interface Action {
         }
     }
 
-    record Pause(NodeName node) implements OnNode {}
+    /** With {@code clockStops}, it is the machine that sleeps. */
+    record Pause(NodeName node, boolean clockStops) implements OnNode {}
 
     /** With {@code oneWay}, only what the controller sends is dropped. */
     record Isolate(NodeName node, From from, boolean oneWay) implements OnNode {
@@ -118,6 +127,7 @@ public sealed interface Action {
         }
     }
 
-    record Degrade(NodeName node, double delayMs, double jitterMs, double fsyncMs, double clockOffsetS)
+    record Degrade(
+            NodeName node, double delayMs, double jitterMs, double fsyncMs, double clockOffsetS, double clockRatePpm)
             implements OnNode {}
 }

@@ -46,11 +46,12 @@ final class EventReader {
         kind("arrive", event -> flow(event, Way.ARRIVE, 100), "sites", "share", "over_s", "priority", "channel");
         kind("depart", event -> flow(event, Way.DEPART, 1), "sites", "share", "over_s", "priority", "channel");
         kind("delay_reports", this::delayReports, "sites", "devices", "by_s");
+        kind("sleep", event -> new Action.Sleep(sites(event), event.number("share", 1, 0, 1)), "sites", "share");
         kind("kill", this::kill, "node", "disk");
-        kind("pause", event -> new Action.Pause(node(event)), "node");
+        kind("pause", event -> new Action.Pause(node(event), event.bool("clock_stops", false)), "node", "clock_stops");
         kind("isolate", this::isolate, "node", "from", "one_way");
         kind("cut_off", event -> new Action.CutOff(sites(event)), "sites");
-        kind("degrade", this::degrade, "node", "delay_ms", "jitter_ms", "fsync_ms", "clock_offset_s");
+        kind("degrade", this::degrade, "node", "delay_ms", "jitter_ms", "fsync_ms", "clock_offset_s", "clock_rate_ppm");
     }
 
     private void kind(String name, Function<YamlMap, Action> reader, String... ownKeys) {
@@ -142,7 +143,8 @@ final class EventReader {
                 event.number("delay_ms", 0, 0, 60_000),
                 event.number("jitter_ms", 0, 0, 60_000),
                 event.number("fsync_ms", 0, 0, 60_000),
-                event.number("clock_offset_s", 0, -1e9, 1e9));
+                event.number("clock_offset_s", 0, -1e9, 1e9),
+                event.number("clock_rate_ppm", 0, -500_000, 500_000));
     }
 
     private static SiteSet sites(YamlMap event) {

@@ -55,7 +55,16 @@ final class SimStage implements Stage {
         } else if (fault instanceof Action.Degrade degrade) {
             return degrade(host.machine(), degrade);
         }
-        return host.pause();
+        return fault instanceof Action.Pause pause && pause.clockStops() ? sleep(host) : host.pause();
+    }
+
+    private static Runnable sleep(Host host) {
+        Runnable resume = host.pause();
+        host.machine().setClockStopped(true);
+        return () -> {
+            host.machine().setClockStopped(false);
+            resume.run();
+        };
     }
 
     private static Runnable kill(Host host, Action.Kill.Disk disk) {
@@ -86,10 +95,12 @@ final class SimStage implements Stage {
         machine.setSendDelay(millis(degrade.delayMs()), millis(degrade.jitterMs()));
         machine.disk().setSyncTime(USUAL_SYNC.plus(millis(degrade.fsyncMs())));
         machine.setWallOffset(millis(degrade.clockOffsetS() * 1_000));
+        machine.setClockRatePpm(degrade.clockRatePpm());
         return () -> {
             machine.setSendDelay(Duration.ZERO, Duration.ZERO);
             machine.disk().setSyncTime(USUAL_SYNC);
             machine.setWallOffset(Duration.ZERO);
+            machine.setClockRatePpm(0);
         };
     }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.SkewedClock;
 
 /**
  * A Netty event loop. Tasks wait in a queue of our own and run in short turns, because Netty runs its
@@ -30,6 +31,7 @@ public final class RealLoop implements Loop {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnDue = new AtomicBoolean();
     private final Runnable turn = this::runTurn;
+    private SkewedClock clock = new SkewedClock();
     private volatile boolean stopped;
 
     RealLoop(String name, BiConsumer<String, Throwable> onFailure) {
@@ -46,7 +48,12 @@ public final class RealLoop implements Loop {
 
     @Override
     public long nowNanos() {
-        return System.nanoTime();
+        return clock.read(System.nanoTime());
+    }
+
+    /** For fault tests. Call it before the loop is given work. */
+    public void setClock(SkewedClock clock) {
+        this.clock = clock;
     }
 
     @Override
@@ -62,7 +69,7 @@ public final class RealLoop implements Loop {
 
     @Override
     public Timer schedule(long delay, TimeUnit unit, Runnable task) {
-        return timer(task, run -> netty.schedule(run, delay, unit));
+        return timer(task, run -> netty.schedule(run, clock.trueNanos(unit.toNanos(delay)), NANOSECONDS));
     }
 
     @Override
