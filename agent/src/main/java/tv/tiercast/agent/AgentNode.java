@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 
 /** A site agent. It starts serving when made, and stops with its platform. */
@@ -11,8 +12,9 @@ public final class AgentNode {
     private final List<Lane> lanes = new ArrayList<>();
 
     public AgentNode(Platform platform, AgentSettings settings) {
+        Loop pulses = platform.newLoop("pulses");
         for (LaneSettings lane : settings.lanes()) {
-            lanes.add(new Lane(platform, platform.newLoop("lane-" + lanes.size()), lane, settings.controllers()));
+            lanes.add(new Lane(platform, platform.newLoop("lane-" + lanes.size()), pulses, lane, settings));
         }
     }
 

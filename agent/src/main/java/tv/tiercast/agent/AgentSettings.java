@@ -10,7 +10,7 @@ import tv.tiercast.runtime.BadInputException;
  *
  * @param controllers site ports of some controllers; the agent learns the others from them
  */
-public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes) {
+public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes, StartingRole role) {
     public AgentSettings {
         controllers = List.copyOf(controllers);
         lanes = List.copyOf(lanes);
@@ -24,5 +24,9 @@ public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes)
             }
             seen.set(site);
         });
+    }
+
+    public AgentSettings(List<Address> controllers, List<LaneSettings> lanes) {
+        this(controllers, lanes, StartingRole.ANY);
     }
 }

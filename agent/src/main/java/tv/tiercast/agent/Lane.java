@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ForwarderLink;
+import tv.tiercast.agent.link.Pulse;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.LaneServices;
 import tv.tiercast.agent.site.Site;
@@ -17,12 +19,14 @@ import tv.tiercast.agent.viewer.DatagramDoor;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Ladders;
 import tv.tiercast.agent.viewer.Reception;
+import tv.tiercast.agent.viewer.ViewerLane;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SiteLogLines;
 
 /** One loop, with its sites, its UDP port and its links. It passes events to the sites and batches what they send. */
 final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listener {
@@ -36,15 +40,19 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     private final Ladders ladders = new Ladders();
     private final Int2ObjectLinkedOpenHashMap<Site> sites = new Int2ObjectLinkedOpenHashMap<>();
     private final DatagramDoor door;
+    private final long id;
+    private final Pulse pulse;
     private List<Site> woken = new ArrayList<>();
 
-    Lane(Platform platform, Loop loop, LaneSettings settings, List<Address> seeds) {
+    Lane(Platform platform, Loop loop, Loop pulses, LaneSettings settings, AgentSettings agent) {
         this.loop = loop;
         clock = new SiteClock(loop);
         controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
         forwarder = new ForwarderLink(clock, this);
         door = new DatagramDoor(platform.network(), settings.listen(), this);
-        loop.execute(() -> start(platform, settings, seeds));
+        id = platform.randomLong() | 1;
+        pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);
+        loop.execute(() -> start(platform, settings, agent));
     }
 
     @Override
@@ -63,8 +71,8 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     }
 
     @Override
-    public @Nullable Reception reception(int id) {
-        Site site = sites.get(id);
+    public @Nullable Reception reception(int number) {
+        Site site = sites.get(number);
         return site == null ? null : site.reception();
     }
 
@@ -99,21 +107,24 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
         }
     }
 
-    private void start(Platform platform, LaneSettings settings, List<Address> seeds) {
+    private void start(Platform platform, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
         LaneServices services = new LaneServices(
                 platform,
                 clock,
                 controllers,
                 forwarder,
-                ladders,
+                new ViewerLane(ladders, door),
+                id,
                 advertised.toString(),
+                agent.role(),
                 new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0),
+                new SiteLogLines(LoggerFactory.getLogger(Site.class), loop),
                 this::wake);
         double count = settings.sites().size();
-        settings.sites().stream().forEach(id -> sites.put(id, new Site(id, sites.size() / count, services)));
+        settings.sites().stream().forEach(site -> sites.put(site, new Site(site, sites.size() / count, services)));
         door.open();
-        controllers.start(seeds);
+        controllers.start(agent.controllers());
         forwarder.start(platform.network(), settings.route(settings.forwarder()), loop);
         loop.every(TICK_MS, MILLISECONDS, this::tick);
     }
@@ -135,6 +146,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     }
 
     private void tick() {
+        pulse.onLaneTick();
         long nowMs = clock.tick();
         for (Site site : sites.values()) {
             site.advance(nowMs);

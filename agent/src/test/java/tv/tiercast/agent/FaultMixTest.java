@@ -37,7 +37,7 @@ class FaultMixTest {
     void answersMatchTheLedgerAndAllAgreeOnceTheFaultsHeal(long seed) {
         rig = new Rig(seed);
         random = rig.world.random();
-        agents = List.of(rig.agent, rig.startAgent("second", Address.loopback(7501)));
+        agents = List.of(rig.agent, rig.startRival("second", Address.loopback(7501)));
         List<Player> viewers = IntStream.rangeClosed(1, 6).mapToObj(rig::player).toList();
         rig.world.network().setDatagramFaults(new SimNetwork.DatagramFaults(0.05, 0.05, 0.05, Duration.ofSeconds(3)));
         for (int step = 0; step < 300; step++) {

@@ -6,7 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import tv.tiercast.client.AgentPair;
 import tv.tiercast.client.SessionHost;
 import tv.tiercast.client.ViewerSession;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -22,6 +25,7 @@ import tv.tiercast.runtime.DatagramPort;
 /** A viewer, on the client library, that keeps a record of all that it sends and hears. */
 final class Player implements SessionHost {
     final List<byte[]> sent = new ArrayList<>();
+    final List<byte[]> checkIns = new ArrayList<>();
     final List<Answer> answers = new ArrayList<>();
     final List<Identify.Cause> hints = new ArrayList<>();
     final List<Long> leaves = new ArrayList<>();
@@ -36,6 +40,12 @@ final class Player implements SessionHost {
     boolean reporting = true;
     boolean deaf;
     InetSocketAddress agent = Rig.AGENT.resolve();
+    InetSocketAddress standby;
+    /** False for a client of the first release. */
+    boolean checksIn = true;
+
+    boolean behindNat;
+    private final Map<InetSocketAddress, Long> writtenUs = new HashMap<>();
 
     private final Rig rig;
     private final Ticket ticket;
@@ -56,7 +66,8 @@ final class Player implements SessionHost {
             port.close();
         }
         port = rig.home.network().bind(Address.loopback(0), rig.homeLoop, (from, data, length) -> {
-            if (!deaf) {
+            boolean natOpen = writtenUs.containsKey(from) && nowUs() - writtenUs.get(from) < 30_000_000;
+            if (!deaf && (natOpen || !behindNat)) {
                 received++;
                 session.onDatagram(data, length, nowUs());
             }
@@ -95,6 +106,7 @@ final class Player implements SessionHost {
     @Override
     public void send(int length) {
         sent.add(Arrays.copyOf(buffer, length));
+        writtenUs.put(agent, nowUs());
         port.send(agent, buffer, length);
     }
 
@@ -120,7 +132,26 @@ final class Player implements SessionHost {
 
     @Override
     public void onRedirect(Address next) {
-        agent = next.resolve();
+        AgentPair moved = new AgentPair(agent, standby).movedTo(next.resolve());
+        agent = moved.agent();
+        standby = moved.standby();
+    }
+
+    @Override
+    public boolean hasStandby() {
+        return checksIn && standby != null;
+    }
+
+    @Override
+    public void onStandby(Address address) {
+        standby = address.resolve();
+    }
+
+    @Override
+    public void sendToStandby(int length) {
+        writtenUs.put(standby, nowUs());
+        checkIns.add(Arrays.copyOf(buffer, length));
+        port.send(standby, buffer, length);
     }
 
     @Override

@@ -83,7 +83,7 @@ class RestartsTest {
     void aSiteMovesToASecondAgentUnderLoadAndNoRequestWaitsLong() {
         Machine second = null;
         for (int i = 0; i < 60; i++) {
-            second = i == 10 ? rig.startAgent("second", SECOND) : second;
+            second = i == 10 ? rig.startRival("second", SECOND) : second;
             viewer.ask(10 + i);
             assertThat(viewer.outcome(500).getOutcome()).isEqualTo(ADMITTED);
         }
@@ -97,7 +97,7 @@ class RestartsTest {
 
     @Test
     void theFirstAgentStandsByAndTakesItsViewersBack() {
-        Machine second = rig.startAgent("second", SECOND);
+        Machine second = rig.startRival("second", SECOND);
         rig.run(2_000);
         second.kill();
         rig.run(5_000);
@@ -110,7 +110,7 @@ class RestartsTest {
         rig.agent.pause();
         rig.controllers.move(1, 4_500, 0);
         rig.run(20);
-        rig.startAgent("second", SECOND);
+        rig.startRival("second", SECOND);
         rig.run(500);
         rig.agent.resume();
         rig.run(2_000);
@@ -123,7 +123,7 @@ class RestartsTest {
         rig.controllers.withholding = true;
         rig.agent.restart();
         rig.run(100);
-        Machine second = rig.startAgent("second", SECOND);
+        Machine second = rig.startRival("second", SECOND);
         rig.run(100);
         second.kill();
         rig.controllers.withholding = false;
@@ -141,10 +141,13 @@ class RestartsTest {
     void anAgentThatMissedItsReplacementOffersTheForwardersLedgerNotItsOwn() {
         rig.controllers.deafToStrangers = true;
         long replacedClock = rig.controllers.ledger.owner().getClockId();
-        rig.startAgent("second", SECOND);
+        SimNetwork.Partition unaware = rig.world.network().partition(rig.agent, rig.forwarder);
+        rig.startRival("second", SECOND);
         rig.run(500);
         rig.controllers.toAgent(replacedClock, ToSite.newBuilder().setWantSnapshot(true));
         rig.run(50);
+        unaware.heal();
+        rig.run(1_000);
         assertThat(rig.controllers.adopted).isEqualTo(rig.controllers.ledger.snapshot());
     }
 

@@ -78,7 +78,7 @@ final class Rig {
                 IntStream.range(7000, 7004).mapToObj(Address::loopback).toList();
         controllers = cluster.start(platform -> new ScriptedControllers(platform, master, ports));
         forwarder.start(platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES)));
-        agent = startAgent("agent", AGENT);
+        agent = startAgent("agent", AGENT, StartingRole.ANY);
         Platform watching = machine("monitor", Role.MONITOR).boot();
         Loop loop = watching.newLoop("monitor");
         monitor = new Redialer(watching.network(), FORWARDER, loop, 60_000, new Monitor());
@@ -89,11 +89,20 @@ final class Rig {
         run(500);
     }
 
-    Machine startAgent(String name, Address listen) {
+    /** An agent that takes the site from a healthy owner. */
+    Machine startRival(String name, Address listen) {
+        return startAgent(name, listen, StartingRole.TAKE_OVER);
+    }
+
+    Machine startStandby(String name, Address listen) {
+        return startAgent(name, listen, StartingRole.ANY);
+    }
+
+    private Machine startAgent(String name, Address listen, StartingRole role) {
         Machine machine = machine(name, Role.AGENT);
         world.network().setRoundTrip(machine, cluster, Duration.ofMillis(10));
         AgentSettings settings = new AgentSettings(
-                controllers.addresses.subList(0, 3), List.of(new LaneSettings(SITES, listen, FORWARDER)));
+                controllers.addresses.subList(0, 3), List.of(new LaneSettings(SITES, listen, FORWARDER)), role);
         machine.start(platform -> new AgentNode(platform, settings));
         return machine;
     }

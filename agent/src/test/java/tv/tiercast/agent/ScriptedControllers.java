@@ -76,6 +76,7 @@ final class ScriptedControllers {
     private final Map<Link, Integer> replicaOf = new LinkedHashMap<>();
     private final Map<Long, Link> linkOfClock = new HashMap<>();
     private long ownerHeardMs;
+    private long bidMs;
     private long siteMinusOwnMs;
 
     ScriptedControllers(Platform platform, TicketKey master, List<Address> listen) {
@@ -158,8 +159,14 @@ final class ScriptedControllers {
 
     private void attach(Link link, FromSite message, boolean owner) {
         Attach attach = message.getAttach();
+        boolean bidBefore = bidMs > ownerHeardMs && loop.nowMs() - bidMs < 2_500;
+        bidMs = loop.nowMs();
         boolean spent = log.stream().anyMatch(record -> record.getOwner().getClockId() == message.getClockId());
-        if (!owner && (spent || (attach.getStandby() && loop.nowMs() - ownerHeardMs < 3_000))) {
+        if (!owner
+                && (spent
+                        || (attach.getStandby()
+                                && attach.getFailedEpoch() < ledger.owner().getEpoch()
+                                && !(loop.nowMs() - ownerHeardMs >= 3_000 && bidBefore)))) {
             send(link, ToSite.newBuilder().setFencedBy(ledger.owner()));
             return;
         }

@@ -58,7 +58,9 @@ final class WebSite implements AutoCloseable {
         AgentNode agent = new AgentNode(
                 platform,
                 new AgentSettings(
-                        controllers.addresses, List.of(new LaneSettings(Rig.SITES, freeForTcpAndUdp(), forwarder))));
+                        controllers.addresses,
+                        List.of(new LaneSettings(Rig.SITES, freeForTcpAndUdp(), forwarder)),
+                        StartingRole.TAKE_OVER));
         WebGateway.start(platform, agent.entrances().get(0), web);
         Address address = agent.viewerAddresses().get(0);
         await(cluster -> cluster.ledger.owner().getViewerAddress().equals(address.toString())

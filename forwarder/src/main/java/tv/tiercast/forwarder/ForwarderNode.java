@@ -47,11 +47,13 @@ public final class ForwarderNode {
                         platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
                 .build();
         List<Lane> lanes = new ArrayList<>();
+        Pulses pulses =
+                new Pulses(laneId -> lanes.forEach(lane -> lane.loop().execute(() -> lane.onPulseChange(laneId))));
         for (Loop loop : loops) {
             List<SavedTable> share = tables.values().stream()
                     .filter(table -> Reception.laneOf(table.ledger().site(), loops.size()) == lanes.size())
                     .toList();
-            lanes.add(new Lane(loop, folder, vitals, clockUs, share));
+            lanes.add(new Lane(loop, folder, pulses, vitals, clockUs, share));
         }
         first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> folder.tend(lanes));
         AtomicInteger links = new AtomicInteger();
@@ -59,7 +61,12 @@ public final class ForwarderNode {
                 .listen(
                         settings.listen(),
                         () -> loops.get(Math.floorMod(links.getAndIncrement(), loops.size())),
-                        new Reception(settings.sites(), lanes, new SavedRevocations(platform, folder.disk()), clockUs));
+                        new Reception(
+                                settings.sites(),
+                                lanes,
+                                pulses,
+                                new SavedRevocations(platform, folder.disk()),
+                                clockUs));
     }
 
     /** Where it listens. */

@@ -27,6 +27,7 @@ final class Lane {
 
     private final Loop loop;
     private final TableFolder folder;
+    private final Pulses pulses;
     private final LongSupplier clockUs;
     private final Outbox outbox;
     private final Int2ObjectOpenHashMap<Site> byId = new Int2ObjectOpenHashMap<>();
@@ -40,9 +41,16 @@ final class Lane {
     private final Supplier<NodeVitals> ownVitals;
     private NodeVitals vitals;
 
-    Lane(Loop loop, TableFolder folder, Supplier<NodeVitals> ownVitals, LongSupplier clockUs, List<SavedTable> saved) {
+    Lane(
+            Loop loop,
+            TableFolder folder,
+            Pulses pulses,
+            Supplier<NodeVitals> ownVitals,
+            LongSupplier clockUs,
+            List<SavedTable> saved) {
         this.loop = loop;
         this.folder = folder;
+        this.pulses = pulses;
         this.log = folder.log();
         this.ownVitals = ownVitals;
         this.vitals = ownVitals.get();
@@ -57,7 +65,7 @@ final class Lane {
     }
 
     private Site add(SavedTable saved) {
-        Site site = new Site(saved, outbox, clockUs.getAsLong());
+        Site site = new Site(saved, outbox, pulses, clockUs.getAsLong());
         byId.put(site.id(), site);
         sites.add(site);
         return site;
@@ -77,14 +85,21 @@ final class Lane {
                 case OPEN -> {
                     long epoch = site.intake().epoch();
                     ByteString note = site.intake().note();
-                    answers.add(() -> site.open(link, epoch, note));
+                    answers.add(() -> site.open(link, call.getOpen(), epoch, note));
                 }
                 case WATCH -> site.watch(link, call.getWatch(), nowUs);
+                case ATTEND -> site.colleagues().attend(link, call.getAttend());
+                case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
                 case SET_CAPACITY -> site.setCapacity(call.getSetCapacity(), nowUs);
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }
         }
         afterSaving(entries, answers);
+    }
+
+    void onPulseChange(long laneId) {
+        sites.forEach(site -> site.colleagues().onPulseChange(laneId));
+        outbox.flush();
     }
 
     void onClose(Link link) {
@@ -117,7 +132,7 @@ final class Lane {
             // A site's first entry is whole, so that reading the log can always start from a snapshot.
             entries.add(TableLog.entry(
                     site.id(), wholeInLog.add(site.id()) ? site.intake().checkpoint() : install));
-            return () -> site.onSaved(link, accepted, acceptedUs, clockUs.getAsLong());
+            return () -> site.onSaved(link, install, accepted, acceptedUs, clockUs.getAsLong());
         }
         Rejected rejected = ((Intake.Refused) outcome).rejected();
         return () ->

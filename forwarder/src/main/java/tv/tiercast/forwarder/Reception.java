@@ -31,13 +31,15 @@ final class Reception implements LinkHandler {
 
     private final SiteSet hosted;
     private final List<Lane> lanes;
+    private final Pulses pulses;
     private final SavedRevocations revocations;
     private final LongSupplier clockUs;
     private final Map<Link, Heartbeat> heartbeats = new ConcurrentHashMap<>();
 
-    Reception(SiteSet hosted, List<Lane> lanes, SavedRevocations revocations, LongSupplier clockUs) {
+    Reception(SiteSet hosted, List<Lane> lanes, Pulses pulses, SavedRevocations revocations, LongSupplier clockUs) {
         this.hosted = hosted;
         this.lanes = lanes;
+        this.pulses = pulses;
         this.revocations = revocations;
         this.clockUs = clockUs;
     }
@@ -71,6 +73,10 @@ final class Reception implements LinkHandler {
         heartbeat.silent = 0;
         try {
             ToForwarder parsed = ToForwarder.parseFrom(frame);
+            if (parsed.getPulse() != 0 && link.peer().role() == Role.AGENT) {
+                pulses.onPulse(link, parsed.getPulse());
+                return;
+            }
             revocations.onHeard(parsed.getRevocationsList());
             dispatch(link, parsed.getCallsList());
         } catch (InvalidProtocolBufferException e) {
@@ -84,6 +90,7 @@ final class Reception implements LinkHandler {
         Heartbeat heartbeat = heartbeats.remove(link);
         if (heartbeat != null) {
             heartbeat.timer.cancel();
+            pulses.onClose(link);
             lanes.forEach(lane -> lane.loop().execute(() -> lane.onClose(link)));
         }
     }
@@ -126,7 +133,7 @@ final class Reception implements LinkHandler {
         if (call.getBodyCase() == ForwarderCall.BodyCase.BODY_NOT_SET) {
             return rejection(Rejected.Cause.MALFORMED, "this forwarder does not know the call");
         }
-        Role needed = call.hasOpen() || call.hasInstall() ? Role.AGENT : Role.MONITOR;
+        Role needed = call.hasWatch() || call.hasSetCapacity() ? Role.MONITOR : Role.AGENT;
         if (peer.is(needed, site) || (call.hasWatch() && peer.is(Role.AGENT, site))) {
             return null;
         }

@@ -10,8 +10,10 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Installed;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -25,14 +27,16 @@ final class Site {
     private final Intake intake;
     private final Fanout fanout;
     private final Outbox outbox;
+    private final SiteAgents colleagues;
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
 
-    Site(SavedTable saved, Outbox outbox, long nowUs) {
+    Site(SavedTable saved, Outbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
         this.intake = new Intake(saved.ledger(), saved.epoch(), saved.note());
         this.fanout = new Fanout(saved.ledger(), nowUs);
         this.outbox = outbox;
+        this.colleagues = new SiteAgents(id, outbox, pulses);
     }
 
     int id() {
@@ -43,8 +47,12 @@ final class Site {
         return intake;
     }
 
+    SiteAgents colleagues() {
+        return colleagues;
+    }
+
     /** Delivers and confirms an install that is now on the disk. */
-    void onSaved(Link from, Intake.Accepted install, long acceptedUs, long nowUs) {
+    void onSaved(Link from, Install sent, Intake.Accepted install, long acceptedUs, long nowUs) {
         Ledger table = install.table();
         long versionBefore = fanout.ledger().version();
         List<Decision> decisions = watchers.stream().anyMatch(watcher -> watcher.wants.getDecisions())
@@ -62,12 +70,16 @@ final class Site {
                 from,
                 event().setInstalled(Installed.newBuilder()
                         .setVersion(fanout.ledger().version())));
+        colleagues.onSaved(from, sent, fanout.ledger().version());
         if (!changed.isEmpty() || fanout.ledger().version() != versionBefore) {
             announce(changed, decisions, nowUs, nowUs - acceptedUs);
         }
     }
 
-    void open(Link agent, long epoch, ByteString note) {
+    void open(Link agent, Open open, long epoch, ByteString note) {
+        if (open.getFollow()) {
+            colleagues.follow(agent);
+        }
         if (!agents.contains(agent)) {
             agents.add(agent);
         }
@@ -83,11 +95,15 @@ final class Site {
     void watch(Link link, Watch wants, long nowUs) {
         watchers.removeIf(watcher -> watcher.link == link);
         watchers.add(new Watcher(link, wants));
+        if (wants.getRoster()) {
+            colleagues.showRoster(link);
+        }
         outbox.add(link, event().setDelivery(Readouts.whole(fanout, nowUs)));
     }
 
     void forget(Link closed) {
         agents.remove(closed);
+        colleagues.forget(closed);
         watchers.removeIf(watcher -> watcher.link == closed);
     }
 

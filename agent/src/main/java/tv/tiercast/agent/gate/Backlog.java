@@ -23,6 +23,14 @@ public final class Backlog {
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
     private long budgetKbps;
+    private @Nullable Predecessor predecessor;
+
+    /** The owner whom this agent stands by for: at {@code theirMs} on its clock, ours showed at least {@code ourMs}. */
+    private record Predecessor(long clockId, long theirMs, long ourMs) {
+        long toOurMs(long atMs) {
+            return ourMs + (atMs - theirMs) - Math.abs(atMs - theirMs) / 1_000;
+        }
+    }
 
     public Backlog(int site) {
         installed = new Ledger(site);
@@ -57,11 +65,16 @@ public final class Backlog {
         return ledger;
     }
 
+    /** From now on, the measurements behind that owner's records have an age that we can trust. */
+    public void notePredecessor(long clockId, long theirMs, long ourMs) {
+        predecessor = new Predecessor(clockId, theirMs, ourMs);
+    }
+
     List<Step> steps() {
         return steps;
     }
 
-    /** Adds the record that follows {@link #version}. A measurement on another clock has no age that we can trust. */
+    /** Adds the record that follows {@link #version}. A measurement on an unknown clock has no age that we can trust. */
     Step add(SiteRecord record, long ownClockId) {
         if (record.hasOwner()) {
             owner = record.getOwner();
@@ -72,8 +85,9 @@ public final class Backlog {
         budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps;
         Step step = new Step(version, record, null, budgetKbps);
         if (record.hasOldestMeasurementMs()) {
-            boolean ownClock = owner.getClockId() == ownClockId && !record.hasOwner();
-            step.deadlineMs = ownClock ? record.getOldestMeasurementMs() + FRESH_FOR_MS : Step.EXPIRED;
+            step.deadlineMs = record.hasOwner()
+                    ? Step.EXPIRED
+                    : onOurClock(record.getOldestMeasurementMs() + FRESH_FOR_MS, ownClockId);
         }
         steps.add(step);
         return step;
@@ -118,6 +132,16 @@ public final class Backlog {
         }
     }
 
+    /** Returns whether any step was waiting. */
+    boolean dropWaiting() {
+        if (steps.isEmpty()) {
+            return false;
+        }
+        steps.clear();
+        describe(installed.snapshot());
+        return true;
+    }
+
     int countThrough(long through) {
         int count = 0;
         while (count < steps.size() && steps.get(count).version <= through) {
@@ -138,6 +162,15 @@ public final class Backlog {
         SiteSnapshot snapshot = Step.lastSnapshot(head);
         Ledger base = snapshot == null ? installed : Ledger.fromSnapshot(snapshot);
         return base.loadAfter(Step.recordsAfterLastSnapshot(head));
+    }
+
+    private long onOurClock(long ownersMs, long ownClockId) {
+        if (owner.getClockId() == ownClockId) {
+            return ownersMs;
+        }
+        return predecessor != null && predecessor.clockId == owner.getClockId()
+                ? predecessor.toOurMs(ownersMs)
+                : Step.EXPIRED;
     }
 
     private void describe(SiteSnapshot snapshot) {

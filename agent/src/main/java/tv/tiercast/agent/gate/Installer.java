@@ -14,6 +14,7 @@ import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.standby.Applied;
 
 /**
  * Keeps a site's forwarder at the newest version that the {@link Gate} lets through. Whenever it is unsure what the
@@ -85,7 +86,7 @@ public final class Installer {
         }
         forwarder.send(ForwarderCall.newBuilder()
                 .setSite(site)
-                .setOpen(Open.getDefaultInstance())
+                .setOpen(Open.newBuilder().setFollow(true))
                 .build());
         tablesAwaited++;
         retryAtMs = NEVER;
@@ -124,6 +125,35 @@ public final class Installer {
             }
         }
         sentVersion = backlog.installed().version();
+    }
+
+    /**
+     * Follows another agent's install, as a standby does all day.
+     *
+     * @param epoch ours; 0 if we do not own the site
+     */
+    public void onApplied(Applied applied, long epoch) {
+        // A table that is on its way will hold it.
+        if (!inStep() || applied.getVersion() <= backlog.installed().version()) {
+            return;
+        }
+        if (epoch == 0 && backlog.steps().isEmpty()) {
+            applied.getRecordsList().forEach(record -> gate.receive(record, 0));
+        }
+        if (epoch == 0 && backlog.version() == applied.getVersion()) {
+            sentVersion = applied.getVersion();
+            confirm(sentVersion);
+        } else {
+            readTable(epoch);
+        }
+    }
+
+    /** We have lost the site. What we had not installed is for the next owner to judge, and we follow the forwarder. */
+    public void standBy() {
+        gate.forgetMend();
+        if (backlog.dropWaiting()) {
+            readTable(0);
+        }
     }
 
     public void onInstalled(long version) {

@@ -1,15 +1,9 @@
 package tv.tiercast.agent.site;
 
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.site.Attach;
-import tv.tiercast.protocol.viewer.Redirect;
 
-/**
- * Whether this agent owns a site. A starting agent takes the site from whoever has it. One that loses it stands by, and
- * gets it back only if the new owner falls silent, so two agents never fight.
- */
+/** Whether this agent owns a site, and what it knows of the agent that does. {@link Bidder} says when it asks for it. */
 final class Claim {
     /** What news of an owner meant for us. */
     enum Turn {
@@ -17,22 +11,18 @@ final class Claim {
         GAINED,
         /** We do not own the site, and the clock id under which we claim it has changed. */
         LOST,
-        NEW_SUCCESSOR
+        NEW_OWNER
     }
 
     private final LongSupplier random;
-    private final String viewerAddress;
     private long clockId;
     private long epoch;
     private long highestEpoch;
     private long epochAtNewClock;
-    private boolean standby;
-    private boolean hasStoodBy;
-    private @Nullable Redirect redirect;
+    private Owner other = Owner.getDefaultInstance();
 
-    Claim(LongSupplier random, String viewerAddress) {
+    Claim(LongSupplier random) {
         this.random = random;
-        this.viewerAddress = viewerAddress;
         this.clockId = newClockId();
     }
 
@@ -49,32 +39,13 @@ final class Claim {
         return epoch != 0;
     }
 
-    boolean hasStoodBy() {
-        return hasStoodBy;
+    long highestEpoch() {
+        return highestEpoch;
     }
 
-    /** The epoch under which to mend a forwarder. An agent that starts while cut off borrows its predecessor's. */
-    long mendingEpoch() {
-        return standby ? 0 : highestEpoch;
-    }
-
-    @Nullable
-    Redirect redirect() {
-        return redirect;
-    }
-
-    Redirect toUs() {
-        return Redirect.newBuilder().setAddress(viewerAddress).setEpoch(epoch).build();
-    }
-
-    /** An owner attaches only to get the keys again, and must not take the site back by doing so. */
-    Attach attach(boolean tableRead) {
-        return Attach.newBuilder()
-                .setForwarderEpoch(highestEpoch)
-                .setViewerAddress(viewerAddress)
-                .setTableUnread(!tableRead)
-                .setStandby(standby || owned())
-                .build();
+    /** The newest owner of whom we know more than the epoch, our own present ownership aside. */
+    Owner other() {
+        return other;
     }
 
     /** Takes news of an owner from any source. A forwarder's news has only the epoch. */
@@ -84,40 +55,18 @@ final class Claim {
         highestEpoch = Math.max(highestEpoch, owner.getEpoch());
         if (ours && newer && !owned()) {
             epoch = owner.getEpoch();
-            standby = false;
-            redirect = null;
             return Turn.GAINED;
         }
-        if (owned() ? newer : ours) {
-            // Also when the grant is ours but of no use: it skipped another owner, or the forwarder is past it.
-            standby |= owned() && !ours;
-            hasStoodBy |= standby;
+        // The second case is a grant that is ours but of no use: it skipped another owner, or the forwarder is past it.
+        // In the third, an epoch that we never saw may have been ours, and a clock is granted a site only once.
+        boolean lost = owned() ? newer : ours || highestEpoch > epochAtNewClock + 1;
+        if (lost) {
             epoch = 0;
             clockId = newClockId();
-            noteSuccessor(owner);
-            return Turn.LOST;
         }
-        if (!owned() && highestEpoch > epochAtNewClock + 1) {
-            // An epoch that we never saw may have been ours, and a clock is granted a site only once.
-            clockId = newClockId();
-            noteSuccessor(owner);
-            return Turn.LOST;
-        }
-        return owner.getEpoch() == highestEpoch && noteSuccessor(owner) ? Turn.NEW_SUCCESSOR : Turn.NONE;
-    }
-
-    private boolean noteSuccessor(Owner owner) {
-        String address = owner.getViewerAddress();
-        if (!standby || address.isEmpty() || (redirect != null && redirect.getEpoch() == owner.getEpoch())) {
-            return false;
-        }
-        redirect = address.equals(viewerAddress)
-                ? null
-                : Redirect.newBuilder()
-                        .setAddress(address)
-                        .setEpoch(owner.getEpoch())
-                        .build();
-        return redirect != null;
+        boolean described = !owned() && owner.getClockId() != 0 && owner.getEpoch() > other.getEpoch();
+        other = described ? owner : other;
+        return lost ? Turn.LOST : described || newer ? Turn.NEW_OWNER : Turn.NONE;
     }
 
     private long newClockId() {

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.site;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import tv.tiercast.agent.gate.Backlog;
@@ -10,6 +11,7 @@ import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Release;
 
@@ -21,8 +23,6 @@ final class Digests {
     private static final int SLOTS = 10;
 
     private static final int DIGESTS_PER_VITALS = 4;
-    private static final NodeVitals AGENT =
-            NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION).build();
 
     private final Audience audience;
     private final Backlog backlog;
@@ -32,6 +32,8 @@ final class Digests {
 
     private LinkCapacity capacity = LinkCapacity.getDefaultInstance();
     private Counters counters = Counters.getDefaultInstance();
+    private final NodeVitals.Builder vitals =
+            NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION);
     private long sentKbps;
     private long seq;
     private long oldestMeasurementMs;
@@ -68,6 +70,10 @@ final class Digests {
         boolean sameLife = counters.getAtUs() > 0 && bytes >= 0 && elapsedUs > 0;
         sentKbps = sameLife ? Math.round(bytes * 8_000.0 / elapsedUs) : newest.getLoadKbps();
         counters = newest;
+    }
+
+    void setVitals(String standby, List<Concern> concerns) {
+        vitals.setStandby(standby).clearConcerns().addAllConcerns(concerns);
     }
 
     /** The next digest will look at every viewer. */
@@ -140,7 +146,7 @@ final class Digests {
     }
 
     private void listVitals(Digest.Builder digest) {
-        digest.clearVitals().addVitals(AGENT);
+        digest.clearVitals().addVitals(vitals);
         if (counters.hasVitals()) {
             digest.addVitals(counters.getVitals());
         }

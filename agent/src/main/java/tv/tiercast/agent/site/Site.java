@@ -14,25 +14,28 @@ import tv.tiercast.agent.viewer.Keyring;
 import tv.tiercast.agent.viewer.Reception;
 import tv.tiercast.agent.viewer.Standing;
 import tv.tiercast.agent.viewer.ViewerClock;
-import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.agent.viewer.Whereabouts;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.ToSite;
-import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.standby.AgentRoster;
+import tv.tiercast.protocol.standby.Applied;
 
 /** One site in an agent. Events change the state of its parts, and {@link #advance} then does whatever is due. */
 public final class Site implements Standing {
     private static final Logger LOG = LoggerFactory.getLogger(Site.class);
-    private static final long CLAIM_EVERY_MS = 200;
+
     private static final long KEYS_IF_DOUBTED_MS = 1_000;
     private static final long KEYS_EVERY_MS = 30_000;
 
     private final int id;
     private final LaneServices lane;
     private final Claim claim;
+    private final Takeover takeover;
+    private final Bidder bidder;
     private final Keyring keyring;
     private final Backlog backlog;
     private final Gate gate;
@@ -40,10 +43,12 @@ public final class Site implements Standing {
     private final Audience audience;
     private final Digests digests;
     private final Courier courier;
+    private final Briefings briefings;
+    private final SiteConcerns concerns;
     private long viewerClockId;
     private boolean tableSeen;
     private @Nullable ControllerLink adopter;
-    private boolean turnCame;
+
     private boolean caughtUp;
     private boolean awake;
     private long surveyAtMs;
@@ -55,12 +60,16 @@ public final class Site implements Standing {
     public Site(int id, double phase, LaneServices lane) {
         this.id = id;
         this.lane = lane;
-        claim = new Claim(lane.platform()::randomLong, lane.viewerAddress());
+        claim = new Claim(lane.platform()::randomLong);
+        takeover = new Takeover(id, claim, lane);
+        bidder = new Bidder(claim, takeover, lane);
         keyring = new Keyring(id, lane.platform()::wallMs);
         backlog = new Backlog(id);
         gate = new Gate(backlog);
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
-        audience = new Audience(keyring, lane.ladders(), this);
+        audience = new Audience(id, keyring, lane.viewers(), this);
+        briefings = new Briefings(id, audience.briefs(), backlog, lane.forwarder());
+        concerns = new SiteConcerns(id, audience.silence(), lane.log());
         digests = new Digests(audience, backlog);
         courier = new Courier(id, claim, backlog, gate, audience, digests);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
@@ -91,7 +100,7 @@ public final class Site implements Standing {
         if (message.getWantFullDigest()) {
             digests.resendAllTo(from);
         }
-        if (message.getWantSnapshot() && adopter == null && shard().isLedThrough(from)) {
+        if (message.getWantSnapshot() && adopter == null && !takeover.ownerIsAlive() && shard().isLedThrough(from)) {
             // The forwarder may know more than we do, if another agent has replaced us unnoticed.
             adopter = from;
             installer.readTable(claim.epoch());
@@ -100,6 +109,7 @@ public final class Site implements Standing {
     }
 
     public void onForwarderLink(boolean up) {
+        takeover.onRoster(null, lane.clock().nowMs());
         installer.onLink(up, claim.epoch());
         wake();
     }
@@ -116,6 +126,17 @@ public final class Site implements Standing {
             case CAPACITY -> digests.onCapacity(event.getCapacity());
             case COUNTERS -> {
                 digests.onCounters(event.getCounters());
+                return;
+            }
+            case ROSTER -> onRoster(event.getRoster());
+            case APPLIED -> {
+                onApplied(event.getApplied());
+                return;
+            }
+            case BRIEFING -> {
+                if (!claim.owned()) {
+                    briefings.take(event.getBriefing(), lane.clock().nowMs());
+                }
                 return;
             }
             case DELIVERY, BODY_NOT_SET -> {}
@@ -141,15 +162,22 @@ public final class Site implements Standing {
             // However many periods a pause has swallowed, it counts as one.
             surveyAtMs += ((nowMs - surveyAtMs) / Digests.PERIOD_MS + 1) * Digests.PERIOD_MS;
             digests.survey();
-            if (caughtUp && !keyring.isEmpty() && !forwarderDown && !shard.cutOff(nowMs)) {
+            if (!claim.owned()) {
+                audience.standBy(Digests.PERIOD_MS);
+            } else if (caughtUp && !keyring.isEmpty() && !forwarderDown && !shard.cutOff(nowMs)) {
                 audience.run(Digests.PERIOD_MS, nowMs);
+                String standby = takeover.readyStandby();
+                digests.setVitals(standby, concerns.review(!standby.isEmpty(), nowMs));
             }
         }
 
         audience.advance(nowMs);
-        if (nowMs - attachedMs >= attachEveryMs()
-                && mayAttach(forwarderDown, nowMs)
-                && courier.attach(shard, claim.attach(tableSeen), attaches, nowMs)) {
+        takeover.advance(shard, nowMs);
+        briefings.advance(takeover.listeners(), claim.clockId(), nowMs);
+        // Without the table, a claim would be answered with a snapshot, which needs a mend.
+        if ((tableSeen || forwarderDown)
+                && nowMs - attachedMs >= attachEveryMs(nowMs)
+                && courier.attach(shard, bidder.attach(tableSeen), attaches, nowMs)) {
             attachedMs = nowMs;
             attaches++;
         }
@@ -166,8 +194,8 @@ public final class Site implements Standing {
     }
 
     @Override
-    public @Nullable Redirect redirect() {
-        return claim.redirect();
+    public Whereabouts whereabouts() {
+        return takeover;
     }
 
     @Override
@@ -214,13 +242,29 @@ public final class Site implements Standing {
         }
     }
 
+    private void onRoster(AgentRoster roster) {
+        takeover.onRoster(roster, lane.clock().nowMs());
+        roster.getEntriesList()
+                .forEach(entry -> observeEpoch(entry.getAttendance().getEpoch()));
+    }
+
+    private void onApplied(Applied applied) {
+        if (applied.hasNote()) {
+            keyring.onNote(applied.getNote(), claim.owned());
+        }
+        installer.onApplied(applied, claim.epoch());
+        observe(backlog.owner());
+    }
+
     private void onTable(Table table) {
         tableSeen = true;
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
-        keyring.onNote(table.getNote());
+        keyring.onNote(table.getNote(), claim.owned());
         digests.onCapacity(table.getCapacity());
-        installer.onTable(table, claim.mendingEpoch(), keyring.note());
+        // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
+        // epoch.
+        installer.onTable(table, takeover.ownerIsAlive() ? 0 : claim.highestEpoch(), keyring.note());
         if (adopter != null && installer.inStep()) {
             adopter.send(courier.header(lane.clock().nowMs())
                     .setAdopt(backlog.newest().snapshot())
@@ -242,50 +286,41 @@ public final class Site implements Standing {
 
     private void observe(Owner owner) {
         boolean wasOwned = claim.owned();
+        Owner before = claim.other();
         Claim.Turn turn = claim.observe(owner);
         if (turn == Claim.Turn.NONE) {
             return;
         }
+        long nowMs = lane.clock().nowMs();
+        takeover.review(nowMs);
         if (turn == Claim.Turn.GAINED || wasOwned) {
             viewerClockId = ViewerClock.id(claim.epoch(), lane.platform().randomLong());
             audience.onNewClock();
         }
         if (turn == Claim.Turn.GAINED) {
-            LOG.debug("Site {} is ours, under epoch {}", id, claim.epoch());
             installer.readTable(claim.epoch());
-        } else if (turn == Claim.Turn.LOST) {
-            if (wasOwned) {
-                LOG.info("Site {} has a new owner, under epoch {}; standing by", id, owner.getEpoch());
+            audience.onGained(before.getViewerAddress(), nowMs);
+            concerns.onGained(nowMs);
+            String cause = bidder.onGained();
+            if (!owner.getReplaced().isEmpty()) {
+                lane.log().warn(id, "taken over from " + owner.getReplaced() + ", because " + cause);
             }
+        } else if (turn == Claim.Turn.LOST) {
             caughtUp = false;
-            gate.forgetMend();
-
+            installer.standBy();
             courier.onNewClock();
         }
-        Redirect redirect = claim.redirect();
-        if (redirect != null) {
-            audience.redirectAll(redirect);
-        } else if (turn == Claim.Turn.GAINED && claim.hasStoodBy()) {
-            audience.redirectAll(claim.toUs());
+        Owner other = claim.other();
+        if (!other.equals(before) && !other.getViewerAddress().equals(lane.viewerAddress())) {
+            String who = other.getCertificate().isEmpty() ? "another agent" : other.getCertificate();
+            lane.log().info(id, "owned by " + who + " at " + other.getViewerAddress() + "; standing by");
         }
     }
 
-    /**
-     * Without the table, a claim would be answered with a snapshot, which needs a mend. Sites that another agent is
-     * serving are taken one after another, so that their viewers do not all arrive at once.
-     */
-    private boolean mayAttach(boolean forwarderDown, long nowMs) {
-        if (!turnCame && (tableSeen || forwarderDown)) {
-            Ledger table = backlog.installed();
-            turnCame = table.owner().getViewerAddress().equals(lane.viewerAddress())
-                    || lane.takeovers().draw(table.size(), nowMs);
-        }
-        return turnCame;
-    }
-
-    private long attachEveryMs() {
+    private long attachEveryMs(long nowMs) {
         if (!claim.owned()) {
-            return claim.hasStoodBy() || !lastError.isEmpty() ? KEYS_IF_DOUBTED_MS : CLAIM_EVERY_MS;
+            return Math.max(
+                    bidder.everyMs(backlog.installed().size(), nowMs), lastError.isEmpty() ? 0 : KEYS_IF_DOUBTED_MS);
         }
         return keyring.doubted() ? KEYS_IF_DOUBTED_MS : KEYS_EVERY_MS + id % 1_000 * 10L;
     }

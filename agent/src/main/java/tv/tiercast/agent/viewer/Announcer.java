@@ -2,6 +2,8 @@ package tv.tiercast.agent.viewer;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 /** Tells viewers of their assignments, and again at growing intervals until they confirm. */
@@ -19,6 +21,7 @@ final class Announcer {
     private final List<Session> unconfirmed = new ArrayList<>();
     private final Runnable wake;
     private long dueMs = Long.MAX_VALUE;
+    private @Nullable Redirect summons;
     private long behindMs;
 
     // A pass over the list: where it goes on, and how many of those before that stay, closed up at the front.
@@ -29,10 +32,16 @@ final class Announcer {
         this.wake = wake;
     }
 
+    /** As the site's new owner: whatever is sent to a viewer that is away also calls it here. */
+    void summonWith(@Nullable Redirect toUs) {
+        summons = toUs;
+    }
+
     /** The viewer must hear of its present assignment. {@link #tell} sends it, unless a reply carries it first. */
     void owe(Session session) {
         session.tellings = 0;
-        if (session.endpoint() != null && session.heldNumber < session.number) {
+        boolean oursToTell = !session.away || summons != null;
+        if (oursToTell && session.endpoint() != null && session.heldNumber < session.number) {
             dueMs = 0;
             if (!session.awaitingConfirm) {
                 session.awaitingConfirm = true;
@@ -50,6 +59,9 @@ final class Announcer {
     void send(Session session, Endpoint to, ToViewer.Builder message, long nowMs) {
         if (session.number != 0) {
             message.setAssignment(session.assignment());
+        }
+        if (session.away && summons != null) {
+            message.setRedirect(summons);
         }
         to.send(message.build());
         if (to.equals(session.endpoint())) {
@@ -91,6 +103,7 @@ final class Announcer {
 
     /** For a site that another agent now speaks for. */
     void clear() {
+        summons = null;
         unconfirmed.forEach(session -> session.awaitingConfirm = false);
         keepOnly(0);
     }

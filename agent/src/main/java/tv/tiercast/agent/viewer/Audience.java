@@ -6,8 +6,6 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
-import tv.tiercast.protocol.viewer.Redirect;
-import tv.tiercast.protocol.viewer.ToViewer;
 
 /** The viewers' side of one site, as the rest of the site sees it. */
 public final class Audience {
@@ -16,17 +14,33 @@ public final class Audience {
     private final RequestQueue queue;
     private final Reception reception;
     private final Surveyor surveyor;
+    private final Herald herald;
+    private final ViewerBriefs briefs;
+    private final SilenceWatch silence;
 
-    public Audience(Keyring keyring, Ladders ladders, Standing site) {
+    public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
         announcer = new Announcer(site::wake);
         sessions = new Sessions(announcer);
         queue = new RequestQueue(announcer, site);
-        reception = new Reception(sessions, new RequestDesk(queue, announcer, keyring, site), announcer, keyring, site);
-        surveyor = new Surveyor(ladders);
+        herald = new Herald(sessions, announcer, site.whereabouts(), lane.notices());
+        briefs = new ViewerBriefs(id, sessions, lane);
+        silence = new SilenceWatch(sessions, site.whereabouts());
+        sessions.onExpiry(silence::onExpiry);
+        reception = new Reception(
+                sessions, new RequestDesk(queue, announcer, keyring, site), announcer, herald, keyring, site);
+        surveyor = new Surveyor(lane.ladders());
     }
 
     public Reception reception() {
         return reception;
+    }
+
+    public ViewerBriefs briefs() {
+        return briefs;
+    }
+
+    public SilenceWatch silence() {
+        return silence;
     }
 
     /** Answers the viewers whom these records concern, and begins to tell those that they move. */
@@ -43,7 +57,7 @@ public final class Audience {
             int slot = ledger.slotOf(session.viewer);
             session.requests.inheritedMember = slot != Ledger.NONE;
             session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
-            sessions.heard(session);
+            sessions.restartSilence(session);
         }
     }
 
@@ -57,14 +71,10 @@ public final class Audience {
         }
     }
 
-    public void redirectAll(Redirect redirect) {
-        ToViewer message = ToViewer.newBuilder().setRedirect(redirect).build();
-        for (Session session : sessions.all()) {
-            Endpoint to = session.endpoint();
-            if (to != null) {
-                to.send(message);
-            }
-        }
+    /** Calls the viewers over from the owner before us, which was at this address. Call it after {@link #onNewClock}. */
+    public void onGained(String lastAgent, long nowMs) {
+        silence.onGained(lastAgent);
+        herald.onGained(nowMs);
     }
 
     public LocalRefusals localRefusals() {
@@ -79,11 +89,18 @@ public final class Audience {
     /** Tells viewers of their assignments, and repeats what is unconfirmed. */
     public void tell(long nowMs) {
         announcer.tell(nowMs);
+        herald.advance(nowMs);
     }
 
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
+        silence.look();
         sessions.run(elapsedMs, silent -> queue.add(Ask.expiry(silent, nowMs)));
+    }
+
+    /** Counts time as a standby, which forgets viewers that have left and expires nobody. */
+    public void standBy(long elapsedMs) {
+        sessions.run(elapsedMs, sessions::restartSilence);
     }
 
     /** The sequence number of the newest request under way. */

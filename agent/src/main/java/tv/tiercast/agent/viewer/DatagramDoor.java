@@ -44,6 +44,10 @@ public final class DatagramDoor {
         open = true;
     }
 
+    Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket) {
+        return new Sender(address, site, viewer, ticket);
+    }
+
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
         if (!open || !Datagrams.framed(length) || data[0] == Datagrams.TO_VIEWER) {
             return;
@@ -76,10 +80,8 @@ public final class DatagramDoor {
         if (message == null || (!flat && message.getBodyCase() == FromViewer.BodyCase.BODY_NOT_SET)) {
             return Cause.MALFORMED;
         }
-        if (message.hasHello()) {
-            return triage.wantsHello(from, viewer, nowMs)
-                    ? greet(reception, message.getHello(), from, data, length, nowMs)
-                    : null;
+        if (message.hasHello() || message.hasCheckIn()) {
+            return triage.wantsHello(from, viewer, nowMs) ? greet(reception, message, from, data, length, nowMs) : null;
         }
         Session session = reception.find(viewer);
         boolean isReport = flat || message.hasReport();
@@ -106,18 +108,30 @@ public final class DatagramDoor {
     }
 
     private @Nullable Cause greet(
-            Reception reception, Hello hello, InetSocketAddress from, byte[] data, int length, long nowMs) {
+            Reception reception, FromViewer message, InetSocketAddress from, byte[] data, int length, long nowMs) {
         long viewer = Datagrams.viewer(data);
         if (reception.keyring().isEmpty()) {
             return Cause.NOT_READY;
         }
-        Credential ticket = reception.keyring().credential(viewer, hello.getClaims());
+        Hello hello = message.getHello();
+        Credential ticket = reception
+                .keyring()
+                .credential(
+                        viewer,
+                        message.hasHello()
+                                ? hello.getClaims()
+                                : message.getCheckIn().getClaims());
         if (ticket == null || !Datagrams.verify(ticket.key(), data, length)) {
             triage.onBadTicket(from, nowMs);
             return Cause.BAD_TICKET;
         }
         if (!reception.honours(viewer, ticket)) {
             return Cause.EXPIRED_TICKET;
+        }
+        if (message.hasCheckIn()) {
+            Endpoint sender = endpoint(from, Datagrams.site(data), viewer, ticket);
+            reception.onCheckIn(viewer, ticket, message.getClockId(), message.getCheckIn(), sender, nowMs);
+            return null;
         }
         reception.onHello(
                 viewer, ticket, hello.getNonce(), new Sender(from, Datagrams.site(data), viewer, ticket), nowMs);
@@ -150,6 +164,11 @@ public final class DatagramDoor {
         @Override
         public void send(ToViewer message) {
             replyPort.send(address, out, Datagrams.write(out, site, viewer, message, ticket.key()));
+        }
+
+        @Override
+        public InetSocketAddress datagramAddress() {
+            return address;
         }
 
         @Override

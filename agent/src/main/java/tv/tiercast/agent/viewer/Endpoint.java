@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 /** Where one viewer's message came from, and so the way back to it, over whichever transport. */
@@ -13,5 +15,10 @@ public interface Endpoint {
     /** Whether messages come and go on a connection, so that none is lost, overtaken or replayed. */
     default boolean isLossless() {
         return false;
+    }
+
+    /** Null unless the viewer speaks in datagrams. */
+    default @Nullable InetSocketAddress datagramAddress() {
+        return null;
     }
 }

@@ -47,8 +47,9 @@ public final class Keyring {
         doubted = false;
     }
 
-    public void onNote(ByteString found) {
-        if (keys.isEmpty()) {
+    /** An owner has its keys from the controllers, and reads a note only if it has none. A standby follows the notes. */
+    public void onNote(ByteString found, boolean owned) {
+        if (keys.isEmpty() || (!owned && !found.isEmpty())) {
             try {
                 set(SiteKeys.parseFrom(found));
             } catch (InvalidProtocolBufferException e) {

@@ -5,6 +5,7 @@ import static tv.tiercast.agent.viewer.ClockSync.MAX_REPORT_LEAD_MS;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Request;
@@ -22,16 +23,18 @@ public final class Reception {
     private final Sessions sessions;
     private final RequestDesk desk;
     private final Announcer announcer;
+    private final Herald herald;
     private final Keyring keyring;
     private final Standing site;
     private final FlatReport scratch = new FlatReport();
     private long firstVersion;
     private long installedVersion;
 
-    Reception(Sessions sessions, RequestDesk desk, Announcer announcer, Keyring keyring, Standing site) {
+    Reception(Sessions sessions, RequestDesk desk, Announcer announcer, Herald herald, Keyring keyring, Standing site) {
         this.sessions = sessions;
         this.desk = desk;
         this.announcer = announcer;
+        this.herald = herald;
         this.keyring = keyring;
         this.site = site;
     }
@@ -57,12 +60,16 @@ public final class Reception {
 
     /** Opens or resumes a session, and answers with the clock. */
     public void onHello(long viewer, Credential ticket, long nonce, Endpoint from, long nowMs) {
-        boolean full = sessions.all().size() >= Sessions.MAX_SESSIONS && sessions.find(viewer) == null;
-        if (redirected(from) || full) {
+        if (sessions.isFullFor(viewer)) {
+            redirected(from);
             return;
         }
         Session session = sessions.findOrAdd(viewer);
         session.offer(ticket, from);
+        if (redirected(from)) {
+            session.away = true;
+            return;
+        }
         if (from.isLossless()) {
             session.clock.onTold(nowMs);
         } else {
@@ -73,7 +80,36 @@ public final class Reception {
                         .setNonce(nonce)
                         .setClockId(clockId(session))
                         .setNowMs(nowMs));
+        herald.onHello(session, reply);
         announcer.send(session, from, reply, nowMs);
+    }
+
+    /**
+     * Notes where a viewer can be reached if we take the site over.
+     *
+     * @param clockId the owner's, on which the check-in is dated
+     */
+    public void onCheckIn(long viewer, Credential ticket, long clockId, CheckIn checkIn, Endpoint from, long nowMs) {
+        if (site.whereabouts().toUs() == null && !sessions.isFullFor(viewer)) {
+            Session session = sessions.findOrAdd(viewer);
+            // One that came over a connection cannot be a recording.
+            if (from.isLossless() || isNewestCheckIn(session, clockId, checkIn.getSentMs())) {
+                session.checkInClockId = clockId | 1;
+                session.checkInMs = checkIn.getSentMs();
+                session.settleAt(ticket, from);
+                session.away = true;
+                sessions.restartSilence(session);
+            }
+        }
+        from.send(herald.answer(checkIn, nowMs));
+    }
+
+    private static boolean isNewestCheckIn(Session session, long clockId, long sentMs) {
+        if (!ViewerClock.ofAnOwner(session.checkInClockId) || !ViewerClock.ofAnOwner(clockId)) {
+            return !ViewerClock.ofAnOwner(session.checkInClockId);
+        }
+        return ViewerClock.isEarlier(session.checkInClockId, clockId)
+                || (!ViewerClock.isEarlier(clockId, session.checkInClockId) && sentMs > session.checkInMs);
     }
 
     /** The lane is behind with its datagrams, so a viewer that seems silent may not be. */
@@ -108,7 +144,10 @@ public final class Reception {
 
     /** Returns false if it is dated on another clock, or ahead of ours. */
     boolean onReport(Session session, Credential ticket, FlatReport report, Endpoint from, long nowMs) {
-        if (redirected(from)) {
+        if (site.whereabouts().toOwner() != null) {
+            if (herald.mayNotify(nowMs)) {
+                redirected(from);
+            }
             return true;
         }
         if (!session.clock.admits(site.clockId(), report.clockId, report.measuredMs, MAX_REPORT_LEAD_MS, nowMs)) {
@@ -130,7 +169,9 @@ public final class Reception {
 
     /** False while the agent is about to gain the site, when a Hello would soon have to be said again. */
     boolean hasLastingClock(long nowMs) {
-        return ViewerClock.ofAnOwner(site.clockId()) || site.redirect() != null || site.obstacle(nowMs) != null;
+        return ViewerClock.ofAnOwner(site.clockId())
+                || site.whereabouts().toOwner() != null
+                || site.obstacle(nowMs) != null;
     }
 
     void onInstalled(long version) {
@@ -210,7 +251,7 @@ public final class Reception {
     }
 
     private boolean redirected(Endpoint from) {
-        Redirect redirect = site.redirect();
+        Redirect redirect = site.whereabouts().toOwner();
         if (redirect != null) {
             from.send(ToViewer.newBuilder().setRedirect(redirect).build());
         }

@@ -38,6 +38,17 @@ public final class Session {
     long number;
     Reason reason = Reason.REASON_UNSPECIFIED;
 
+    // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
+    boolean away;
+    boolean contactChanged;
+    byte standbyNotices;
+    long checkInClockId;
+    long checkInMs;
+    long movedMs;
+    /** The agent that it may still be writing to, if it has not been heard since a takeover. */
+    @Nullable
+    String lastAgent;
+
     // What it has been told.
     long heldNumber;
     long toldMs;
@@ -75,6 +86,11 @@ public final class Session {
         return clock.needsHello();
     }
 
+    @Nullable
+    Credential credential() {
+        return credential;
+    }
+
     boolean isMember() {
         return channel != 0;
     }
@@ -106,6 +122,7 @@ public final class Session {
         if (newTicket || from.fingerprint() != fingerprint) {
             toldMs = 0; // what was sent to the last address may never arrive
             endpoint = from;
+            contactChanged = true;
             fingerprint = from.fingerprint();
         }
     }

@@ -21,6 +21,8 @@ final class Sessions {
     private final Long2ObjectOpenHashMap<Session> byViewer = new Long2ObjectOpenHashMap<>();
     private final List<Session> all = new ArrayList<>();
     private final Announcer announcer;
+    private Consumer<Session> onContactChange = session -> {};
+    private Runnable onExpiry = () -> {};
 
     /** Time for which the site has been running. It stands still in an outage, an overload or a pause. */
     private long runningMs;
@@ -30,6 +32,24 @@ final class Sessions {
 
     Sessions(Announcer announcer) {
         this.announcer = announcer;
+    }
+
+    /** The listener hears of a viewer that has spoken from a new address, with a new ticket, or since it was stranded. */
+    void onContactChange(Consumer<Session> listener) {
+        onContactChange = listener;
+    }
+
+    void onExpiry(Runnable listener) {
+        onExpiry = listener;
+    }
+
+    long runningMs() {
+        return runningMs;
+    }
+
+    /** Whether this viewer would be one too many. */
+    boolean isFullFor(long viewer) {
+        return all.size() >= MAX_SESSIONS && find(viewer) == null;
     }
 
     List<Session> all() {
@@ -52,6 +72,15 @@ final class Sessions {
     }
 
     void heard(Session session) {
+        restartSilence(session);
+        if (session.contactChanged) {
+            session.contactChanged = false;
+            session.lastAgent = null;
+            onContactChange.accept(session);
+        }
+    }
+
+    void restartSilence(Session session) {
         session.heardAtRunningMs = runningMs;
     }
 
@@ -122,6 +151,7 @@ final class Sessions {
         session.source = ledger.source(slot);
         session.number = ledger.number(slot);
         session.reason = ledger.reason(slot);
+        session.movedMs = nowMs;
         announcer.owe(session);
     }
 
@@ -132,6 +162,9 @@ final class Sessions {
         session.source = 0;
         session.number = number;
         session.reason = reason;
+        if (reason == Reason.EXPIRED) {
+            onExpiry.run();
+        }
         announcer.owe(session);
     }
 }

@@ -2,16 +2,13 @@ package tv.tiercast.agent.viewer;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.viewer.Redirect;
 
 /** What the viewers' side needs to know of its site. */
 public interface Standing {
     /** See {@link ViewerClock}. */
     long clockId();
 
-    /** Where viewers should go, if another agent has the site. */
-    @Nullable
-    Redirect redirect();
+    Whereabouts whereabouts();
 
     /** Why a join or channel change must be refused now, if it must. */
     @Nullable

@@ -13,6 +13,7 @@ import picocli.CommandLine.Spec;
 import tv.tiercast.agent.AgentNode;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
+import tv.tiercast.agent.StartingRole;
 import tv.tiercast.agent.web.WebGateway;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.cli.Main;
@@ -28,8 +29,8 @@ import tv.tiercast.runtime.real.RealPlatform;
         name = "agent",
         description = {
             "Runs a site agent, which serves the viewers of one or many sites.",
-            "The flags describe one thread; --config describes several. An agent keeps no files, and takes its sites"
-                    + " over from any other agent."
+            "The flags describe one thread; --config describes several. An agent keeps no files.",
+            "Start two for the same sites: one stands by, and takes over if the other fails."
         })
 public final class AgentCommand implements Runnable {
     @ParentCommand
@@ -65,6 +66,13 @@ public final class AgentCommand implements Runnable {
             paramLabel = "HOST:PORT",
             description = "Where viewers reach that port, if not at the --listen address.")
     private @Nullable Address advertise;
+
+    @Option(
+            names = "--role",
+            paramLabel = "ROLE",
+            description = "any (the default) stands by for sites that have an agent; standby also gives another agent"
+                    + " 15 s to take new sites; take_over takes the sites from a healthy agent.")
+    private StartingRole role = StartingRole.ANY;
 
     @Option(names = "--http", description = "Also serve web players, on the TCP port of the same number.")
     private boolean http;
@@ -110,7 +118,7 @@ public final class AgentCommand implements Runnable {
         boolean web = http || tlsCertificate != null || tlsKey != null;
         return new AgentFile(
                 keys,
-                new AgentSettings(controllers, List.of(lane)),
+                new AgentSettings(controllers, List.of(lane), role),
                 web ? new WebSettings(tlsCertificate, tlsKey) : null);
     }
 

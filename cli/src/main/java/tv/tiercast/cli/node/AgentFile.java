@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
+import tv.tiercast.agent.StartingRole;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
@@ -18,7 +19,7 @@ import tv.tiercast.runtime.SiteSet;
 record AgentFile(
         Path keys, AgentSettings settings, @Nullable WebSettings web) {
     static AgentFile read(Path file) {
-        YamlMap root = YamlMap.load(file).allow("keys", "controllers", "lanes", "http", "tls_cert", "tls_key");
+        YamlMap root = YamlMap.load(file).allow("keys", "controllers", "role", "lanes", "http", "tls_cert", "tls_key");
         Path keys = root.require("keys").path();
         List<Address> controllers = root.require("controllers").oneOrMore().stream()
                 .map(AgentFile::address)
@@ -27,8 +28,11 @@ record AgentFile(
         List<LaneSettings> lanes =
                 listed.list().stream().map(lane -> lane(lane.map())).toList();
         WebSettings web = web(root);
+        StartingRole role = root.get("role")
+                .map(value -> value.oneOf(StartingRole.values()))
+                .orElse(StartingRole.ANY);
         try {
-            return new AgentFile(keys, new AgentSettings(controllers, lanes), web);
+            return new AgentFile(keys, new AgentSettings(controllers, lanes, role), web);
         } catch (BadInputException e) {
             throw listed.error(String.valueOf(e.getMessage()));
         }

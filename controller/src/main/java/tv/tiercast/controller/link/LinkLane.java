@@ -112,7 +112,7 @@ final class LinkLane implements LinkHandler {
             if (agent.mayServe(site)) {
                 urgent |= agent.isUrgent(message);
                 byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
-                        .add(message);
+                        .add(agent.vouchFor(message));
             } else {
                 String error = "site " + Integer.toUnsignedString(site) + " is outside this agent's certificate";
                 outbox.add(agent, ToSite.newBuilder().setSite(site).setError(error));

@@ -16,6 +16,7 @@ final class Claims {
     /** A claimant repeats itself, so one that has fallen silent is forgotten. */
     private static final long HOLD_MS = 1000;
 
+    private static final long LONGEST_BID_GAP_MS = 2_500;
     private static final long MAX_EPOCH = 1L << 53;
     private static final int MAX_ADDRESS_CHARS = 300;
 
@@ -26,6 +27,8 @@ final class Claims {
     private @Nullable Claim claim;
     private @Nullable SiteSnapshot offered;
     private long nextAskMs = Long.MIN_VALUE;
+    private long firstBidMs = Long.MIN_VALUE / 2;
+    private long lastBidMs = Long.MIN_VALUE / 2;
 
     Claims(SiteLog log, SiteHost host) {
         this.log = log;
@@ -44,7 +47,7 @@ final class Claims {
         }
         boolean vacant = !attach.getStandby()
                 || log.ledger().owner().getEpoch() <= attach.getFailedEpoch()
-                || ownerSilentMs >= STANDBY_SILENCE_MS;
+                || (wantsIt && isWitnessed(ownerSilentMs));
         if (wantsIt) {
             boolean mayHoldMore = isAhead(message) || (attach.getTableUnread() && !log.isOwned());
             hold(new Claim(origin, message, host.nowMs(), vacant && !mayHoldMore));
@@ -114,6 +117,19 @@ final class Claims {
         Claim waiting = claim;
         claim = null;
         return waiting != null && log.isOwner(waiting.message.getClockId()) ? waiting : null;
+    }
+
+    /**
+     * Whether the owner has long been silent, for some of that time while its rivals got through. After our own pause, or a
+     * cut-off of the whole site, a rival's old claim may simply be the first message that we read.
+     */
+    private boolean isWitnessed(long ownerSilentMs) {
+        long nowMs = host.nowMs();
+        if (nowMs - firstBidMs > ownerSilentMs || nowMs - lastBidMs > LONGEST_BID_GAP_MS) {
+            firstBidMs = nowMs;
+        }
+        lastBidMs = nowMs;
+        return ownerSilentMs >= STANDBY_SILENCE_MS && nowMs - firstBidMs >= HOLD_MS;
     }
 
     private void hold(Claim next) {

@@ -1,0 +1,72 @@
+package tv.tiercast.agent.link;
+
+/**
+ * How well one site's agent hears its controllers and its forwarder. An agent takes another's silence for a failure only
+ * while its own hearing is steady, since otherwise the fault may be common to both.
+ */
+public final class Hearing {
+    /** Each controller speaks every 100 ms. */
+    private static final long CONTROLLER_GAP_MS = 150;
+    /** The forwarder speaks every 200 ms. */
+    private static final long FORWARDER_GAP_MS = 600;
+    /** A longer step between two looks is our own delay, and the frames may be waiting in our sockets. */
+    private static final long LONGEST_STEP_MS = 12;
+
+    private long lookedMs;
+    private long heardMs;
+    private long quietMs;
+    private long servedMs;
+    private long servedSinceMs;
+    private long forwarderSinceMs;
+    private long connectedSinceMs;
+    private boolean cutOff;
+
+    /** Call it every few milliseconds. */
+    public void look(Shard shard, ForwarderLink forwarder, long nowMs) {
+        long newestMs = 0;
+        for (ControllerLink replica : shard.replicas()) {
+            newestMs = Math.max(newestMs, replica.heardMs());
+        }
+        quietMs = newestMs > heardMs ? 0 : quietMs + Math.min(LONGEST_STEP_MS, nowMs - lookedMs);
+        heardMs = newestMs;
+        cutOff = shard.cutOff(nowMs);
+        connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
+        servedMs = shard.servedMs();
+        if (lookedMs == 0 || nowMs - servedMs >= CONTROLLER_GAP_MS) {
+            servedSinceMs = nowMs;
+        }
+        if (lookedMs == 0 || nowMs - forwarder.heardMs() >= FORWARDER_GAP_MS) {
+            forwarderSinceMs = nowMs;
+        }
+        lookedMs = nowMs;
+    }
+
+    /** Whether any controller has spoken lately, and the site is not cut off. */
+    public boolean inTouch() {
+        return quietMs < CONTROLLER_GAP_MS && !cutOff;
+    }
+
+    public boolean isCutOff() {
+        return cutOff;
+    }
+
+    /** For how long the site has not been cut off. */
+    public long connectedForMs() {
+        return lookedMs - connectedSinceMs;
+    }
+
+    /** When a controller last said that the site's shard is served. */
+    public long servedMs() {
+        return servedMs;
+    }
+
+    /** For how long they have said so without a gap. */
+    public long servedForMs() {
+        return lookedMs - servedSinceMs;
+    }
+
+    /** Since when the forwarder has spoken without a gap. */
+    public long forwarderSinceMs() {
+        return forwarderSinceMs;
+    }
+}

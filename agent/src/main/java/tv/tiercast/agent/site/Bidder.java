@@ -1,0 +1,69 @@
+package tv.tiercast.agent.site;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.StartingRole;
+import tv.tiercast.protocol.site.Attach;
+
+/** When and how an agent asks the controllers for a site that it does not own. */
+final class Bidder {
+    private static final long EAGER_EVERY_MS = 50;
+    private static final long EAGER_FOR_MS = 200;
+    private static final long CLAIM_EVERY_MS = 200;
+    /** Such a claim is granted only if the controllers have not heard the owner for 3 s. */
+    private static final long ASK_EVERY_MS = 2_000;
+
+    private static final long LEAVE_VACANT_MS = 15_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Claim claim;
+    private final Takeover takeover;
+    private final LaneServices lane;
+    private boolean seizing;
+    private boolean turnCame;
+    private @Nullable String cause;
+    private long causeSinceMs;
+
+    Bidder(Claim claim, Takeover takeover, LaneServices lane) {
+        this.claim = claim;
+        this.takeover = takeover;
+        this.lane = lane;
+        this.seizing = lane.role() == StartingRole.TAKE_OVER;
+    }
+
+    /** Returns why we have replaced the owner. */
+    String onGained() {
+        String why = cause != null ? cause : seizing ? "it was told to" : "the controllers no longer hear its agent";
+        seizing = false;
+        turnCame = false;
+        cause = null;
+        return why;
+    }
+
+    /** How often to ask now. Sites with a healthy owner are seized one after another, so their viewers come in turn. */
+    long everyMs(int viewers, long nowMs) {
+        String newCause = takeover.cause(nowMs);
+        causeSinceMs = cause == null ? nowMs : causeSinceMs;
+        cause = newCause;
+        turnCame |= seizing && (cause != null || lane.takeovers().draw(viewers, nowMs));
+        if (cause != null) {
+            return nowMs - causeSinceMs < EAGER_FOR_MS ? EAGER_EVERY_MS : CLAIM_EVERY_MS;
+        }
+        if (turnCame || claim.highestEpoch() == 0) {
+            return lane.role() == StartingRole.STANDBY && takeover.connectedForMs() < LEAVE_VACANT_MS
+                    ? NEVER
+                    : CLAIM_EVERY_MS;
+        }
+        return takeover.mayDoubtOwner() ? ASK_EVERY_MS : NEVER;
+    }
+
+    /** An owner attaches only to get the keys again, and must not take the site back by doing so. */
+    Attach attach(boolean tableRead) {
+        return Attach.newBuilder()
+                .setForwarderEpoch(claim.highestEpoch())
+                .setViewerAddress(lane.viewerAddress())
+                .setTableUnread(!tableRead)
+                .setStandby(!turnCame)
+                .setFailedEpoch(cause == null ? 0 : claim.highestEpoch())
+                .build();
+    }
+}

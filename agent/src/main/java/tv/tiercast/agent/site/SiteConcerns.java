@@ -1,0 +1,84 @@
+package tv.tiercast.agent.site;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.viewer.SilenceWatch;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.SiteLogLines;
+
+/** The alarms that a site's owner raises about its standby and its viewers. Each is logged when it begins. */
+final class SiteConcerns {
+    /** Time for a standby to start, or to restart. */
+    private static final long NO_STANDBY_MS = 10_000;
+
+    private static final long EXPIRY_SHOWN_MS = 600_000;
+    private static final int FEWEST_VIEWERS = 5;
+    private static final int ONE_IN = 4;
+
+    private final int site;
+    private final SilenceWatch silence;
+    private final SiteLogLines log;
+    private List<Concern> raised = List.of();
+    private @Nullable Concern expiry;
+    private int mostExpired;
+    private long expiryUntilMs;
+    private long standbyMs;
+
+    SiteConcerns(int site, SilenceWatch silence, SiteLogLines log) {
+        this.site = site;
+        this.silence = silence;
+        this.log = log;
+    }
+
+    void onGained(long nowMs) {
+        standbyMs = nowMs;
+    }
+
+    List<Concern> review(boolean hasStandby, long nowMs) {
+        List<Concern> concerns = new ArrayList<>();
+        standbyMs = hasStandby ? nowMs : standbyMs;
+        if (nowMs - standbyMs >= NO_STANDBY_MS) {
+            concerns.add(concern("no_standby", false, "no standby is ready to take over from it"));
+        }
+        if (isMany(silence.silent(), silence.members())) {
+            concerns.add(concern(
+                    "viewers_silent",
+                    true,
+                    silence.silent() + " of " + silence.members() + " viewers have not been heard for "
+                            + SilenceWatch.SILENT_AFTER_MS / 1_000 + " s"));
+        }
+        if (nowMs >= expiryUntilMs) {
+            expiry = null;
+            mostExpired = 0;
+        }
+        if (isMany(silence.expired(), silence.members() + silence.expired())) {
+            mostExpired = Math.max(mostExpired, silence.expired());
+            expiry =
+                    concern("mass_expiry", true, "the sessions of " + mostExpired + " silent viewers expired together");
+            expiryUntilMs = nowMs + EXPIRY_SHOWN_MS;
+        }
+        if (expiry != null) {
+            concerns.add(expiry);
+        }
+        for (Concern concern : concerns) {
+            if (raised.stream().noneMatch(old -> old.getName().equals(concern.getName()))) {
+                log.warn(site, concern.getName() + ": " + concern.getDetail());
+            }
+        }
+        raised = concerns;
+        return concerns;
+    }
+
+    private static boolean isMany(int count, int among) {
+        return count >= FEWEST_VIEWERS && count * ONE_IN >= among;
+    }
+
+    private static Concern concern(String name, boolean critical, String detail) {
+        return Concern.newBuilder()
+                .setName(name)
+                .setCritical(critical)
+                .setDetail(detail)
+                .build();
+    }
+}

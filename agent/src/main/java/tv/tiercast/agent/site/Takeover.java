@@ -1,0 +1,202 @@
+package tv.tiercast.agent.site;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.link.Hearing;
+import tv.tiercast.agent.link.Shard;
+import tv.tiercast.agent.viewer.Whereabouts;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.standby.AgentRoster;
+import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.Standby;
+
+/**
+ * Judges, from the forwarder's roster, whether a site's owner has failed, and keeps this agent's own entry there. A wrong
+ * judgement costs a needless takeover and never safety, which rests on the epochs.
+ */
+final class Takeover implements Whereabouts {
+    /** For so long we must have heard the forwarder, and it us, before we blame another for a silence. */
+    private static final long STEADY_MS = 1_000;
+    /** An owner that we have never seen may still be dialling a forwarder that has just started. */
+    private static final long NEW_FORWARDER_US = 2_500_000;
+    /** Or news of its grant may have reached us before it could tell the forwarder. */
+    private static final long NEW_OWNER_MS = 500;
+    /** Longer than an owner takes to dial the controllers again once a cut-off of the whole site has ended. */
+    private static final long SERVED_MS = 3_000;
+    /** A word from the controllers so soon after the owner's complaint may be reaching the owner too. */
+    private static final long CROSSING_MS = 30;
+
+    private static final long NEVER = Long.MAX_VALUE / 2;
+
+    private final int site;
+    private final Claim claim;
+    private final LaneServices lane;
+    private final Hearing hearing = new Hearing();
+    // Null while the forwarder is out of reach, or is of a version that keeps no roster.
+    private @Nullable AgentRoster roster;
+    private @Nullable Colleagues colleagues;
+    private @Nullable Attendance attendance;
+    private @Nullable Redirect toUs;
+    private @Nullable Redirect toOwner;
+    private @Nullable Standby standby;
+    private long listeners;
+    private long epoch;
+    private long epochSinceMs;
+    private boolean ownerSeen;
+    private long aliveSinceMs = NEVER;
+    private long complaintMs = NEVER;
+
+    Takeover(int site, Claim claim, LaneServices lane) {
+        this.site = site;
+        this.claim = claim;
+        this.lane = lane;
+    }
+
+    /** Null when the link to the forwarder opens or closes. */
+    void onRoster(@Nullable AgentRoster newest, long nowMs) {
+        if (roster == null || newest == null) {
+            attendance = null;
+            ownerSeen = false;
+            epochSinceMs = nowMs;
+        }
+        roster = newest;
+        review(nowMs);
+    }
+
+    /** Call it when the claim has had news. */
+    void review(long nowMs) {
+        if (epoch != claim.highestEpoch()) {
+            epoch = claim.highestEpoch();
+            epochSinceMs = nowMs;
+            ownerSeen = false;
+        }
+        colleagues = roster == null ? null : Colleagues.of(roster, lane.id(), epoch);
+        Attendance owner = colleagues == null ? null : colleagues.owner();
+        Attendance next = colleagues == null ? null : colleagues.nextInLine();
+        ownerSeen |= owner != null;
+        complaintMs = owner == null || owner.getInTouch() ? NEVER : Math.min(complaintMs, nowMs);
+        aliveSinceMs = colleagues != null && colleagues.isAlive(lane.id()) ? Math.min(aliveSinceMs, nowMs) : NEVER;
+        toUs = claim.owned() ? redirect(lane.viewerAddress(), claim.epoch()) : null;
+        Owner known = claim.other();
+        toOwner = owner != null
+                ? redirect(owner.getViewerAddress(), owner.getEpoch())
+                : colleagues == null && known.getEpoch() != 0
+                        ? redirect(known.getViewerAddress(), known.getEpoch())
+                        : null;
+        if (claim.owned() || (toOwner != null && toOwner.getAddress().equals(lane.viewerAddress()))) {
+            toOwner = null;
+        }
+        listeners = colleagues == null || !claim.owned() ? 0 : colleagues.fingerprintWithout(lane.id());
+        standby = next == null || next.getLaneId() == lane.id()
+                ? null
+                : Standby.newBuilder()
+                        .setAddress(next.getViewerAddress())
+                        .setId(next.getLaneId())
+                        .build();
+    }
+
+    void advance(Shard shard, long nowMs) {
+        hearing.look(shard, lane.forwarder(), nowMs);
+        if (roster != null
+                && (attendance == null
+                        || attendance.getEpoch() != claim.epoch()
+                        || attendance.getInTouch() != hearing.inTouch())) {
+            attendance = Attendance.newBuilder()
+                    .setLaneId(lane.id())
+                    .setViewerAddress(lane.viewerAddress())
+                    .setEpoch(claim.epoch())
+                    .setInTouch(hearing.inTouch())
+                    .build();
+            lane.forwarder()
+                    .send(ForwarderCall.newBuilder()
+                            .setSite(site)
+                            .setAttend(attendance)
+                            .build());
+        }
+    }
+
+    /** Why this agent should replace the site's owner now; null if it should not. */
+    @Nullable
+    String cause(long nowMs) {
+        Owner known = claim.other();
+        if (!ownerIsAlive()
+                && known.getEpoch() == epoch
+                && known.getViewerAddress().equals(lane.viewerAddress())) {
+            return "its agent at this address has restarted";
+        }
+        if (colleagues == null
+                || epoch == 0
+                || !colleagues.isNextInLine(lane.id())
+                || nowMs - Math.max(aliveSinceMs, hearing.forwarderSinceMs()) < STEADY_MS) {
+            return null;
+        }
+        if (!ownerIsAlive()) {
+            boolean overdue =
+                    nowMs - epochSinceMs >= NEW_OWNER_MS && lane.forwarder().timeUs(nowMs) >= NEW_FORWARDER_US;
+            return ownerSeen || overdue ? "the forwarder no longer hears its agent" : null;
+        }
+        return hearing.servedForMs() >= SERVED_MS && hearing.servedMs() > complaintMs + CROSSING_MS
+                ? "its agent cannot hear the controllers"
+                : null;
+    }
+
+    /** Whether the controllers' not hearing the owner could be the owner's fault alone. */
+    boolean mayDoubtOwner() {
+        return !ownerIsAlive() || hearing.connectedForMs() >= SERVED_MS;
+    }
+
+    long connectedForMs() {
+        return hearing.connectedForMs();
+    }
+
+    /** Whether the forwarder hears another agent that owns the site. */
+    boolean ownerIsAlive() {
+        return colleagues != null && colleagues.owner() != null;
+    }
+
+    /** The address of a standby that could be granted the site now; empty if there is none. */
+    String readyStandby() {
+        Attendance next = colleagues == null ? null : colleagues.nextInLine();
+        return standby != null && next != null && next.getInTouch() ? next.getViewerAddress() : "";
+    }
+
+    /** A fingerprint of the agents that we must brief; 0 if there is none. */
+    long listeners() {
+        return listeners;
+    }
+
+    @Override
+    public @Nullable Redirect toUs() {
+        return toUs;
+    }
+
+    @Override
+    public @Nullable Redirect toOwner() {
+        return toOwner;
+    }
+
+    @Override
+    public @Nullable Standby standby() {
+        return standby;
+    }
+
+    @Override
+    public Standby.Builder self() {
+        return Standby.newBuilder().setAddress(lane.viewerAddress()).setId(lane.id());
+    }
+
+    @Override
+    public boolean standsIn(long nowMs) {
+        return !claim.owned() && hearing.isCutOff() && toOwner == null && cause(nowMs) != null;
+    }
+
+    @Override
+    public boolean answersAt(String viewerAddress) {
+        return viewerAddress.equals(lane.viewerAddress()) || (colleagues != null && colleagues.anyAt(viewerAddress));
+    }
+
+    private static Redirect redirect(String address, long epoch) {
+        return Redirect.newBuilder().setAddress(address).setEpoch(epoch).build();
+    }
+}

@@ -1,0 +1,150 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.CheckIn;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.Standby;
+import tv.tiercast.protocol.viewer.ToViewer;
+
+/**
+ * Keeps viewers in touch with the right agents: it names the standby, takes check-ins, and after a takeover calls every
+ * viewer over. It goes round at the lane's pace, so that their Hellos do not hold up those who wait for something.
+ */
+final class Herald {
+    /** A notice is not confirmed, so it is sent twice. */
+    private static final int STANDBY_NOTICES = 2;
+
+    private static final int ROUNDS = 6;
+    private static final long FIRST_PAUSE_MS = 1_000;
+    /** A storm's moves go first. */
+    private static final long AFTER_TAKEOVER_MS = 200;
+    /** The last owner may not have told the viewers that it moved this shortly before its end. */
+    private static final long UNTOLD_MS = 1_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Sessions sessions;
+    private final Announcer announcer;
+    private final Whereabouts agents;
+    private final Allowance notices;
+    private @Nullable Standby standby;
+    private @Nullable Redirect owner;
+    private boolean standingIn;
+    private long lastStandbyId;
+    private long dueMs = NEVER;
+    private int round;
+    private int next;
+
+    Herald(Sessions sessions, Announcer announcer, Whereabouts agents, Allowance notices) {
+        this.sessions = sessions;
+        this.announcer = announcer;
+        this.agents = agents;
+        this.notices = notices;
+    }
+
+    /** Tells at once the viewers that may not know their place. The others wait for the round. */
+    void onGained(long nowMs) {
+        announcer.summonWith(agents.toUs());
+        long lastMoveMs = 0;
+        for (Session session : sessions.all()) {
+            lastMoveMs = Math.max(lastMoveMs, session.movedMs);
+        }
+        for (Session session : sessions.all()) {
+            if (session.movedMs > 0 && session.movedMs >= lastMoveMs - UNTOLD_MS) {
+                announcer.owe(session);
+            }
+        }
+        begin(nowMs + AFTER_TAKEOVER_MS);
+    }
+
+    /** The viewer has said Hello here. It repeats that until the reply comes, so one notice is enough. */
+    void onHello(Session session, ToViewer.Builder reply) {
+        session.away = false;
+        session.checkInClockId = 0;
+        session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);
+        if (standby != null) {
+            reply.setStandby(standby);
+        }
+    }
+
+    /** Whether one more viewer, which waits for nothing, may be sent elsewhere now. */
+    boolean mayNotify(long nowMs) {
+        return notices.draw(1, nowMs);
+    }
+
+    ToViewer answer(CheckIn checkIn, long nowMs) {
+        Redirect toUs = agents.toUs();
+        return toUs != null
+                ? ToViewer.newBuilder().setRedirect(toUs).build()
+                : ToViewer.newBuilder()
+                        .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(agents.standsIn(nowMs)))
+                        .build();
+    }
+
+    void advance(long nowMs) {
+        noteNews(nowMs);
+        if (nowMs < dueMs) {
+            return;
+        }
+        for (List<Session> all = sessions.all(); next < all.size(); next++) {
+            Session session = all.get(next);
+            Endpoint to = session.endpoint();
+            if (to != null && needsNotice(session)) {
+                if (!mayNotify(nowMs)) {
+                    return;
+                }
+                notify(session, to, nowMs);
+            }
+        }
+        next = 0;
+        dueMs = ++round < ROUNDS ? nowMs + (FIRST_PAUSE_MS << (round - 1)) : NEVER;
+    }
+
+    private void noteNews(long nowMs) {
+        Standby newStandby = agents.toUs() == null ? null : agents.standby();
+        Redirect newOwner = agents.toOwner();
+        boolean standsIn = agents.standsIn(nowMs);
+        if (newStandby != null && newStandby.getId() != lastStandbyId) {
+            lastStandbyId = newStandby.getId();
+            sessions.all().forEach(session -> session.standbyNotices = 0);
+            standby = null;
+        }
+        if ((newStandby != null && standby == null)
+                || (newOwner != null && owner == null)
+                || (standsIn && !standingIn)) {
+            begin(nowMs);
+        }
+        standby = newStandby;
+        owner = newOwner;
+        standingIn = standsIn;
+    }
+
+    private void begin(long atMs) {
+        dueMs = atMs;
+        round = 0;
+        next = 0;
+    }
+
+    private boolean needsNotice(Session session) {
+        return session.away
+                ? agents.toUs() != null || standingIn
+                : owner != null || (standby != null && session.standbyNotices < STANDBY_NOTICES);
+    }
+
+    private void notify(Session session, Endpoint to, long nowMs) {
+        ToViewer.Builder notice = ToViewer.newBuilder();
+        if (session.away && standingIn) {
+            // We have no epoch to redirect with. A new id has the viewer check in, and it trusts the answer to that.
+            to.send(notice.setStandby(agents.self().setId(nowMs)).build());
+        } else if (session.away) {
+            announcer.send(session, to, notice, nowMs);
+        } else if (owner != null) {
+            session.away = true;
+            to.send(notice.setRedirect(owner).build());
+        } else if (standby != null) {
+            session.standbyNotices++;
+            to.send(notice.setStandby(standby).build());
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Counts a site's silent and expired viewers for the alarms. It also stops the clock of a <em>stranded</em> viewer: one
+ * that may still be writing to a failed agent's address, and has no way to learn of ours.
+ */
+public final class SilenceWatch {
+    public static final long SILENT_AFTER_MS = 15_000;
+    private static final long COUNT_EVERY_MS = 5_000;
+    /** Expiries within this time of the first are counted together. */
+    private static final long WAVE_MS = 30_000;
+
+    private final Sessions sessions;
+    private final Whereabouts agents;
+    private final List<Session> stranded = new ArrayList<>();
+    private long gainedAtMs;
+    private long countAtMs;
+    private int members;
+    private int silent;
+    private int expired;
+    private long waveEndsMs;
+
+    SilenceWatch(Sessions sessions, Whereabouts agents) {
+        this.sessions = sessions;
+        this.agents = agents;
+    }
+
+    /** Admitted viewers, at the last count. */
+    public int members() {
+        return members;
+    }
+
+    public int silent() {
+        return silent;
+    }
+
+    /** In a recent half minute. */
+    public int expired() {
+        return expired;
+    }
+
+    /** @param lastAgent the address of the owner before us */
+    void onGained(String lastAgent) {
+        stranded.clear();
+        gainedAtMs = sessions.runningMs();
+        silent = 0;
+        for (Session session : sessions.all()) {
+            if (session.checkInClockId != 0 || !session.isMember()) {
+                session.lastAgent = null;
+            } else if (session.lastAgent != null || !lastAgent.isEmpty()) {
+                session.lastAgent = session.lastAgent == null ? lastAgent : session.lastAgent;
+                session.contactChanged = true;
+                stranded.add(session);
+            }
+        }
+    }
+
+    void onExpiry() {
+        waveEndsMs = expired++ == 0 ? sessions.runningMs() + WAVE_MS : waveEndsMs;
+    }
+
+    /** Call it as the owner, before the sessions' clock runs on. */
+    void look() {
+        long nowMs = sessions.runningMs();
+        stranded.removeIf(session -> session.lastAgent == null || !session.isMember());
+        for (Session session : stranded) {
+            if (session.lastAgent != null && !agents.answersAt(session.lastAgent)) {
+                sessions.restartSilence(session);
+            }
+        }
+        expired = nowMs >= waveEndsMs ? 0 : expired;
+        if (nowMs >= countAtMs) {
+            countAtMs = nowMs + COUNT_EVERY_MS;
+            count(nowMs);
+        }
+    }
+
+    private void count(long nowMs) {
+        members = 0;
+        silent = 0;
+        for (Session session : sessions.all()) {
+            if (session.isMember()) {
+                long heardMs = session.lastAgent == null ? session.heardAtRunningMs : gainedAtMs;
+                members++;
+                silent += nowMs - heardMs >= SILENT_AFTER_MS ? 1 : 0;
+            }
+        }
+    }
+}
