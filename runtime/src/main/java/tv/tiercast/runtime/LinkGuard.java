@@ -5,9 +5,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -27,7 +29,7 @@ public final class LinkGuard {
 
     private static final Logger LOG = LoggerFactory.getLogger(LinkGuard.class);
 
-    /** After a renewal, each sweep closes one in this many of the links that show the old certificate. */
+    /** After a renewal, each sweep closes one in this many of the redialled links that show the old certificate. */
     private static final int REOPENED_ONE_IN = 10;
 
     private record Ends(Identity own, Identity peer) {}
@@ -35,6 +37,7 @@ public final class LinkGuard {
     private final Predicate<Revocation> genuine;
     private final Map<Link, Ends> links = new LinkedHashMap<>();
     private final Map<Link, Function<List<String>, byte[]>> informed = new HashMap<>();
+    private final Set<Link> redialled = new HashSet<>();
     private final Map<String, Revocation> byName = new TreeMap<>();
 
     /** Peers that were shut out at their expiry, and have neither come back nor been revoked. */
@@ -60,6 +63,14 @@ public final class LinkGuard {
     public synchronized void onClosed(Link link) {
         links.remove(link);
         informed.remove(link);
+        redialled.remove(link);
+    }
+
+    /** This link will be dialled again if it closes, so a renewal may close it to show the peer the new certificate. */
+    synchronized void reopenOnRenewal(Link link) {
+        if (links.containsKey(link)) {
+            redialled.add(link);
+        }
     }
 
     /** Sends the revocations on this link, now and whenever they change. Its own is the last that a peer hears. */
@@ -105,7 +116,7 @@ public final class LinkGuard {
 
     /** Closes the links whose certificates have expired, and a few of those from before {@code own}, to be redialled. */
     public synchronized void sweep(Identity own, Instant now) {
-        int reopenings = Math.max(1, links.size() / REOPENED_ONE_IN);
+        int reopenings = Math.max(1, redialled.size() / REOPENED_ONE_IN);
         for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
             Ends ends = open.getValue();
             String objection = objection(ends, now);
@@ -114,7 +125,9 @@ public final class LinkGuard {
             }
             if (objection != null) {
                 close(open.getKey(), objection);
-            } else if (!ends.own.serial().equals(own.serial()) && reopenings-- > 0) {
+            } else if (redialled.contains(open.getKey())
+                    && !ends.own.serial().equals(own.serial())
+                    && reopenings-- > 0) {
                 onClosed(open.getKey());
                 open.getKey().close();
             }

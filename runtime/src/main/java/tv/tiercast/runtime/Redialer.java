@@ -69,6 +69,7 @@ public final class Redialer {
         @Override
         public void onOpen(Link opened) {
             link = opened;
+            network.guard().reopenOnRenewal(opened);
             silentChecks = 0;
             handler.onOpen(opened);
             if (closed) {

@@ -55,11 +55,15 @@ final class ThreeControllers implements AutoCloseable {
     }
 
     ThreeControllers(Path folder) throws Exception {
+        this(folder, Address.LOOPBACK);
+    }
+
+    ThreeControllers(Path folder, String host) throws Exception {
         List<ServerSocket> held = new ArrayList<>();
         for (int i = 0; i < 9; i++) {
-            held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+            held.add(new ServerSocket(0, 1, InetAddress.getByName(host)));
         }
-        IntFunction<Address> port = i -> Address.loopback(held.get(i).getLocalPort());
+        IntFunction<Address> port = i -> new Address(host, held.get(i).getLocalPort());
         IntStream.range(0, 3)
                 .forEach(id -> members.add(new Member(id, port.apply(id), port.apply(id + 3), port.apply(id + 6))));
         keys = ClusterKeys.create(folder.resolve("keys"), members);

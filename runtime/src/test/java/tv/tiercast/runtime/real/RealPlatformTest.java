@@ -22,6 +22,7 @@ import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Redialer;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
@@ -144,11 +145,14 @@ class RealPlatformTest {
     }
 
     @Test
-    void aRenewedNodeEndsTheLinksThatShowItsOldCertificate() throws Exception {
+    void aRenewedNodeDialsAgainToShowItsNewCertificate() throws Exception {
         Pki pki = Pki.create(folder);
-        connect(node(pki, "hub", "all"), node(pki, "edge", "1"));
-        pki.issue(server.link.peer(), List.of(), 2, folder.resolve("edge"));
-        assertThat(client.next()).isEqualTo("closed");
+        Address address = listen(node(pki, "hub", "all"));
+        RealPlatform dialer = node(pki, "edge", "1");
+        new Redialer(dialer.network(), address, dialer.newLoop("dial"), 600_000, client);
+        assertThat(server.next()).isEqualTo("open edge 1");
+        pki.issue(new Identity(Identity.Role.AGENT, "edge", SiteSet.parse("2")), List.of(), 1, folder.resolve("edge"));
+        assertThat(List.of(server.next(), server.next())).containsExactlyInAnyOrder("closed", "open edge 2");
     }
 
     @Test
