@@ -103,6 +103,15 @@ class ClocksTest {
         }
     }
 
+    @Test
+    void aViewerOnACongestedPathIsSeldomAskedForAHello() {
+        viewer.hints.clear();
+        viewer.reportDelayMs = 2_000;
+        rig.run(160_000);
+
+        assertThat(viewer.hints).hasSizeLessThan(15);
+    }
+
     private void sleep(Machine machine, int seconds) {
         machine.sleep();
         rig.run(seconds * 1_000L);

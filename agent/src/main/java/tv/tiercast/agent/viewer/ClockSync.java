@@ -10,7 +10,7 @@ final class ClockSync {
     static final long MAX_LEAD_MS = 40;
 
     /** Up to this lead, which a slewed clock builds between two reports, the report still counts. */
-    static final long MAX_REPORT_LEAD_MS = 250;
+    private static final long MAX_REPORT_LEAD_MS = 250;
 
     /** Two clocks may differ in rate by one part in this many. It is the fastest that chrony slews. */
     private static final long SLEW_DIVISOR = 12;
@@ -21,9 +21,13 @@ final class ClockSync {
     /** A report this late was held up, or dated by a clock that has slept. Only a new reading can tell. */
     private static final long LATE_MS = 1_000;
 
-    /** How long a reading, or the sight of a lead, stands. */
+    /** How long a viewer counts as in step, or as ahead, after it was seen so. */
     private static final long SETTLE_MS = 10_000;
 
+    /** Congestion makes reports late too, so a viewer that stays late is asked for a Hello ever more rarely. */
+    private static final long FIRST_RECALL_GAP_MS = 2_000;
+
+    private static final int MAX_RECALL_DOUBLINGS = 3;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private int reading;
@@ -33,7 +37,9 @@ final class ClockSync {
     private long aheadMs = LONG_AGO;
     private long doubtedMs = LONG_AGO;
     private boolean doubted;
-    private boolean adopted = true;
+    private long recallAtMs;
+    private byte recalls;
+    private boolean needsHello;
 
     /** The clock id that this viewer should use. */
     long clockId(long siteClockId) {
@@ -49,7 +55,6 @@ final class ClockSync {
             formerInStepMs = inStepMs;
             readMs = nowMs;
             onTold(nowMs);
-            adopted = false;
         }
     }
 
@@ -57,23 +62,32 @@ final class ClockSync {
     void onTold(long nowMs) {
         inStepMs = nowMs;
         doubted = false;
-        adopted = true;
     }
 
-    /** Whether a message with this id and stamp can be taken. Either way, the viewer may now be {@link #needsHello}. */
-    boolean admits(long siteClockId, long clockId, long stampMs, long maxLeadMs, long nowMs) {
+    /** Whether a request or Confirm with this id and stamp can be taken. If not, its viewer must say Hello. */
+    boolean admits(long siteClockId, long clockId, long stampMs, long nowMs) {
+        return clockId == clockId(siteClockId)
+                && admitsReport(siteClockId, clockId, stampMs, nowMs)
+                && stampMs <= nowMs + MAX_LEAD_MS;
+    }
+
+    /** A report may also be a little ahead, or have been on its way since the last reading. */
+    boolean admitsReport(long siteClockId, long clockId, long stampMs, long nowMs) {
+        needsHello = false;
         if (clockId != clockId(siteClockId)) {
+            if (stampMs > readMs + LATE_MS) {
+                recall(nowMs); // the Hello behind the present reading was not its own
+            }
             return clockId == ViewerClock.withReading(siteClockId, reading - 1)
                     && formerInStepMs != LONG_AGO
                     && stampMs >= 0
                     && stampMs <= nowMs + MAX_LEAD_MS;
         }
-        adopted = true;
         if (stampMs > nowMs + MAX_LEAD_MS) {
             aheadMs = nowMs;
             doubt(nowMs);
         }
-        return stampMs >= 0 && stampMs <= nowMs + maxLeadMs;
+        return stampMs >= 0 && stampMs <= nowMs + MAX_REPORT_LEAD_MS;
     }
 
     /**
@@ -88,7 +102,8 @@ final class ClockSync {
         if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
             if (nowMs - stampMs < LATE_MS) {
                 inStepMs = nowMs;
-            } else if (nowMs - doubtedMs >= SETTLE_MS) {
+                recalls = 0;
+            } else if (recall(nowMs)) {
                 doubt(nowMs);
             }
         }
@@ -100,10 +115,22 @@ final class ClockSync {
     void doubt(long nowMs) {
         doubtedMs = doubted ? doubtedMs : nowMs;
         doubted = true;
+        needsHello = true;
     }
 
+    private boolean recall(long nowMs) {
+        if (nowMs < recallAtMs) {
+            return false;
+        }
+        recallAtMs = nowMs + (FIRST_RECALL_GAP_MS << recalls);
+        recalls = (byte) Math.min(MAX_RECALL_DOUBLINGS, recalls + 1);
+        needsHello = true;
+        return true;
+    }
+
+    /** Whether its newest message should be answered with a call for a Hello. */
     boolean needsHello() {
-        return doubted || !adopted;
+        return needsHello;
     }
 
     /** Whether its Hello should be on the way. */

@@ -1,7 +1,6 @@
 package tv.tiercast.agent.viewer;
 
 import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
-import static tv.tiercast.agent.viewer.ClockSync.MAX_REPORT_LEAD_MS;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Reason;
@@ -130,7 +129,7 @@ public final class Reception {
         long stampMs = request.getMadeUnder() == clockId(session)
                 ? Long.divideUnsigned(request.getId(), 1_000)
                 : message.getConfirm().getSentMs();
-        if (!session.clock.admits(site.clockId(), message.getClockId(), stampMs, MAX_LEAD_MS, nowMs)) {
+        if (!session.clock.admits(site.clockId(), message.getClockId(), stampMs, nowMs)) {
             return false;
         }
         noteHeld(session, message.getHeldNumber());
@@ -150,7 +149,7 @@ public final class Reception {
             }
             return true;
         }
-        if (!session.clock.admits(site.clockId(), report.clockId, report.measuredMs, MAX_REPORT_LEAD_MS, nowMs)) {
+        if (!session.clock.admitsReport(site.clockId(), report.clockId, report.measuredMs, nowMs)) {
             return false;
         }
         noteHeld(session, report.heldNumber);
