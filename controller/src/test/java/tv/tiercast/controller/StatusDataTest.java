@@ -29,7 +29,7 @@ class StatusDataTest {
     }
 
     @Test
-    void anAgentsOwnRefusalsJoinTheStoryOnceAndItsVitalsAreKept() {
+    void anAgentsOwnRefusalsJoinTheStoryOnceInAnyOrderAndItsVitalsAreKept() {
         TestAgent agent = cluster.audience(0, 1);
         cluster.run(100);
         Digest.Builder digest =
@@ -41,6 +41,9 @@ class StatusDataTest {
                 .setViewer(1)
                 .setChannel(7)
                 .setReason(Reason.CUT_OFF);
+        Digest.Builder later = Digest.newBuilder();
+        later.addLocalRefusalsBuilder().setNumber(2).getRefusalBuilder().setViewer(2);
+        agent.send(agent.header().setDigest(later));
         agent.send(agent.header().setDigest(digest));
         agent.send(agent.header().setDigest(digest));
         cluster.run(100);

@@ -18,14 +18,15 @@ final class StoppedShards {
         if (missing > 0) {
             return (missing == down.size() ? "" : missing + " of ") + names(down) + ", which cannot be reached";
         }
-        for (int id : replicas) {
-            List<Integer> awaited = vitals.getOrDefault(id, NodeVitals.getDefaultInstance()).getAwaitedList().stream()
-                    .filter(replicas::contains)
-                    .toList();
-            if (reachable.contains(id) && !awaited.isEmpty()) {
-                return names(awaited) + ", which controller " + id + " must hear from before it takes part again."
-                        + " If one is lost for good, see 'tiercast cluster gone'";
-            }
+        List<Integer> awaited = replicas.stream()
+                .filter(reachable::contains)
+                .flatMap(id -> vitals.getOrDefault(id, NodeVitals.getDefaultInstance()).getAwaitedList().stream())
+                .filter(replicas::contains)
+                .distinct()
+                .toList();
+        if (!awaited.isEmpty()) {
+            return names(awaited) + ", without which a restarted controller cannot take part again."
+                    + " If one is lost for good, see 'tiercast cluster gone'";
         }
         return "an election, or a slow leader, among "
                 + names(replicas.stream().filter(reachable::contains).toList())

@@ -46,7 +46,7 @@ class AlarmsTest {
                         replicas,
                         List.of(0, 1),
                         Map.of(1, NodeVitals.newBuilder().addAwaited(2).build())))
-                .startsWith("controller 2, which controller 1 must hear from");
+                .startsWith("controller 2, without which a restarted controller");
         assertThat(StoppedShards.waitingFor(replicas, replicas, Map.of())).startsWith("an election");
     }
 

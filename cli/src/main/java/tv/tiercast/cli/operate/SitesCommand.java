@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.SitesRequest;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
@@ -35,15 +36,20 @@ public final class SitesCommand extends ClientCommand {
                             site.getSite(),
                             site.getName(),
                             site.getRegion(),
-                            Screen.words(site.getCondition()) + (site.getStale() ? " (stale)" : ""),
-                            Screen.count(site.getViewers()),
-                            Screen.count(site.getLowered()),
-                            Screen.count(site.getParked()),
-                            Screen.mbps(site.getCommittedKbps()),
-                            Screen.mbps(site.getBudgetKbps())));
+                            Screen.words(site.getCondition()) + (site.getStale() ? " (no quorum)" : ""),
+                            known(site, Screen.count(site.getViewers())),
+                            known(site, Screen.count(site.getLowered())),
+                            known(site, Screen.count(site.getParked())),
+                            known(site, Screen.mbps(site.getCommittedKbps())),
+                            known(site, Screen.mbps(site.getBudgetKbps()))));
             if (most > 0 && list.getSitesCount() == most) {
                 screen.line("These are the worst " + most + "; --limit 0 lists all.");
             }
         });
+    }
+
+    /** A replica without a quorum may not even have read its log yet. */
+    private static String known(SiteSummary site, String figure) {
+        return site.getStale() ? "?" : figure;
     }
 }

@@ -1,8 +1,9 @@
 package tv.tiercast.controller.site;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
@@ -14,28 +15,28 @@ final class SiteReports {
     private static final int KEPT_REFUSALS = 1024;
     private static final int KEPT_VITALS = 8;
 
+    private record Key(long clockId, long number) {}
+
     private record Refused(long viewer, ViewerEvent event) {}
 
-    private final ArrayDeque<Refused> refusals = new ArrayDeque<>(0);
+    /** A replica that has just started can hear the newest before the full digest that has the rest. */
+    private final Map<Key, Refused> refusals = new LinkedHashMap<>(0);
+
     private List<NodeVitals> vitals = List.of();
     private long clockId;
-    private long newestRefusal;
 
     /** Takes a message from the site's owner. */
     void onMessage(FromSite message, long wallMs) {
         Digest digest = message.getDigest();
         if (message.getClockId() != clockId) {
             clockId = message.getClockId();
-            newestRefusal = 0;
             vitals = List.of();
         }
         if (digest.getVitalsCount() > 0) {
             vitals = digest.getVitalsList().stream().limit(KEPT_VITALS).toList();
         }
         for (LocalRefusal refusal : digest.getLocalRefusalsList()) {
-            if (refusal.getNumber() > newestRefusal) {
-                keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
-            }
+            keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
         }
     }
 
@@ -46,7 +47,7 @@ final class SiteReports {
     /** The recorded events in their order, with the viewer's local refusals among them by time. */
     List<ViewerEvent> story(long viewer, List<ViewerEvent> recorded) {
         List<ViewerEvent> story = new ArrayList<>(recorded);
-        for (Refused refused : refusals) {
+        for (Refused refused : refusals.values()) {
             if (refused.viewer == viewer) {
                 int at = story.size();
                 while (at > 0 && story.get(at - 1).getWallMs() > refused.event.getWallMs()) {
@@ -59,17 +60,18 @@ final class SiteReports {
     }
 
     private void keep(LocalRefusal local, long wallMs) {
-        newestRefusal = local.getNumber();
-        if (refusals.size() == KEPT_REFUSALS) {
-            refusals.removeFirst();
+        refusals.putIfAbsent(
+                new Key(clockId, local.getNumber()),
+                new Refused(
+                        local.getRefusal().getViewer(),
+                        ViewerEvent.newBuilder()
+                                .setRefused(true)
+                                .setWallMs(wallMs)
+                                .setChannel(local.getRefusal().getChannel())
+                                .setReasonValue(local.getRefusal().getReasonValue())
+                                .build()));
+        if (refusals.size() > KEPT_REFUSALS) {
+            refusals.remove(refusals.keySet().iterator().next());
         }
-        refusals.add(new Refused(
-                local.getRefusal().getViewer(),
-                ViewerEvent.newBuilder()
-                        .setRefused(true)
-                        .setWallMs(wallMs)
-                        .setChannel(local.getRefusal().getChannel())
-                        .setReasonValue(local.getRefusal().getReasonValue())
-                        .build()));
     }
 }
