@@ -42,6 +42,7 @@ A declaration goes to [two controllers at once](time-to-fit.md#the-failover-stag
 harmless, but each controller would then write the audit entry, and every write of the settings carries the whole
 configuration (203 KB at 3,000 sites). So budget entries are written 2 s later, the controllers take turns, and one that
 finds the entry there writes nothing. The cost: a controller that dies in those 2 s leaves the entry only in its log.
+That cost proved too high; [the trail is now read from the ledgers](true-status.md#the-audit-trail).
 
 ## Queries only copy
 

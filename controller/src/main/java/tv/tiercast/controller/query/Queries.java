@@ -12,7 +12,6 @@ import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -27,6 +26,8 @@ public final class Queries implements QueryHandler {
     private static final int STORIES_PER_PAGE = 64;
     private static final int JUDGED_VIEWERS_PER_PAGE = 10_000;
     private static final int DECLARATIONS_PER_PAGE = 4096;
+
+    private final ShortageCounts shortages = new ShortageCounts();
 
     @Override
     public byte[] answer(ShardView shard, byte[] bytes) {
@@ -86,10 +87,13 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private static void overview(ShardView shard, Page page, Reply.Builder reply) {
+    private void overview(ShardView shard, Page page, Reply.Builder reply) {
         ToIntFunction<SiteView> weight = site -> JUDGED_VIEWERS_PER_PAGE / SITES_PER_PAGE
-                + (mayBeShort(shard, site) ? site.ledger().size() : 0);
-        page(shard, page, JUDGED_VIEWERS_PER_PAGE, weight, reply, site -> reply.addStates(state(shard, site)));
+                + (shortages.known(shard, site) == null ? site.ledger().size() : 0);
+        page(shard, page, JUDGED_VIEWERS_PER_PAGE, weight, reply, site -> {
+            Shortage known = shortages.known(shard, site);
+            reply.addStates(known == null ? state(shard, site) : state(site, known));
+        });
     }
 
     private static void declared(ShardView shard, Page page, Reply.Builder reply) {
@@ -107,7 +111,7 @@ public final class Queries implements QueryHandler {
         byCall.values().forEach(reply::addDeclared);
     }
 
-    private static void find(ShardView shard, FindViewer find, Reply.Builder reply) {
+    private void find(ShardView shard, FindViewer find, Reply.Builder reply) {
         Consumer<SiteView> trace = site -> trace(shard, site, find.getViewer(), reply);
         switch (find.getAmongCase()) {
             case MEMBERS ->
@@ -121,7 +125,7 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private static void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
+    private void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
         Ledger ledger = site.ledger();
         int slot = ledger.slotOf(viewer);
         List<ViewerEvent> events = site.story(viewer);
@@ -151,7 +155,7 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private static SiteCopy copy(ShardView shard, SiteView site, boolean withSeries) {
+    private SiteCopy copy(ShardView shard, SiteView site, boolean withSeries) {
         SiteSnapshot ledger = site.ledger().snapshot();
         SiteCopy.Builder copy = SiteCopy.newBuilder()
                 .setState(state(shard, site))
@@ -168,17 +172,13 @@ public final class Queries implements QueryHandler {
         return site.measurements().isFresh(site.ledger().owner().getClockId(), site.siteNowMs());
     }
 
-    private static boolean mayBeShort(ShardView shard, SiteView site) {
-        return Shortage.isPossible(
-                site.ledger(),
-                shard.lineup().cache(HighestTier.class, HighestTier::of).kbps());
+    private SiteState state(ShardView shard, SiteView site) {
+        return state(site, shortages.count(shard, site));
     }
 
-    private static SiteState state(ShardView shard, SiteView site) {
+    private static SiteState state(SiteView site, Shortage shortage) {
         Ledger ledger = site.ledger();
         SiteView.Contact contact = site.contact();
-        Shortage shortage =
-                mayBeShort(shard, site) ? Shortage.of(shard.lineup(), ledger, site.measurements()) : Shortage.NONE;
         SiteState.Builder state = SiteState.newBuilder();
         ledger.budget().getDeclarationsList().stream()
                 .filter(reading -> !reading.getWithdrawn() && reading.getOverdueWallMs() != 0)
@@ -202,14 +202,5 @@ public final class Queries implements QueryHandler {
                 .setInstalledVersion(contact.installedVersion())
                 .addAllVitals(site.vitals())
                 .build();
-    }
-
-    private record HighestTier(int kbps) {
-        static HighestTier of(Lineup lineup) {
-            return new HighestTier(lineup.ladders().stream()
-                    .mapToInt(ladder -> ladder.kbps(ladder.size() - 1))
-                    .max()
-                    .orElse(0));
-        }
     }
 }
