@@ -1,8 +1,8 @@
 package tv.tiercast.agent.viewer;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
 
@@ -18,15 +18,25 @@ final class Announcer {
     /** About 2 ms, and all of a usual site. The lane then turns to its other sites. */
     static final int TELLINGS_PER_TURN = 512;
 
-    private final List<Session> unconfirmed = new ArrayList<>();
+    /** A viewer that misses an answer asks again by itself, so an answer counts as this many tellings. */
+    private static final int TELLINGS_IN_AN_ANSWER = 4;
+
+    /** Looking at a viewer that has confirmed costs this many times less than telling one. */
+    private static final int LOOKS_PER_TELLING = 8;
+
+    /** When to look at a viewer next. It lapses when the viewer is owed something newer. */
+    private record Reminder(long dueMs, long order, Session session) implements Comparable<Reminder> {
+        @Override
+        public int compareTo(Reminder other) {
+            return dueMs != other.dueMs ? Long.compare(dueMs, other.dueMs) : Long.compare(order, other.order);
+        }
+    }
+
+    private final PriorityQueue<Reminder> reminders = new PriorityQueue<>();
     private final Runnable wake;
-    private long dueMs = Long.MAX_VALUE;
+    private long lastOrder;
     private @Nullable Redirect summons;
     private long behindMs;
-
-    // A pass over the list: where it goes on, and how many of those before that stay, closed up at the front.
-    private int next;
-    private int kept;
 
     Announcer(Runnable wake) {
         this.wake = wake;
@@ -42,11 +52,8 @@ final class Announcer {
         session.tellings = 0;
         boolean oursToTell = !session.away || summons != null;
         if (oursToTell && session.endpoint() != null && session.heldNumber < session.number) {
-            dueMs = 0;
-            if (!session.awaitingConfirm) {
-                session.awaitingConfirm = true;
-                unconfirmed.add(session);
-            }
+            session.reminderOrder = ++lastOrder;
+            reminders.add(new Reminder(0, lastOrder, session));
         }
     }
 
@@ -66,52 +73,44 @@ final class Announcer {
         to.send(message.build());
         if (to.equals(session.endpoint())) {
             session.toldMs = nowMs;
-            session.tellings++;
+            session.tellings += settles(message) ? TELLINGS_IN_AN_ANSWER : 1;
         }
     }
 
     /** Sends what is due, or one turn's worth of it. The site is then woken for the rest. */
     void tell(long nowMs) {
-        if (next == 0) {
-            if (nowMs < dueMs) {
-                return;
-            }
-            dueMs = Long.MAX_VALUE;
-        }
-        for (int sent = 0; next < unconfirmed.size(); next++) {
-            if (sent == TELLINGS_PER_TURN) {
+        for (int looks = 0; !reminders.isEmpty() && reminders.element().dueMs <= nowMs; ) {
+            if (looks >= TELLINGS_PER_TURN * LOOKS_PER_TELLING) {
                 wake.run();
                 return;
             }
-            Session session = unconfirmed.get(next);
+            Reminder reminder = reminders.remove();
+            Session session = reminder.session;
             Endpoint to = session.endpoint();
-            if (to == null
-                    || session.heldNumber >= session.number
-                    || (!session.isMember() && session.tellings >= TELLINGS_OF_AN_END)) {
-                session.awaitingConfirm = false;
-                continue;
+            boolean owed = session.reminderOrder == reminder.order && isOwed(session);
+            boolean due = owed && nowMs >= dueMs(session);
+            looks += due ? LOOKS_PER_TELLING : 1;
+            if (owed && to != null) {
+                if (due) {
+                    send(session, to, ToViewer.newBuilder(), nowMs);
+                }
+                reminders.add(new Reminder(dueMs(session), reminder.order, session));
             }
-            if (nowMs >= dueMs(session)) {
-                send(session, to, ToViewer.newBuilder(), nowMs);
-                sent++;
-            }
-            dueMs = Math.min(dueMs, dueMs(session));
-            unconfirmed.set(kept++, session);
         }
-        keepOnly(kept);
     }
 
     /** For a site that another agent now speaks for. */
     void clear() {
         summons = null;
-        unconfirmed.forEach(session -> session.awaitingConfirm = false);
-        keepOnly(0);
+        reminders.clear();
     }
 
-    private void keepOnly(int count) {
-        unconfirmed.subList(count, unconfirmed.size()).clear();
-        next = 0;
-        kept = 0;
+    private static boolean isOwed(Session session) {
+        return session.heldNumber < session.number && (session.isMember() || session.tellings < TELLINGS_OF_AN_END);
+    }
+
+    private static boolean settles(ToViewer.Builder message) {
+        return message.hasAnswer() && message.getAnswer().getOutcome() == Answer.Outcome.ADMITTED;
     }
 
     private long dueMs(Session session) {

@@ -53,7 +53,7 @@ public final class Session {
     long heldNumber;
     long toldMs;
     int tellings;
-    boolean awaitingConfirm;
+    long reminderOrder;
 
     boolean requestUnderWay;
     int digestedLink;

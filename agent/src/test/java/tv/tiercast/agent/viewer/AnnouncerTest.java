@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 class AnnouncerTest {
@@ -55,6 +56,21 @@ class AnnouncerTest {
                             .boxed()
                             .toList());
         }
+    }
+
+    @Test
+    void anAssignmentThatWentWithAnAnswerIsRepeatedLater() {
+        Session session = sessions.get(0);
+        move(session);
+        announcer.send(
+                session,
+                session.endpoint(),
+                ToViewer.newBuilder().setAnswer(Answer.newBuilder().setOutcome(Answer.Outcome.ADMITTED)),
+                1000);
+        announcer.tell(1399);
+        assertThat(told).hasSize(1);
+        announcer.tell(1400);
+        assertThat(told).hasSize(2);
     }
 
     @Test
