@@ -38,6 +38,9 @@ public final class SiteLead {
     // wait longer than cuts, since they are cheaper in batches.
     private static final long CUTS_GO_AHEAD_MS = 8;
     private static final long REQUESTS_GO_AHEAD_MS = 50;
+    /** Each wait is that much longer for every so many viewers, as a large site's own plans slow its commits. */
+    private static final int VIEWERS_PER_WAIT = 5_000;
+
     private static final int MAX_IN_FLIGHT_FOR_REQUESTS = 8;
     private static final int MAX_IN_FLIGHT = 12;
 
@@ -61,9 +64,7 @@ public final class SiteLead {
      * @param commitMs how long a record may take to commit
      */
     public Urgency urgency(long wallMs, long commitMs) {
-        if (host.nowMs() < retryAtMs
-                || inFlight.endsSession()
-                || !hasRoom(MAX_IN_FLIGHT, commitMs >= CUTS_GO_AHEAD_MS)) {
+        if (host.nowMs() < retryAtMs || inFlight.endsSession() || !hasRoom(MAX_IN_FLIGHT, CUTS_GO_AHEAD_MS, commitMs)) {
             return Urgency.NONE;
         }
         Budget budget = inFlight.budget();
@@ -75,7 +76,7 @@ public final class SiteLead {
             return Urgency.BUDGET;
         }
         if (site.session.requests.hasAfter(inFlight.throughSeq())
-                && hasRoom(MAX_IN_FLIGHT_FOR_REQUESTS, commitMs >= REQUESTS_GO_AHEAD_MS)) {
+                && hasRoom(MAX_IN_FLIGHT_FOR_REQUESTS, REQUESTS_GO_AHEAD_MS, commitMs)) {
             return Urgency.REQUESTS;
         }
         if (inFlight.size() > 0) {
@@ -139,7 +140,8 @@ public final class SiteLead {
         retryAtMs = host.nowMs() + RETRY_AFTER_FAILURE_MS;
     }
 
-    private boolean hasRoom(int mostInFlight, boolean mayGoAhead) {
+    private boolean hasRoom(int mostInFlight, long goAheadMs, long commitMs) {
+        boolean mayGoAhead = commitMs >= goAheadMs * (1 + site.ledger().size() / VIEWERS_PER_WAIT);
         return inFlight.size() < (mayGoAhead ? mostInFlight : 1);
     }
 
