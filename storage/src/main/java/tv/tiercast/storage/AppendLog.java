@@ -1,5 +1,8 @@
 package tv.tiercast.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +21,10 @@ import tv.tiercast.runtime.Platform;
  * write the state to a {@link SnapshotFile} after {@link #afterSync}, then {@link #dropBefore} it.
  */
 public final class AppendLog {
+    // After a slow sync the log lingers, so that the next sync takes what its waiters append in response.
+    private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(32);
+    private static final long LONGEST_LINGER_NANOS = MILLISECONDS.toNanos(25);
+
     private static final int BATCH_BYTES = 8 << 20;
     private static final long MAX_BACKLOG_BYTES = 512 << 20;
 
@@ -177,6 +184,14 @@ public final class AppendLog {
     private synchronized void onDurable(long position) {
         durable = position;
         release(durable);
+        if (syncNanos < SLOW_SYNC_NANOS) {
+            writeIfDue();
+        } else {
+            writer.schedule(Math.min(LONGEST_LINGER_NANOS, syncNanos / 16), NANOSECONDS, this::writeIfDue);
+        }
+    }
+
+    private synchronized void writeIfDue() {
         writing = !unwritten.isEmpty();
         if (writing) {
             writer.execute(this::write);
