@@ -28,9 +28,10 @@ export function controllersPage() {
 }
 
 function controllerTable(status) {
-  return table(['Controller', 'State', '>Shards led', '>Shards held', 'Peers', 'Agents', 'API'], status.controllers, each => [
+  return table(['Controller', 'State', 'Version', '>Shards led', '>Shards held', 'Peers', 'Agents', 'API'], status.controllers, each => [
     each.id === status.controller ? `${each.id} (this one)` : each.id,
     !each.reachable ? badge('critical', each.gone ? 'Gone' : 'Unreachable') : each.draining ? badge('warning', 'Draining') : badge('ok', 'Up'),
+    each.version,
     each.shards_led,
     each.shards_held,
     each.addresses.peers,
@@ -40,11 +41,12 @@ function controllerTable(status) {
 }
 
 function shardTable(status) {
-  return table(['>Shard', 'State', '>Leader', 'Replicas'], status.shards, shard => [
+  return table(['>Shard', 'State', '>Leader', 'Replicas', ''], status.shards, shard => [
     shard.shard,
     !shard.served ? badge('critical', 'No quorum') : shard.moving ? badge('warning', 'Moving') : badge('ok', 'Served'),
     shard.leader ?? '',
     shard.replicas.join(', '),
+    shard.waiting_for,
   ]);
 }
 
@@ -60,10 +62,12 @@ export function auditPage() {
   const trail = el('div');
 
   async function refresh() {
-    const {entries} = await call('/v1/audit');
-    show(trail, entries.length === 0
-      ? muted('Nothing has been changed yet.')
-      : table(['When', 'Who', 'Action', 'Detail'], entries.reverse(), entry => [dateTime(entry.wall_ms), entry.who, entry.action, entry.detail]));
+    const {entries, incomplete} = await call('/v1/audit');
+    show(trail,
+      incomplete && el('p', {}, badge('warning', 'Part of the cluster has no quorum, so the newest entries may be missing.')),
+      entries.length === 0
+        ? muted('Nothing has been changed yet.')
+        : table(['When', 'Who', 'Action', 'Detail'], entries.reverse(), entry => [dateTime(entry.wall_ms), entry.who, entry.action, entry.detail]));
   }
 
   return {nodes: [card('Audit trail, newest first', trail)], refresh, everyMs: 3000};

@@ -50,8 +50,12 @@ export function fleetPage() {
 
 function totals(all) {
   const apart = all.sites - all.sites_connected;
+  if (all.sites_unknown > 0 && all.sites_unknown === all.sites) {
+    return ['Sites connected', 'Viewers', 'Lowered', 'Parked', 'Uplink'].map(title => tile(title, 'Unknown', 'no site can be read', 'unknown'));
+  }
+  const unknown = all.sites_unknown ? `; these totals leave out ${count(all.sites_unknown)} unknown` : '';
   return [
-    tile('Sites connected', count(all.sites_connected), `of ${count(all.sites)}`, apart ? 'critical' : ''),
+    tile('Sites connected', count(all.sites_connected), `of ${count(all.sites)}${unknown}`, apart ? 'critical' : ''),
     tile('Viewers', count(all.viewers), 'admitted'),
     tile('Lowered', count(all.lowered), 'for lack of budget', all.lowered ? 'short' : ''),
     tile('Parked', count(all.parked), 'on the slate', all.parked ? 'parking' : ''),

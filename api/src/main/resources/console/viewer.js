@@ -44,7 +44,7 @@ function ladder(place) {
     place.tiers.reverse(),
     tier => [
       rate(tier.kbps),
-      `${tier.height}p${Math.round(tier.fps)}`,
+      tier.picture,
       tier.score?.toFixed(2) ?? '',
       tier.option ? meter(tier.score - 1, 4) : muted('score' in tier ? 'beyond its link' : 'cannot play'),
     ],

@@ -27,6 +27,7 @@ class ConsoleIT {
             try (Crowd crowd = new Crowd(cluster)) {
                 crowd.gather();
                 signIn(browser, cluster);
+                previewsComeFirst(browser, cluster);
                 cutAndWithdraw(browser);
                 crowd.assertPromisesKept();
                 loseControllers(browser, cluster);
@@ -52,6 +53,26 @@ class ConsoleIT {
                 .isEqualTo(true);
     }
 
+    private static void previewsComeFirst(Browser browser, LocalCluster cluster) throws Exception {
+        browser.click("a[href='#/site/2']");
+        browser.shows("h1", "airport");
+        browser.find("#mbps").sendKeys("0\n\n");
+        browser.shows("#outcome", "Nothing has changed yet. It would lower 0 and park 12 of 12");
+        browser.shows("#declare", "Declare 0 Mbit/s, and park 12 viewers");
+
+        browser.find("#mbps").sendKeys("4000");
+        assertThat(browser.script("return document.querySelectorAll('#declare, #outcome:not(:empty)').length"))
+                .isEqualTo(0L);
+        browser.click("#preview");
+        browser.shows("#declare", "^Declare 4000 Mbit/s$");
+        cluster.tiercast.run("budget", 2, 500, "--source", "noc");
+        browser.shows("#outcome", "out of date");
+        browser.click("#preview");
+        browser.shows("#outcome", "The budget would be 500 Mbit/s, because a lower limit also holds");
+        browser.shows("#declarations", "^500 Mbit/s from noc\\s+Withdraw$");
+        browser.click("nav a");
+    }
+
     private static void cutAndWithdraw(Browser browser) throws Exception {
         browser.click("a[href='#/site/1']");
         browser.shows("h1", "old-town");
@@ -65,12 +86,12 @@ class ConsoleIT {
         browser.click("nav a");
         browser.shows("#sites tbody tr", "old-town.*Short of budget");
         browser.find("#find-viewer input").sendKeys("13\n");
-        browser.shows("#why", "below its goal, for lack of budget");
+        browser.shows("#why", "below its goal, .*for lack of budget");
         browser.shows("main", "down to \\d+ kbit/s");
 
         browser.click("a[href='#/site/1']");
         browser.click("#declarations button");
-        browser.shows("#outcome", "In force: .* of 800 Mbit/s");
+        browser.shows("#outcome", "Withdrawn: .* of 800 Mbit/s");
         browser.click("a[href='#/audit']");
         browser.shows("main", "3.5 Mbit/s at sites 1");
     }
@@ -80,6 +101,7 @@ class ConsoleIT {
         cluster.kill(1, 2);
         browser.shows("#cluster-state", "No quorum: 1 of 3");
         browser.shows(".alarms", "no quorum");
+        browser.shows(".tiles", "(?i)Viewers\\s+Unknown");
         browser.shows("#sites", "harbour.*\\(stale\\)\\s+12");
         cluster.kill(0);
         browser.shows("#trouble", "Controller 0 does not answer.*Use controller 1");
