@@ -5,11 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.api.client.ClientProfile;
+import tv.tiercast.lab.fleet.Child;
 import tv.tiercast.lab.fleet.Sizing;
 import tv.tiercast.lab.run.Narrator;
 import tv.tiercast.lab.run.Run;
@@ -29,6 +31,8 @@ public final class DemoCommand implements Callable<Integer> {
               %1$s watch          one real viewer, at site 0; leave it running
               %1$s budget 0 100   cut site 0 to 100 Mbit/s, and see the viewer move
               %1$s site 0         its groups and counters
+            Then kill a controller, and try them again. Each node that you kill starts again by itself:
+            %3$s
             Console: %2$s
             """;
 
@@ -52,12 +56,19 @@ public final class DemoCommand implements Callable<Integer> {
             boolean passed = RunCommand.print(run.play(() -> introduce(run, narrator), keep), json, spec);
             if (keep) {
                 String command = System.getenv().getOrDefault("TIERCAST_COMMAND", "tiercast");
-                narrator.say(THINGS_TO_TRY, command, run.profile().consoleUrl());
+                narrator.say(THINGS_TO_TRY, command, run.profile().consoleUrl(), kills(run));
                 throw run.awaitDeath();
             }
             run.conclude(passed);
             return passed ? 0 : 1;
         }
+    }
+
+    private static String kills(Run run) {
+        return run.nodes().stream()
+                .filter(Child::isUp)
+                .map(node -> "  kill -9 " + node.pid() + "   # " + node.name())
+                .collect(Collectors.joining("\n"));
     }
 
     private void introduce(Run run, Narrator narrator) {

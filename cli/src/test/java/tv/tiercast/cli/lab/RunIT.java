@@ -68,12 +68,16 @@ class RunIT {
         demo.says("keeps running");
         Distribution.Command viewer = tiercast.start("watch");
         viewer.says("kbit/s");
+        String pid = demo.says("kill -9 (\\d+) +# controller-0").group(1);
+        ProcessHandle.of(Long.parseLong(pid)).orElseThrow().destroyForcibly();
+        demo.says("controller-0 is down");
 
         tiercast.run("budget", 0, 1);
 
         viewer.says("(?i)budget|priority");
         JsonNode site = tiercast.run("site", 0, "--json").json();
         assertThat(site.findValue("committed_kbps").asLong()).isBetween(1L, 1000L);
+        demo.says("controller-0 starts again");
         List<ProcessHandle> children = demo.process().descendants().toList();
         assertThat(children).hasSizeGreaterThanOrEqualTo(8);
         demo.process().destroy();

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,22 +19,27 @@ public final class Child {
     private static final Logger LOG = LoggerFactory.getLogger(Child.class);
     private static final int LOG_LINES_SHOWN = 12;
 
+    /** Hears of each end that the run did not bring about. */
+    interface Exits {
+        void unplanned(Child child, int status);
+    }
+
     private final String name;
     private final ProcessBuilder builder;
     private final Path log;
     private final Signals signals;
-    private final Consumer<String> onDeath;
+    private final Exits exits;
     private @Nullable Process process;
     private long earlierCpuNanos;
     private long cpuNanos;
     private long lifeStartsAtByte;
 
-    Child(String name, ProcessBuilder builder, Path log, Signals signals, Consumer<String> onDeath) {
+    Child(String name, ProcessBuilder builder, Path log, Signals signals, Exits exits) {
         this.name = name;
         this.builder = builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
         this.log = log;
         this.signals = signals;
-        this.onDeath = onDeath;
+        this.exits = exits;
     }
 
     public String name() {
@@ -62,11 +66,18 @@ public final class Child {
     private synchronized void exited(Process gone) {
         if (gone.equals(process)) {
             process = null;
-            if (gone.exitValue() != 0) {
-                onDeath.accept(
-                        name + " stopped with status " + gone.exitValue() + ". The end of " + log + ":\n" + tail());
-            }
+            exits.unplanned(this, gone.exitValue());
         }
+    }
+
+    /** Why it may have stopped. */
+    synchronized String obituary(int status) {
+        return name + " stopped with status " + status + ". The end of " + log + ":\n" + tail();
+    }
+
+    /** 0 while it is down. */
+    public synchronized long pid() {
+        return process == null ? 0 : process.pid();
     }
 
     private String tail() {

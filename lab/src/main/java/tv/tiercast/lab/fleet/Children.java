@@ -2,10 +2,13 @@ package tv.tiercast.lab.fleet;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** Starts a run's processes from the same distribution as this one, and leaves none behind. */
@@ -17,6 +20,7 @@ public final class Children implements AutoCloseable {
     private final List<Child> all = new CopyOnWriteArrayList<>();
     private final Signals signals = new Signals();
     private final CompletableFuture<String> death = new CompletableFuture<>();
+    private volatile @Nullable Reviver reviver;
     private boolean closed;
 
     public Children(Path logs) {
@@ -40,7 +44,7 @@ public final class Children implements AutoCloseable {
         builder.environment().put("TIERCAST_MAIN", CHILD_MAIN);
         builder.environment()
                 .merge("TIERCAST_JAVA_OPTS", String.join(" ", javaOptions), (own, ours) -> ours + " " + own);
-        Child child = new Child(name, builder, logs.resolve(name + ".log"), signals, death::complete);
+        Child child = new Child(name, builder, logs.resolve(name + ".log"), signals, this::exited);
         all.add(child);
         restart(child);
         return child;
@@ -49,6 +53,24 @@ public final class Children implements AutoCloseable {
     synchronized void restart(Child child) {
         if (!closed) {
             child.start();
+        }
+    }
+
+    /** From now on these are started again when they stop, and their deaths fail nothing. */
+    public void revive(Collection<Child> nodes, Consumer<String> news) {
+        reviver = new Reviver(this, List.copyOf(nodes), news);
+    }
+
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
+    private void exited(Child child, int status) {
+        Reviver present = reviver;
+        if (present != null && present.nodes().contains(child)) {
+            present.revive(child, status);
+        } else if (status != 0) {
+            death.complete(child.obituary(status));
         }
     }
 

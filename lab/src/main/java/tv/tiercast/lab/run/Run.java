@@ -71,6 +71,11 @@ public final class Run implements AutoCloseable {
         return bed.profileFile();
     }
 
+    /** The controllers, forwarders and agents on this machine. */
+    public List<Child> nodes() {
+        return List.copyOf(bed.nodes());
+    }
+
     /** On a machine that is not the runner: serves until its viewers have finished or, with none, until stopped. */
     public void serve() {
         bed.startNodes(network);
@@ -88,7 +93,8 @@ public final class Run implements AutoCloseable {
      * Plays the scenario, on the runner's machine.
      *
      * @param onServing called once the cluster answers
-     * @param keepPlaying leaves the cluster and its viewers running afterwards, until this is closed
+     * @param keepPlaying leaves the cluster and its viewers running afterwards, until this is closed. A node
+     *     that someone kills is then started again
      */
     public Outcome play(Runnable onServing, boolean keepPlaying) {
         narrator.say(
@@ -106,6 +112,9 @@ public final class Run implements AutoCloseable {
                 HistoryWriter<RunEvent> history = HistoryWriter.forRun(store)) {
             await("the controllers to be ready", START_LIMIT_S, observer::ready);
             operator.keepWarm();
+            if (keepPlaying) {
+                bed.children.revive(bed.nodes(), news -> narrator.say("%s", news));
+            }
             onServing.run();
             RunLog log = new RunLog(loop, event -> {
                 history.write(event);
@@ -165,7 +174,7 @@ public final class Run implements AutoCloseable {
         }
     }
 
-    /** After {@link #play} has kept things running: blocks until a process dies, and returns why. */
+    /** After {@link #play} has kept things running: blocks until the viewers' process dies, and returns why. */
     public OperationFailedException awaitDeath() {
         return new OperationFailedException(bed.children.death().join());
     }

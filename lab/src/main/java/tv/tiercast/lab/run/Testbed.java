@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -72,6 +73,10 @@ final class Testbed implements AutoCloseable {
 
     void startNodes(NetworkConfig network) {
         fleet.start(here, network);
+    }
+
+    Collection<Child> nodes() {
+        return fleet.nodes().values();
     }
 
     /** The hosts whose viewers each process plays. */
