@@ -13,7 +13,7 @@ function log(text) {
 
 function describe(assignment) {
   switch (assignment.state) {
-    case "watching": return `Channel ${assignment.channel} at ${assignment.kbps} kbit/s, from ${assignment.group}`;
+    case "watching": return `Channel ${assignment.channel} at ${assignment.kbps} kbit/s, from ${[assignment.source, assignment.group].filter(Boolean).join("@")}`;
     case "parked": return `Channel ${assignment.channel} is back shortly`;
     default: return "Not watching";
   }

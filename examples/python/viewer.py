@@ -113,7 +113,7 @@ class Viewer:
         assignment = message.get(ASSIGNMENT)
         if assignment and assignment.get(1, 0) > self.held_number:
             self.held_number = assignment[1]
-            self.on_assignment(*(assignment.get(field, 0) for field in (2, 3, 4, 5)))
+            self.on_assignment(*(assignment.get(field, 0) for field in (2, 3, 4, 5, 6)))
         if (welcomed or assignment) and self.clock_id is not None:
             self.send(CONFIRM, number(1, self.site_us() // 1000))
         if ANSWER in message:
@@ -148,13 +148,14 @@ def address(text):
     return socket.gethostbyname(host), int(port)
 
 
-def show(channel, kbps, group, reason):
+def show(channel, kbps, group, reason, source):
     if channel == 0:
         place = "session ended"
     elif kbps == 0:
         place = f"channel {channel} parked"
     else:
-        place = f"channel {channel} at {kbps} kbit/s in {ipaddress.IPv4Address(group >> 16)}:{group & 0xFFFF}"
+        sender = f"{ipaddress.IPv4Address(source)}@" if source else ""
+        place = f"channel {channel} at {kbps} kbit/s in {sender}{ipaddress.IPv4Address(group >> 16)}:{group & 0xFFFF}"
     print(f"{place} ({REASONS.get(reason, reason)})", flush=True)
 
 

@@ -10,6 +10,7 @@ import tv.tiercast.api.model.ConfigPreview;
 import tv.tiercast.api.model.ConfigRequest;
 import tv.tiercast.api.model.ConfigVersion;
 import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.config.network.AddressPlan;
 import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.config.network.NetworkDiff;
 import tv.tiercast.config.network.TierAddresses;
@@ -104,7 +105,10 @@ public final class ConfigCalls {
             requireVersion(change.getBaseVersion(), settings);
         }
         NetworkConfig next = switch (change.getToCase()) {
-            case CONFIG -> TierAddresses.fill(change.getConfig(), settings.getConfig());
+            case CONFIG -> {
+                AddressPlan.check(change.getConfig());
+                yield TierAddresses.fill(change.getConfig(), settings.getConfig());
+            }
             case ROLL_BACK_TO -> kept(settings, change.getRollBackTo());
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
         };

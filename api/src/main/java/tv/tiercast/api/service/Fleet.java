@@ -11,6 +11,7 @@ import tv.tiercast.api.model.SiteList;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.SiteSummary.Condition;
 import tv.tiercast.api.model.SitesRequest;
+import tv.tiercast.config.network.Regions;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
@@ -47,8 +48,8 @@ public final class Fleet {
         }
         SiteList.Builder list = SiteList.newBuilder();
         view().sites().stream()
-                .filter(site ->
-                        request.getRegion().isEmpty() || site.getRegion().equals(request.getRegion()))
+                .filter(site -> request.getRegion().isEmpty()
+                        || Regions.key(site.getRegion()).equals(Regions.key(request.getRegion())))
                 .limit(request.getLimit() <= 0 ? Long.MAX_VALUE : request.getLimit())
                 .forEach(list::addSites);
         return list.build();

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.config.network.Regions;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -22,6 +23,8 @@ final class SiteIndex {
     private final SortedMap<Integer, SiteConfig> byNumber = new TreeMap<>();
     private final Map<String, SiteConfig> byName = new HashMap<>();
     private final Supplier<Lineup> lineup;
+    private final Supplier<Map<String, List<SiteConfig>>> byRegion = Suppliers.memoize(
+            () -> all().stream().collect(Collectors.groupingBy(site -> Regions.key(site.getRegion()))));
 
     SiteIndex(NetworkConfig config) {
         this.config = config;
@@ -83,9 +86,8 @@ final class SiteIndex {
     }
 
     List<SiteConfig> region(String region) {
-        List<SiteConfig> sites =
-                all().stream().filter(site -> site.getRegion().equals(region)).toList();
-        if (sites.isEmpty() || region.isEmpty()) {
+        List<SiteConfig> sites = byRegion.get().getOrDefault(Regions.key(region), List.of());
+        if (sites.isEmpty() || Regions.key(region).isEmpty()) {
             String regions = all().stream()
                     .map(SiteConfig::getRegion)
                     .filter(name -> !name.isEmpty())

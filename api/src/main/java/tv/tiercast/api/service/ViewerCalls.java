@@ -19,6 +19,7 @@ import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.Pictures;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.TierConfig;
@@ -120,7 +121,8 @@ public final class ViewerCalls {
                 .setChannel(ledger.channel(slot))
                 .setChannelName(index.channelName(ledger.channel(slot)))
                 .setKbps(ledger.kbps(slot))
-                .setAddress(ledger.kbps(slot) == 0 ? "" : GroupAddress.format(ledger.address(slot)))
+                .setAddress(
+                        ledger.kbps(slot) == 0 ? "" : GroupAddress.format(ledger.address(slot), ledger.source(slot)))
                 .setNumber(ledger.number(slot))
                 .setPriority(ledger.priority(slot))
                 .setDevice(ledger.device(slot))
@@ -135,7 +137,8 @@ public final class ViewerCalls {
             Tier.Builder row = place.addTiersBuilder()
                     .setKbps(config.getKbps())
                     .setHeight(config.getHeight())
-                    .setFps(config.getFps());
+                    .setFps(config.getFps())
+                    .setPicture(Pictures.label(config));
             if ((ladder.playable(device) & (1 << tier)) != 0) {
                 row.setScore(Units.roundedScore(ladder.score(device, tier, ViewerFit.loss(link))))
                         .setOption((ladder.options(device, LinkState.ceilingKbps(link)) & (1 << tier)) != 0);

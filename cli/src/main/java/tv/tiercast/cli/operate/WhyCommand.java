@@ -54,7 +54,7 @@ public final class WhyCommand extends ClientCommand {
                             place.getTiersList(),
                             tier -> List.of(
                                     Screen.count(tier.getKbps()),
-                                    tier.getHeight() + "p" + Math.round(tier.getFps()),
+                                    tier.getPicture(),
                                     tier.hasScore() ? Screen.score(tier.getScore()) : "",
                                     note(tier, place)));
         }

@@ -15,6 +15,7 @@ import tv.tiercast.client.Measurement;
 import tv.tiercast.client.Viewer;
 import tv.tiercast.client.ViewerListener;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.forwarder.GroupCounter;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
@@ -79,6 +80,11 @@ final class Crowd implements AutoCloseable {
 
     Assignment heard(long viewer) {
         return heard.get(viewer);
+    }
+
+    /** What the forwarder last counted at a site. */
+    List<GroupCounter> groupsAt(int site) {
+        return watch.groups(site);
     }
 
     List<Integer> ratesOn(int channel) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.GroupCounter;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.forwarder.Watch;
@@ -21,13 +22,16 @@ import tv.tiercast.runtime.LinkHandler;
 /** Judges every state that the forwarder passes through, for tests in which nobody leaves and all lowest tiers fit. */
 final class DeliveryWatch implements LinkHandler {
     private final Map<Integer, Map<Long, Holding>> holdingsBySite = new HashMap<>();
+    private final Map<Integer, List<GroupCounter>> groupsBySite = new HashMap<>();
     private final List<String> violations = new ArrayList<>();
 
     @Override
     public void onOpen(Link link) {
         ToForwarder.Builder calls = ToForwarder.newBuilder();
         LocalCluster.SITES.stream()
-                .forEach(site -> calls.addCallsBuilder().setSite(site).setWatch(Watch.getDefaultInstance()));
+                .forEach(site -> calls.addCallsBuilder()
+                        .setSite(site)
+                        .setWatch(Watch.newBuilder().setGroupCounters(true)));
         link.send(calls.build().toByteArray());
         link.loop().every(200, TimeUnit.MILLISECONDS, () -> link.send(new byte[0]));
     }
@@ -35,9 +39,13 @@ final class DeliveryWatch implements LinkHandler {
     @Override
     public synchronized void onFrame(Link link, byte[] frame) {
         try {
-            FromForwarder.parseFrom(frame).getEventsList().stream()
-                    .filter(ForwarderEvent::hasDelivery)
-                    .forEach(event -> judge(event.getSite(), event.getDelivery()));
+            for (ForwarderEvent event : FromForwarder.parseFrom(frame).getEventsList()) {
+                if (event.hasDelivery()) {
+                    judge(event.getSite(), event.getDelivery());
+                } else if (event.hasCounters()) {
+                    groupsBySite.put(event.getSite(), event.getCounters().getGroupsList());
+                }
+            }
         } catch (InvalidProtocolBufferException e) {
             violations.add(e.toString());
         }
@@ -50,6 +58,10 @@ final class DeliveryWatch implements LinkHandler {
 
     synchronized List<String> violations() {
         return List.copyOf(violations);
+    }
+
+    synchronized List<GroupCounter> groups(int site) {
+        return groupsBySite.getOrDefault(site, List.of());
     }
 
     /** Each viewer's channel and rate. */

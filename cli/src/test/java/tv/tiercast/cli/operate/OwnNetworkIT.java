@@ -86,6 +86,38 @@ class OwnNetworkIT {
     }
 
     @Test
+    void radioIsCarriedAndChargedAndItsSourceReachesViewersAndTheForwarder() throws Exception {
+        String radio = tiercast.run("config", "export").all().replace("\nchannels:\n", """
+
+                channels:
+                  - {number: 9, name: radio, tiers: [{kbps: 192, codec: mp2, address: "rtp://192.0.2.1@232.1.1.1:5004"}]}
+                """);
+        long version = tiercast.run("config", "apply", Files.writeString(home.resolve("radio.yaml"), radio), "--json")
+                .json()
+                .get("version")
+                .asLong();
+
+        // Viewer 3's box lists only a video codec.
+        crowd.tune(3, 9);
+        assertThat(GroupAddress.formatSource(crowd.heard(3).getSource())).isEqualTo("192.0.2.1");
+        JsonNode site = tiercast.run("site", 0, "--json").json();
+        assertThat(site.get("groups").findValuesAsText("address")).contains("192.0.2.1@232.1.1.1:5004");
+        assertThat(site.at("/summary/committed_kbps").asInt() % 100).isEqualTo(92);
+        tiercast.run("why", 3).says("192 +sound");
+
+        tiercast.run("config", "apply", Files.writeString(home.resolve("radio.yaml"), radio.replace("2.1@", "2.2@")));
+        eventually(() -> {
+            assertThat(GroupAddress.formatSource(crowd.heard(3).getSource())).isEqualTo("192.0.2.2");
+            assertThat(crowd.groupsAt(0))
+                    .anyMatch(group -> group.getKbps() == 192
+                            && group.getSentBytes() > 0
+                            && group.getSource() == crowd.heard(3).getSource());
+        });
+        crowd.tune(3, 3);
+        tiercast.run("config", "rollback", version - 1);
+    }
+
+    @Test
     void changesThatWouldTakePicturesAwayAreRefused() throws Exception {
         String exported = tiercast.run("config", "export").all();
         Path tiny =
@@ -102,14 +134,14 @@ class OwnNetworkIT {
         assertThat(foreseen.at("/total/lowered").asInt()).isPositive();
 
         JsonNode declared =
-                tiercast.run("budget", "--region", "south", "4", "--json").json();
+                tiercast.run("budget", "--region", "South", "4", "--json").json();
         assertThat(declared.findValuesAsText("state")).containsExactly("in_force", "in_force");
         JsonNode site = tiercast.run("site", "airport", "--json").json();
         assertThat(site.at("/summary/condition").asText()).isEqualTo("short");
         assertThat(site.at("/summary/committed_kbps").asInt())
                 .isLessThanOrEqualTo(4000)
                 .isEqualTo(foreseen.at("/by_site/0/committed_kbps").asInt());
-        tiercast.run("why", 25).says("below its goal, for lack of budget");
+        tiercast.run("why", 25).says("below its goal, .*for lack of budget");
         tiercast.run("status").says("(?s)Version .*: the forwarder of sites 0-3.*site_short: 2 sites are short");
         tiercast.start("budget", "--region", "south", "--withdraw", "--source", "nobody")
                 .ends(1)

@@ -17,6 +17,9 @@ public interface Fields {
 
     double number(String name, double otherwise, double min, double max);
 
+    /** A number of which thousands are usual, so that {@code 2.500} is refused: it may have been meant as 2500. */
+    double quantity(String name, double min, double max);
+
     boolean bool(String name, boolean otherwise);
 
     /** Parses the text, adding file and line to the parser's {@link BadInputException}. */

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /** A cut must not miss a site because someone typed its region another way. */
 public final class Regions {
-    private static final Pattern GAPS = Pattern.compile("[\\s_\\p{Pd}]+");
+    private static final Pattern GAPS = Pattern.compile("[\\s_.,\\p{Pd}]+");
 
     private Regions() {}
 

@@ -1,5 +1,6 @@
 package tv.tiercast.config.network;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tv.tiercast.config.field.Fields;
 import tv.tiercast.config.table.Headings;
+import tv.tiercast.config.table.Row;
 import tv.tiercast.config.table.Table;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
@@ -30,27 +32,40 @@ final class SiteSection {
             for (YamlValue item : sites.list()) {
                 YamlMap entry = item.map().allow(FIELDS);
                 SiteSet numbers = entry.parse("site", SiteSet::parse);
-                SiteConfig.Builder site =
-                        section.site(entry, entry.require("uplink_mbps").quantity(LEAST, MAX_UPLINK_MBPS));
+                SiteConfig.Builder site = section.site(entry);
                 numbers.stream()
                         .forEach(number -> sink.accept(site.setId(number).build(), entry));
             }
-        } else {
-            Table.open(NetworkFile.existing(sites), new Headings(List.of("site", "uplink_mbps"), FIELDS), warnings)
-                    .forEach(row -> sink.accept(
-                            section.site(row, row.number("uplink_mbps", LEAST, MAX_UPLINK_MBPS))
-                                    .setId(row.integer("site", 0, SiteSet.MAX_SITE))
-                                    .build(),
-                            row));
+            return;
+        }
+        Table table =
+                Table.open(NetworkFile.existing(sites), new Headings(List.of("site", "uplink_mbps"), FIELDS), warnings);
+        List<Row> withoutShare = new ArrayList<>();
+        table.forEach(row -> {
+            sink.accept(
+                    section.site(row)
+                            .setId(row.integer("site", 0, SiteSet.MAX_SITE))
+                            .build(),
+                    row);
+            if (!row.has("tv_share") && table.columns().contains("tv_share")) {
+                withoutShare.add(row);
+            }
+        });
+        if (!withoutShare.isEmpty()) {
+            warnings.accept(String.valueOf(withoutShare
+                    .get(0)
+                    .error("TV may use the whole uplink where tv_share is empty: here, and in "
+                            + (withoutShare.size() - 1) + " more rows")
+                    .getMessage()));
         }
     }
 
-    private SiteConfig.Builder site(Fields fields, double uplinkMbps) {
+    private SiteConfig.Builder site(Fields fields) {
         String region = fields.text("region", "");
         return SiteConfig.newBuilder()
                 .setName(fields.text("name", ""))
                 .setRegion(firstSpellings.computeIfAbsent(Regions.key(region), key -> region))
-                .setUplinkKbps(Math.round(uplinkMbps * 1000))
+                .setUplinkKbps(Math.round(fields.quantity("uplink_mbps", LEAST, MAX_UPLINK_MBPS) * 1000))
                 .setTvShare(fields.number("tv_share", 1, LEAST, 1));
     }
 }

@@ -76,11 +76,16 @@ public final class Row implements Fields {
 
     @Override
     public int integer(String column, int min, int max) {
-        double value = number(column, min, max, "");
+        double value = quantity(column, min, max);
         if (value != Math.rint(value)) {
             throw mustBe(column, "a whole number");
         }
         return (int) value;
+    }
+
+    @Override
+    public double quantity(String column, double min, double max) {
+        return number(column, min, max, "");
     }
 
     /** With a decimal point or comma, and with a percent sign if the column is in percent. */

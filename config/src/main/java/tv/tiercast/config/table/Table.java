@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,15 +30,26 @@ public final class Table {
     private final String text;
     private final Header header;
 
-    private Table(Path file, Headings headings) {
+    private Table(Path file, String text, Headings headings) {
         this.file = file;
-        this.text = TextFile.read(file, MAX_MIB);
+        this.text = text;
         this.header = findHeader(headings);
     }
 
     /** Finds the header, and warns of the columns that will be ignored. */
     public static Table open(Path file, Headings headings, Consumer<String> warnings) {
-        Table table = new Table(file, headings);
+        try {
+            return parse(file, TextFile.read(file, MAX_MIB), headings, warnings);
+        } catch (BadInputException e) {
+            throw e.getCause() instanceof CharacterCodingException
+                    ? new BadInputException(e.getMessage() + "; save it as \"CSV UTF-8\"", e)
+                    : e;
+        }
+    }
+
+    /** As {@link #open}, for the file's text. */
+    public static Table parse(Path file, String text, Headings headings, Consumer<String> warnings) {
+        Table table = new Table(file, text, headings);
         table.checkColumns(headings, warnings);
         return table;
     }

@@ -116,6 +116,11 @@ public final class YamlMap implements Fields {
     }
 
     @Override
+    public double quantity(String key, double min, double max) {
+        return require(key).quantity(min, max);
+    }
+
+    @Override
     public <T> T parse(String key, Function<String, T> parser) {
         return require(key).parse(parser);
     }

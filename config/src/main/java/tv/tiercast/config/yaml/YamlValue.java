@@ -105,8 +105,7 @@ public final class YamlValue {
                 .doubleValue();
     }
 
-    /** A number of which thousands are usual, so that {@code 2.500} is refused: it may have been meant as 2500. */
-    public double quantity(double min, double max) {
+    double quantity(double min, double max) {
         requireUnambiguous("a number", (long) max);
         return number(min, max);
     }

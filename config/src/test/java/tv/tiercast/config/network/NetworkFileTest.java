@@ -156,9 +156,18 @@ class NetworkFileTest extends NetworkFolder {
     }
 
     @Test
+    void aGapInTheSharesGetsAWarning() {
+        write("s.csv", "site,uplink_mbps,tv_share\n0,1000,0.4\n1,1000,\n");
+        read("sites: s.csv\ncatalog: built-in");
+        assertThat(warnings).singleElement().asString().contains("s.csv:3: TV may use the whole uplink");
+    }
+
+    @Test
     void anAmbiguousNumberIsRefused() {
         refused("sites: [{site: 0, uplink_mbps: 2.500}]", "'uplink_mbps' '2.500' is ambiguous");
         refused("sites:\n- site: 0\n  uplink_mbps: 2,500", "'uplink_mbps' '2,500' is ambiguous");
+        write("s.csv", "site,uplink_mbps\n0,2.500");
+        refused("sites: s.csv", "uplink_mbps '2.500' is ambiguous");
         refused("sites: [{site: 0, uplink_mbps: 2,500}]", "write a number with no comma");
         refused(channels(TIER.replace("500", "3.000") + "}"), "'kbps' '3.000' is ambiguous");
         assertThat(read(channels(TIER.replace("25", "23.976") + "}"))

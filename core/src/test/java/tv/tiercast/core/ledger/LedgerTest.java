@@ -32,6 +32,23 @@ class LedgerTest {
         return LongStream.range(0, 30);
     }
 
+    @Test
+    void aSnapshotKeepsSourcesAndHasNoColumnForThemUnlessThereAreSome() {
+        Change.Builder join =
+                Change.newBuilder().setChannel(1).setPriority(Priority.BASIC).setDevice("tv");
+        ledger.apply(next().setBudget(Budgets.of(9000))
+                .addChanges(join.setViewer(1).setKbps(400))
+                .build());
+        assertThat(ledger.snapshot().getSourceList()).isEmpty();
+
+        ledger.apply(next().addChanges(join.setViewer(2).setKbps(800).setSource(0xC0000201))
+                .build());
+        Ledger copy = Ledger.fromSnapshot(ledger.snapshot());
+
+        assertThat(copy.source(copy.slotOf(1))).isZero();
+        assertThat(copy.source(copy.slotOf(2))).isEqualTo(0xC0000201);
+    }
+
     /** Against a map that holds the same, through records that fit, records that do not, and snapshots. */
     @ParameterizedTest
     @MethodSource("seeds")

@@ -11,17 +11,21 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import tv.tiercast.config.field.Written;
+import tv.tiercast.config.table.Headings;
+import tv.tiercast.config.table.Table;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.TextFile;
 
 /** Reads a trace in any of the three formats, and averages it over whole seconds. */
 final class TraceFile {
     private static final int MAX_MIB = 64;
-    private static final int MAX_LINE_CHARS = 1000;
     private static final int MAX_S = 7 * 86_400;
     private static final double MAX_KBPS = 1e9;
-    private static final String CSV_HEADER = "time_s,bandwidth_kbps,loss_percent";
+    private static final double MAX_TIME_S = 1e10;
+    private static final Headings HEADINGS = new Headings(List.of("time_s", "bandwidth_kbps"), List.of("loss_percent"));
+    private static final Pattern HEADING = Pattern.compile("(?i)time|bandwidth");
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Lasts until the next one starts. */
@@ -29,7 +33,7 @@ final class TraceFile {
 
     private final Path file;
     private final List<Step> steps = new ArrayList<>();
-    private int line = 1;
+    private long line = 1;
 
     private TraceFile(Path file) {
         this.file = file;
@@ -39,7 +43,10 @@ final class TraceFile {
         try {
             String text = TextFile.read(file, MAX_MIB);
             TraceFile trace = new TraceFile(file);
-            return trace.tape(text.stripLeading().startsWith("[") ? trace.readJson(text) : trace.readLines(text));
+            if (text.stripLeading().startsWith("[")) {
+                return trace.tape(trace.readJson(text));
+            }
+            return trace.tape(HEADING.matcher(text).find() ? trace.readTable(text) : trace.readLines(text));
         } catch (JsonProcessingException e) {
             JsonLocation at = e.getLocation();
             throw BadInputException.at(file, at == null ? 1 : at.getLineNr(), e.getOriginalMessage());
@@ -63,37 +70,33 @@ final class TraceFile {
         return nowS;
     }
 
-    /** Returns when the last step ends: it is taken to last the mean of the others. */
+    private double readTable(String text) {
+        Table.parse(file, text, HEADINGS, ignoredColumns -> {}).forEach(row -> {
+            line = row.line();
+            add(
+                    row.number("time_s", 0, MAX_TIME_S),
+                    row.number("bandwidth_kbps", 0, MAX_KBPS),
+                    row.number("loss_percent", 0, 0, 100));
+        });
+        return usualEndS();
+    }
+
     private double readLines(String text) {
-        boolean csv = text.stripLeading().startsWith("time_s");
-        int columns = csv ? 0 : 2;
         line = 0;
         for (String row : text.lines().map(String::strip).toList()) {
             line++;
-            if (row.isEmpty()) {
-                continue;
-            }
-            if (row.length() > MAX_LINE_CHARS) {
-                throw error("a line may have at most " + MAX_LINE_CHARS + " characters");
-            }
-            String[] cells = row.split(csv ? "\\s*,\\s*" : "\\s+", -1);
-            if (columns == 0) {
-                columns = cells.length;
-                if (columns < 2 || !(CSV_HEADER + ",").startsWith(String.join(",", cells) + ",")) {
-                    throw error("the header must be " + CSV_HEADER);
-                }
-            } else if (cells.length != columns) {
-                throw error(
-                        csv
-                                ? "expected " + columns + " values"
-                                : "expected seconds<TAB>Mbit/s, or the header " + CSV_HEADER);
-            } else {
-                double kbps = csv
-                        ? number("bandwidth_kbps", cells[1], MAX_KBPS)
-                        : number("Mbit/s", cells[1], MAX_KBPS / 1000) * 1000;
-                add(number("the time", cells[0], 1e10), kbps, columns > 2 ? number("loss_percent", cells[2], 100) : 0);
+            String[] cells = row.split("\\s+", 3);
+            if (cells.length == 2) {
+                add(number("the time", cells[0], MAX_TIME_S), number("Mbit/s", cells[1], MAX_KBPS / 1000) * 1000, 0);
+            } else if (!row.isEmpty()) {
+                throw error("expected seconds<TAB>Mbit/s, or the header time_s,bandwidth_kbps,loss_percent");
             }
         }
+        return usualEndS();
+    }
+
+    /** When the last step ends: it is taken to last the mean of the others. */
+    private double usualEndS() {
         if (steps.size() < 2) {
             return steps.isEmpty() ? 0 : steps.get(0).startS + 1;
         }

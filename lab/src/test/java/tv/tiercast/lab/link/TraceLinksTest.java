@@ -27,7 +27,8 @@ class TraceLinksTest {
                 """
         [{"duration_ms": 500, "bandwidth_kbps": 1000, "latency_ms": 20}, {"duration_ms": 500, "bandwidth_kbps": 3000},
          {"duration_ms": 1000, "bandwidth_kbps": 4000}]""",
-                "\uFEFFtime_s,bandwidth_kbps,loss_percent\r\n100,2000,0\r\n101,4000,0\r\n\r\n"
+                "\uFEFFtime_s,bandwidth_kbps,loss_percent\r\n100,2000,0\r\n101,4000,0\r\n\r\n",
+                "Office line;;\nBandwidth (kbps);Time (s);Note\n2 000;100,5;\n;;\n4000;101,5;busy\n"
             })
     void everyFormatIsAveragedOverSecondsAndLoops(String text) throws IOException {
         Tape tape = TraceFile.read(Files.writeString(folder.resolve("trace"), text));
@@ -58,7 +59,7 @@ class TraceLinksTest {
             0 1;1 -2                                        | bad:2: Mbit/s must be a number
             5 1;4 1                                         | bad:2: the time goes backwards
             0 1;;2                                          | bad:3: expected seconds<TAB>Mbit/s
-            time_s,rate;0,1                                 | bad:1: the header must be
+            time_s,rate;0,1                                 | bad:1: the header has no column bandwidth_kbps
             time_s,bandwidth_kbps,loss_percent;0,1,101      | bad:2: loss_percent must be a number from 0 to 100
             [;{"duration_ms": 5}]                           | bad:2: bandwidth_kbps must be a number
             [;{"duration_ms": 5, "bandwidth_kbps": 1}       | bad:2: Unexpected end-of-input
