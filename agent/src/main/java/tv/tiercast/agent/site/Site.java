@@ -87,7 +87,7 @@ public final class Site implements Standing {
             LOG.error("Site {}: {}", id, lastError);
         }
         if (message.hasKeys()) {
-            keyring.onKeys(message.getKeys());
+            keyring.onKeys(message.getKeys(), shard().isLedThrough(from));
         }
         if (message.hasSnapshot()) {
             gate.receive(message.getSnapshot());
@@ -171,6 +171,9 @@ public final class Site implements Standing {
             }
         }
 
+        if (caughtUp && !forwarderDown && flowing()) {
+            audience.keepPriorities(backlog.installed(), nowMs);
+        }
         audience.advance(nowMs);
         takeover.advance(shard, nowMs);
         briefings.advance(takeover.listeners(), claim.clockId(), nowMs);

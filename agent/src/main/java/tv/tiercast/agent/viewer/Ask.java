@@ -1,11 +1,12 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Request;
 
-/** A request that has no final answer yet: a viewer's own, or the agent's that a silent viewer be expired. */
+/** A request that has no final answer yet: a viewer's own, or the agent's for its expiry or a new priority. */
 final class Ask {
     final Session session;
     final long madeUnder;
@@ -34,6 +35,17 @@ final class Ask {
         return new Ask(session, Request.getDefaultInstance(), Priority.PRIORITY_UNSPECIFIED, nowMs);
     }
 
+    /** It bears the key of the viewer's last request, by which a later agent can tell that that one was admitted. */
+    static Ask newPriority(Session member, Ledger ledger, Priority priority, long nowMs) {
+        int slot = ledger.slotOf(member.viewer);
+        Request request = Request.newBuilder()
+                .setMadeUnder(ledger.requestKey(slot))
+                .setChannel(ledger.channel(slot))
+                .setDevice(ledger.device(slot))
+                .build();
+        return new Ask(member, request, priority, nowMs);
+    }
+
     long key() {
         return madeUnder ^ id;
     }
@@ -42,8 +54,13 @@ final class Ask {
         return channel == 0;
     }
 
-    boolean isExpiry() {
+    /** Whether the agent made it, so that no viewer waits for its answer. */
+    boolean isOurs() {
         return id == 0;
+    }
+
+    boolean isExpiry() {
+        return isOurs() && isLeave();
     }
 
     Answer.Builder admitted() {

@@ -14,6 +14,7 @@ public final class Audience {
     private final RequestQueue queue;
     private final Reception reception;
     private final Surveyor surveyor;
+    private final PriorityKeeper priorities;
     private final Herald herald;
     private final ViewerBriefs briefs;
     private final SilenceWatch silence;
@@ -28,6 +29,7 @@ public final class Audience {
         sessions.onExpiry(silence::onExpiry);
         reception = new Reception(
                 sessions, new RequestDesk(queue, announcer, keyring, site), announcer, herald, keyring, site);
+        priorities = new PriorityKeeper(sessions, queue, keyring);
         surveyor = new Surveyor(lane.ladders());
     }
 
@@ -53,6 +55,7 @@ public final class Audience {
 
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
     public void onCaughtUp(Ledger ledger) {
+        priorities.onCaughtUp();
         for (Session session : sessions.all()) {
             int slot = ledger.slotOf(session.viewer);
             session.requests.inheritedMember = slot != Ledger.NONE;
@@ -79,6 +82,11 @@ public final class Audience {
 
     public LocalRefusals localRefusals() {
         return queue.localRefusals;
+    }
+
+    /** Asks for a new priority for the members that are due one. Call it only while requests can go out. */
+    public void keepPriorities(Ledger ledger, long nowMs) {
+        priorities.advance(ledger, nowMs);
     }
 
     /** Moves requests along. */

@@ -7,13 +7,16 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.datagram.DatagramKey;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.TicketClaims;
 
-/** One site's ticket keys. They come from the controllers, or from the note that an earlier agent left. */
+/** One site's ticket keys, and the overrides of its tickets. They come from the controllers, or from the note that an earlier agent left. */
 public final class Keyring {
     private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
 
@@ -21,6 +24,8 @@ public final class Keyring {
     private final LongSupplier wallMs;
     private List<SiteKey> keys = List.of();
     private ByteString note = ByteString.EMPTY;
+    private long version;
+    private PriorityOverrides overrides = PriorityOverrides.NONE;
     private boolean doubted = true;
 
     public Keyring(int site, LongSupplier wallMs) {
@@ -42,8 +47,14 @@ public final class Keyring {
         return note;
     }
 
-    public void onKeys(SiteKeys fromControllers) {
-        set(fromControllers);
+    /** Only the leader can take them back to an earlier version, as after a restore; another replica may just be late. */
+    public void onKeys(SiteKeys sent, boolean fromLeader) {
+        if (fromLeader || sent.getVersion() >= version) {
+            set(
+                    sent.hasOverrides() || overrides.viewers().isEmpty()
+                            ? sent
+                            : sent.toBuilder().setOverrides(overrides.columns()).build());
+        }
         doubted = false;
     }
 
@@ -78,9 +89,24 @@ public final class Keyring {
                 DatagramKey.of(key.secretFor(claimBytes)), claims.getPriority(), key.id(), claims.getExpiresS());
     }
 
-    /** Whether the ticket has expired or its key is retired. Its holder may watch on, but ask for nothing new. */
-    boolean lapsed(Credential credential) {
+    PriorityOverrides overrides() {
+        return overrides;
+    }
+
+    /** The priority that a viewer has a right to; null if neither an override nor a live ticket says. */
+    @Nullable
+    Priority priorityOf(long viewer, @Nullable Credential ticket) {
+        Priority override = overrides.get(viewer);
+        if (override != null) {
+            return Priorities.isValid(override) ? override : Priority.BASIC;
+        }
+        return ticket == null || lapsed(viewer, ticket) ? null : ticket.priority();
+    }
+
+    /** Whether the ticket has expired, is revoked or its key is retired. Its holder may watch on, but ask for nothing. */
+    boolean lapsed(long viewer, Credential credential) {
         return find(credential.keyId()) == null
+                || overrides.get(viewer) == PriorityOverrides.REVOKED
                 || (credential.expiresS() > 0 && wallMs.getAsLong() / 1_000 >= credential.expiresS());
     }
 
@@ -88,6 +114,10 @@ public final class Keyring {
         ByteString bytes = next.toByteString();
         if (!bytes.equals(note)) {
             note = bytes;
+            version = next.getVersion();
+            if (!next.getOverrides().equals(overrides.columns())) {
+                overrides = new PriorityOverrides(next.getOverrides());
+            }
             keys = next.getKeysList().stream()
                     .filter(key -> !key.getSecret().isEmpty())
                     .map(key -> new SiteKey(site, key))

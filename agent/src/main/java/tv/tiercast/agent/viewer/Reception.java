@@ -54,7 +54,7 @@ public final class Reception {
     /** Whether a ticket may open a session. A lapsed one may only go on watching. */
     public boolean honours(long viewer, Credential ticket) {
         Session session = sessions.find(viewer);
-        return !keyring.lapsed(ticket) || (session != null && (session.isMember() || !session.requests.idle()));
+        return !keyring.lapsed(viewer, ticket) || (session != null && (session.isMember() || !session.requests.idle()));
     }
 
     /** Opens or resumes a session, and answers with the clock. */

@@ -1,6 +1,9 @@
 package tv.tiercast.agent.viewer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Request;
@@ -44,7 +47,8 @@ final class RequestDesk {
     }
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
-        Ask ask = new Ask(session, request, ticket.priority(), nowMs);
+        Priority priority = keyring.priorityOf(session.viewer, ticket);
+        Ask ask = new Ask(session, request, requireNonNullElse(priority, ticket.priority()), nowMs);
         session.requests.newestId = ask.id;
         if (ask.isLeave()) {
             queue.add(ask);
@@ -52,7 +56,7 @@ final class RequestDesk {
             queue.settle(ask, ask.refused(Reason.UNKNOWN_CHANNEL), nowMs);
         } else if (ask.device.length() > MAX_DEVICE_CHARS) {
             queue.settle(ask, ask.refused(Reason.UNPLAYABLE), nowMs);
-        } else if (keyring.lapsed(ticket)) {
+        } else if (keyring.lapsed(session.viewer, ticket)) {
             queue.settle(ask, ask.refused(Reason.TICKET_EXPIRED), nowMs);
         } else if (queue.isFull()) {
             queue.settle(ask, ask.refused(Reason.OVERLOAD), nowMs);

@@ -114,7 +114,7 @@ final class RequestQueue {
         if (ask.equals(history.waiting)) {
             history.waiting = null;
         }
-        if (!ask.isExpiry()) {
+        if (!ask.isOurs()) {
             Answer answer = outcome.build();
             history.remember(answer);
             if (ask.seq == 0 && answer.getOutcome() == Answer.Outcome.REFUSED) {
@@ -145,8 +145,8 @@ final class RequestQueue {
             ask.seq = ++lastSeq;
             ask.sentMs = nowMs;
             underWay.add(ask);
-        } else if (ask.isExpiry()) {
-            settle(ask, ask.pending(), nowMs); // the viewer may speak up; if not, the next sweep asks again
+        } else if (ask.isOurs()) {
+            settle(ask, ask.pending(), nowMs); // it is made again later, if it is still called for
         } else if (!ask.isLeave() && (obstacle != null || nowMs - ask.arrivedMs > MAX_WAIT_MS)) {
             settle(ask, ask.refused(obstacle != null ? obstacle : Reason.OVERLOAD), nowMs);
         } else {
@@ -198,7 +198,7 @@ final class RequestQueue {
     }
 
     private void tellPending(Ask ask, long nowMs) {
-        if (!ask.toldPending && !ask.settled && !ask.isExpiry() && nowMs - ask.arrivedMs >= PENDING_AFTER_MS) {
+        if (!ask.toldPending && !ask.settled && !ask.isOurs() && nowMs - ask.arrivedMs >= PENDING_AFTER_MS) {
             ask.toldPending = true;
             reply(ask.session, ask.pending().build(), nowMs);
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.datagram.DatagramKey;
@@ -22,6 +23,8 @@ public final class Session {
     private long k1;
     private @Nullable Credential credential;
     private @Nullable Credential offered;
+    private boolean proven;
+    private final Consumer<Session> onNewTicket;
 
     // Where it is, and when it was last heard.
     private @Nullable Endpoint endpoint;
@@ -58,7 +61,8 @@ public final class Session {
     boolean requestUnderWay;
     int digestedLink;
 
-    Session(long viewer, long runningMs) {
+    Session(long viewer, long runningMs, Consumer<Session> onNewTicket) {
+        this.onNewTicket = onNewTicket;
         this.viewer = viewer;
         this.heardAtRunningMs = runningMs;
     }
@@ -91,6 +95,12 @@ public final class Session {
         return credential;
     }
 
+    /** The ticket in use, once more than a Hello has shown it. */
+    @Nullable
+    Credential provenTicket() {
+        return proven ? credential : null;
+    }
+
     boolean isMember() {
         return channel != 0;
     }
@@ -104,6 +114,7 @@ public final class Session {
     void offer(Credential ticket, Endpoint from) {
         if (credential == null) {
             settleAt(ticket, from);
+            proven = false;
         } else if (!credential.equals(ticket)) {
             offered = ticket;
         }
@@ -113,6 +124,10 @@ public final class Session {
     @SuppressWarnings("ReferenceEquality")
     void settleAt(Credential ticket, Endpoint from) {
         boolean newTicket = ticket != credential;
+        if (newTicket || !proven) {
+            proven = true;
+            onNewTicket.accept(this);
+        }
         if (newTicket) {
             offered = credential;
             credential = ticket;

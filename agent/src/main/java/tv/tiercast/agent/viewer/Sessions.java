@@ -2,7 +2,9 @@ package tv.tiercast.agent.viewer;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -21,6 +23,11 @@ final class Sessions {
     private final Long2ObjectOpenHashMap<Session> byViewer = new Long2ObjectOpenHashMap<>();
     private final List<Session> all = new ArrayList<>();
     private final Announcer announcer;
+    private final Consumer<Session> onNewTicket = this::doubtPriority;
+
+    /** Those whose priority may be out of date, each with when {@link PriorityKeeper} should next look. */
+    final Map<Session, Long> doubted = new LinkedHashMap<>();
+
     private Consumer<Session> onContactChange = session -> {};
     private Runnable onExpiry = () -> {};
 
@@ -64,11 +71,15 @@ final class Sessions {
     Session findOrAdd(long viewer) {
         Session session = byViewer.get(viewer);
         if (session == null) {
-            session = new Session(viewer, runningMs);
+            session = new Session(viewer, runningMs, onNewTicket);
             byViewer.put(viewer, session);
             all.add(session);
         }
         return session;
+    }
+
+    void doubtPriority(Session session) {
+        doubted.put(session, Long.MIN_VALUE);
     }
 
     void heard(Session session) {
@@ -102,6 +113,7 @@ final class Sessions {
             boolean silent = runningMs - session.heardAtRunningMs >= SILENCE_MS && session.requests.idle();
             if (silent && !session.isMember()) {
                 byViewer.remove(session.viewer);
+                doubted.remove(session);
                 continue;
             }
             if (silent) {

@@ -1,0 +1,55 @@
+package tv.tiercast.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.cli.operate.LocalCluster.eventually;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.model.ViewerRequest;
+import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.cli.Distribution;
+import tv.tiercast.protocol.ledger.Priority;
+
+class AccessIT {
+    @TempDir
+    Path home;
+
+    @Test
+    void aPriorityChangesAndAnAgentIsRevokedAndReturnsWhileEveryoneWatchesOn() throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+            Distribution tiercast = cluster.tiercast;
+            try (Crowd crowd = new Crowd(cluster)) {
+                crowd.gather();
+                tiercast.run("access", "grant", "billing", "--subscriber-system", "--profile", "billing.json");
+                tiercast.start("backup", "stolen.json", "--cluster", "billing.json")
+                        .ends(1)
+                        .says("needs the role operator");
+                tiercast.run("priority", 1, "basic", "--site", 0, "--cluster", "billing.json");
+                eventually(() -> assertThat(priorityOfViewerOne(cluster)).isEqualTo(Priority.BASIC));
+
+                tiercast.run("access", "revoke-certificate", "agent", "--keys", cluster.keys);
+                cluster.awaitStatus(status -> status.getTotals().getSitesConnected() == 0);
+                eventually(() -> assertThat(home.resolve("tables/revocations")).exists());
+
+                tiercast.run("keys", "renew", cluster.keys, "agent", "--days", 5);
+                cluster.awaitStatus(status -> status.getAlarmsList().stream()
+                        .anyMatch(alarm -> alarm.getName().equals("certificate")
+                                && alarm.getDetail().contains("agent agent")));
+                crowd.tune(1, 2);
+                assertThat(priorityOfViewerOne(cluster)).isEqualTo(Priority.BASIC);
+                tiercast.run("audit").says("billing +priority");
+                crowd.assertPromisesKept();
+            }
+        }
+    }
+
+    private static Priority priorityOfViewerOne(LocalCluster cluster) {
+        return cluster.call(
+                        Endpoints.VIEWER,
+                        ViewerRequest.newBuilder().setViewer(1).build())
+                .getPlace()
+                .getPriority();
+    }
+}
