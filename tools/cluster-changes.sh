@@ -49,7 +49,7 @@ wait $replace
 step move ten sites to a new agent
 "$tiercast" keys enrol "$keys" agent agent-new --sites 1-37/4
 "$tiercast" agent --keys "$keys/agent-new" --controller 127.0.0.1:$((port + 4)) --forwarder "$(setting forwarder)" \
-  --listen 127.0.0.1:$((port + 6)) >"$work/agent.log" 2>&1 &
+  --listen 127.0.0.1:$((port + 6)) --role take_over >"$work/agent.log" 2>&1 &
 step the scenario now restarts controllers 1 and 2
 status=0
 wait $run || status=$?

@@ -30,6 +30,9 @@ def site_fault(draw, sites):
     return draw.choice([
         f"do: kill, node: agent-of-site-{site}",
         f"do: pause, node: agent-of-site-{site}",
+        f"do: kill, node: agent-of-site-{site}, silent: true",
+        f"do: isolate, node: agent-of-site-{site}, from: controllers, one_way: {draw.choice(['true', 'false'])}",
+        f"do: {draw.choice(['kill', 'pause'])}, node: standby-of-site-{site}",
         f"do: kill, node: forwarder-of-site-{site}, disk: {draw.choice(['kept', 'old', 'empty'])}",
         f"do: pause, node: forwarder-of-site-{site}",
         f"do: degrade, node: {draw.choice(['agent', 'forwarder'])}-of-site-{site}, {degradation(draw)}",

@@ -1,20 +1,24 @@
 "use strict";
 
 /**
- * One viewer over a WebSocket; see docs/players.md. It reconnects by itself, follows redirects, and repeats an open
- * request under the same id. `player` has measure(), onAssignment(a), onAnswer(a) and onProblem(text).
+ * One viewer over a WebSocket; see docs/players.md. It reconnects by itself, follows redirects, keeps a second socket
+ * to the standby agent to hear of a takeover, and repeats an open request under the same id.
+ * `player` has measure(), onAssignment(a), onAnswer(a) and onProblem(text).
  */
 class TiercastViewer {
-  #url; #ticket; #player; #socket; #clock; #request; #timer;
+  #url; #ticket; #player; #socket; #clock; #request; #timer; #standbyHost; #standbySocket;
   #heldNumber = 0;
   #ticks = 0;
   #wallAheadMs = Date.now() - performance.now();
 
-  constructor(agent, ticket, player) {
+  /** `standby` is optional, and matters only if `agent` has already failed. */
+  constructor(agent, ticket, player, standby) {
     this.#url = new URL("/v1/socket", agent.includes("://") ? agent : `ws://${agent}`);
     this.#ticket = ticket;
     this.#player = player;
+    this.#standbyHost = standby;
     this.#connect();
+    this.#checkIn();
     this.#timer = setInterval(() => this.#everySecond(), 1000);
   }
 
@@ -29,6 +33,7 @@ class TiercastViewer {
   close() {
     clearInterval(this.#timer);
     this.#socket.close();
+    this.#standbySocket?.close();
   }
 
   #connect() {
@@ -37,6 +42,26 @@ class TiercastViewer {
     this.#socket.onopen = () => this.#hello();
     this.#socket.onerror = () => this.#player.onProblem(`cannot reach ${this.#url.host}`);
     this.#socket.onmessage = event => this.#receive(JSON.parse(event.data));
+  }
+
+  #checkIn() {
+    const checkIn = JSON.stringify({ type: "check_in", ticket: this.#ticket });
+    if (this.#standbySocket?.readyState === WebSocket.OPEN) {
+      this.#standbySocket.send(checkIn);
+    } else if (this.#standbyHost && this.#standbySocket?.readyState !== WebSocket.CONNECTING) {
+      const socket = (this.#standbySocket = new WebSocket(`${this.#url.protocol}//${this.#standbyHost}/v1/socket`));
+      socket.onopen = () => socket.send(checkIn);
+      socket.onmessage = event => {
+        const message = JSON.parse(event.data);
+        if (message.type === "standby") socket.send(checkIn);
+        else if (message.type !== "error") this.#receive(message);
+      };
+    }
+  }
+
+  #standByAt(host) {
+    this.#standbySocket?.close();
+    this.#standbyHost = host;
   }
 
   /** performance.now() may stand still while the device sleeps, so nothing is dated until the next welcome. */
@@ -51,12 +76,13 @@ class TiercastViewer {
 
   #everySecond() {
     this.#noticeSleep();
+    if (++this.#ticks % 20 === 0 || this.#standbySocket?.readyState !== WebSocket.OPEN) this.#checkIn();
     if (this.#socket.readyState === WebSocket.CLOSED) {
       this.#connect();
     } else if (this.#clock) {
       this.#send({ type: "report", ...this.#measurement() });
       this.#sendRequest();
-      if (++this.#ticks % 120 === 0) this.#hello(); // clocks drift
+      if (this.#ticks % 120 === 0) this.#hello(); // clocks drift
     }
   }
 
@@ -72,7 +98,11 @@ class TiercastViewer {
       this.#request = null;
       if (message.reason === "agent_changed") this.#ask(asked);
       else this.#player.onAnswer(message);
+    } else if (message.type === "standby") {
+      this.#standByAt(message.agent);
+      this.#checkIn();
     } else if (message.type === "redirect") {
+      if (message.agent === this.#standbyHost) this.#standByAt(this.#url.host); // it may come back as the standby
       this.#url.host = message.agent;
       this.#socket.close();
       this.#connect();

@@ -11,8 +11,8 @@ import time
 
 from wire import Ticket, fixed64, nested, number, parse
 
-HELLO, REPORT, REQUEST, CONFIRM = 3, 4, 5, 6  # FromViewer
-WELCOME, ANSWER, ASSIGNMENT, IDENTIFY, REDIRECT = 1, 2, 3, 4, 5  # ToViewer
+HELLO, REPORT, REQUEST, CONFIRM, CHECK_IN = 3, 4, 5, 6, 7  # FromViewer
+WELCOME, ANSWER, ASSIGNMENT, IDENTIFY, REDIRECT, STANDBY = 1, 2, 3, 4, 5, 6  # ToViewer
 ADMITTED, REFUSED = 1, 2
 AGENT_CHANGED = 26
 REASONS = dict(enumerate(
@@ -22,6 +22,7 @@ REASONS.update(enumerate(
     "ticket_expired".split(), 20))
 RESYNC_S = 120
 HELLO_EVERY_S = 0.1
+CHECK_IN_EVERY_S, CHECK_IN_RETRY_S, OVERDUE_PAUSE_S = 15, 2, 0.1
 
 
 def now():
@@ -42,11 +43,12 @@ class Retry:
 
 
 class Viewer:
-    def __init__(self, ticket, agent, device, bandwidth_kbps, on_assignment):
+    def __init__(self, ticket, agent, device, bandwidth_kbps, on_assignment, standby=None):
         self.ticket, self.device, self.bandwidth_kbps = ticket, device, bandwidth_kbps
         self.on_assignment = on_assignment
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.agent = address(agent)
+        self.agent, self.standby = address(agent), standby and address(standby)
+        self.standby_id = self.check_in_nonce = self.check_in_at = 0
         self.clock_id = None
         self.welcomed_at = self.welcome_ms = self.nonce = 0
         self.held_number = self.epoch = self.report_at = 0
@@ -82,7 +84,19 @@ class Viewer:
             self.send(REPORT, self.report())
         for retry in (self.hello, self.request):
             if retry:
+                if retry.pause > OVERDUE_PAUSE_S and now() >= retry.due:
+                    self.check_in()  # the agent is slow to answer: has the standby taken over?
                 retry.poll()
+        if self.clock_id is not None and now() >= self.check_in_at:
+            self.check_in()
+
+    def check_in(self):
+        """Tells the standby where we are, which also keeps a NAT open for it."""
+        if self.standby:
+            self.check_in_nonce, self.check_in_at = secrets.randbits(64) | 1, now() + CHECK_IN_RETRY_S
+            sent_ms = self.site_us() // 1000 if self.clock_id else 0
+            body = nested(1, self.ticket.claims) + fixed64(2, self.check_in_nonce) + number(3, sent_ms)
+            self.socket.sendto(self.ticket.seal(fixed64(1, self.clock_id or 0) + nested(CHECK_IN, body)), self.standby)
 
     def greet(self):
         if not self.hello:
@@ -100,7 +114,7 @@ class Viewer:
 
     def hear(self, datagram):
         body, genuine = self.ticket.open(datagram)
-        message = {field: parse(value) for field, value in parse(body or b"").items() if field <= REDIRECT}
+        message = {field: parse(value) for field, value in parse(body or b"").items() if field <= STANDBY}
         if IDENTIFY in message:
             self.greet()
         if not genuine:
@@ -119,9 +133,24 @@ class Viewer:
         if ANSWER in message:
             self.settle(message[ANSWER])
         if message.get(REDIRECT, {}).get(2, 0) > self.epoch:
-            self.agent, self.epoch = address(message[REDIRECT].get(1, b"").decode()), message[REDIRECT][2]
-            self.hello = None
-            self.greet()
+            self.move_to(address(message[REDIRECT].get(1, b"").decode()), message[REDIRECT][2])
+        if STANDBY in message:
+            self.hear_standby(message[STANDBY])
+
+    def hear_standby(self, standby):
+        where, nonce = address(standby.get(1, b"").decode()), standby.get(3, 0)
+        if not nonce and standby.get(2) != self.standby_id:
+            self.standby, self.standby_id, self.check_in_at = where, standby.get(2), 0
+        elif nonce and nonce == self.check_in_nonce:
+            self.check_in_nonce, self.check_in_at = 0, now() + CHECK_IN_EVERY_S
+            if standby.get(4):  # it stands in for an agent that failed while the site was cut off
+                self.move_to(where, 0)
+
+    def move_to(self, agent, epoch):
+        if agent != self.agent and self.standby in (None, agent):
+            self.standby, self.standby_id, self.check_in_at = self.agent, 0, 0  # it may come back as the standby
+        self.agent, self.epoch, self.hello = agent, epoch, None
+        self.greet()
 
     def settle(self, answer):
         ours = self.request and (answer.get(1, 0), answer.get(2, 0)) == (self.made_under, self.request_id)
@@ -163,6 +192,7 @@ def main():
     flags = argparse.ArgumentParser(description="Joins a channel and prints each assignment. Ctrl-C leaves.")
     flags.add_argument("agent", help="host:port of the site's agent")
     flags.add_argument("ticket", help="from 'tiercast ticket'")
+    flags.add_argument("--standby", help="host:port of its standby, in case the agent has already failed")
     flags.add_argument("--channel", type=int, default=1)
     flags.add_argument("--device", default="tv")
     flags.add_argument("--bandwidth-kbps", type=int, default=100_000)
@@ -171,7 +201,7 @@ def main():
     if args.channel < 1 or args.bandwidth_kbps < 0:
         flags.error("a channel is at least 1, and a bandwidth at least 0")
     try:
-        viewer = Viewer(Ticket(args.ticket), args.agent, args.device, args.bandwidth_kbps, show)
+        viewer = Viewer(Ticket(args.ticket), args.agent, args.device, args.bandwidth_kbps, show, args.standby)
     except (ValueError, OSError) as error:
         flags.error(str(error))
     answer = viewer.tune(args.channel)

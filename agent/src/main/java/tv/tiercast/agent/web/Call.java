@@ -4,8 +4,14 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.Report;
 
 /** What a web player wants, whether it came by HTTP, WebSocket or CMCD. With neither part it is a sign of life. */
-record Call(@Nullable Wish wish, @Nullable Reading reading) {
+record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn) {
     static final Call PING = new Call(null, null);
+    /** At a standby: the player waits there to hear of a takeover. */
+    static final Call CHECK_IN = new Call(null, null, true);
+
+    Call(@Nullable Wish wish, @Nullable Reading reading) {
+        this(wish, reading, false);
+    }
 
     /**
      * A join, channel change or leave.

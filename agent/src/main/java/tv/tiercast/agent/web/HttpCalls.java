@@ -75,7 +75,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         Call call = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/")
                 ? cmcd(request, query)
                 : route(path, request);
-        long after = path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
+        long after =
+                call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Ticket ticket = ticket(request, query);
         return new HttpExchange(
                 door,
@@ -98,10 +99,12 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
             case "/v1/report" -> PlayerJson.report(posted(request));
             case "/v1/leave" -> PlayerJson.leave(posted(request));
             case "/v1/assignment" -> Call.PING;
+            case "/v1/check_in" -> Call.CHECK_IN;
             default ->
                 throw new Rejection(
                         HttpResponseStatus.NOT_FOUND,
-                        "no such path; there are /v1/tune, /v1/report, /v1/leave, /v1/assignment, /v1/cmcd and /v1/socket");
+                        "no such path; there are /v1/tune, /v1/report, /v1/leave, /v1/assignment, /v1/check_in, /v1/cmcd"
+                                + " and /v1/socket");
         };
     }
 

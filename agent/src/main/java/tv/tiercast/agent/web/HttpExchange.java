@@ -35,6 +35,7 @@ final class HttpExchange implements WebDoor.Visitor {
     private @Nullable Welcome welcome;
     private @Nullable Assignment assignment;
     private @Nullable Answer answer;
+    private @Nullable String standby;
     private boolean taken;
     private boolean over;
 
@@ -65,6 +66,10 @@ final class HttpExchange implements WebDoor.Visitor {
 
     @Override
     public void onMessage(ToViewer message) {
+        if (call.checksIn()) {
+            onNewsAtStandby(message);
+            return;
+        }
         if (message.hasRedirect()) {
             String agent = message.getRedirect().getAddress();
             FullHttpResponse moved = Responses.json(
@@ -74,6 +79,7 @@ final class HttpExchange implements WebDoor.Visitor {
             return;
         }
         welcome = message.hasWelcome() ? message.getWelcome() : welcome;
+        standby = message.hasStandby() ? message.getStandby().getAddress() : standby;
         assignment = message.hasAssignment() ? message.getAssignment() : assignment;
         if (answer != null && RequestId.of(message.getAnswer()).equals(RequestId.of(answer))) {
             answer = message.getAnswer();
@@ -107,6 +113,16 @@ final class HttpExchange implements WebDoor.Visitor {
         door.end(visit);
     }
 
+    /** Anything but the receipt ends the wait. The player checks in again unless it is sent somewhere. */
+    private void onNewsAtStandby(ToViewer message) {
+        String destination = PlayerJson.destination(message);
+        if (destination != null || message.getStandby().getNonce() == 0) {
+            ObjectNode body = PlayerJson.object().put("agent", destination);
+            body.set("assignment", message.hasAssignment() ? PlayerJson.of(message.getAssignment()) : body.nullNode());
+            finish(Responses.json(HttpResponseStatus.OK, body));
+        }
+    }
+
     private void concludeIfAssigned() {
         if (taken && call.wish() == null && (assignment == null ? 0 : assignment.getNumber()) > afterNumber) {
             conclude();
@@ -114,6 +130,10 @@ final class HttpExchange implements WebDoor.Visitor {
     }
 
     private void conclude() {
+        if (call.checksIn()) {
+            onNewsAtStandby(ToViewer.getDefaultInstance());
+            return;
+        }
         if (welcome == null) {
             onRejected(new Rejection(HttpResponseStatus.SERVICE_UNAVAILABLE, "the agent is overloaded; ask again"));
             return;
@@ -121,6 +141,7 @@ final class HttpExchange implements WebDoor.Visitor {
         ObjectNode body = answer == null ? PlayerJson.object() : PlayerJson.of(answer);
         body.set("assignment", assignment == null ? body.nullNode() : PlayerJson.of(assignment));
         body.setAll(PlayerJson.of(welcome));
+        body.put("standby", standby);
         HttpResponseStatus status = switch (answer == null ? Answer.Outcome.ADMITTED : answer.getOutcome()) {
             case ADMITTED -> HttpResponseStatus.OK;
             case REFUSED -> HttpResponseStatus.CONFLICT;

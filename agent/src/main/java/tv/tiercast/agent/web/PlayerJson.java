@@ -18,6 +18,7 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Report;
+import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
 import tv.tiercast.runtime.BadInputException;
 
@@ -87,6 +88,14 @@ final class PlayerJson {
             throw Rejection.badRequest("'" + key + "' must be given, as a string");
         }
         return body.get(key).asText();
+    }
+
+    /** The agent that the message sends its player to; null if it may stay. */
+    static @Nullable String destination(ToViewer message) {
+        if (message.hasRedirect()) {
+            return message.getRedirect().getAddress();
+        }
+        return message.getStandby().getStandsIn() ? message.getStandby().getAddress() : null;
     }
 
     static ObjectNode of(Welcome welcome) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
 
@@ -23,6 +24,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     private boolean welcomed;
     private Welcome welcome = Welcome.getDefaultInstance();
     private long heldNumber;
+    private long standbyId;
     private long second;
     private int messagesInSecond;
 
@@ -70,11 +72,16 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         if (message.hasAnswer()) {
             send("answer", PlayerJson.of(message.getAnswer()));
         }
-        if (message.hasRedirect()) {
-            send(
-                    "redirect",
-                    PlayerJson.object().put("agent", message.getRedirect().getAddress()));
+        String destination = PlayerJson.destination(message);
+        Standby standby = message.getStandby();
+        if (destination != null) {
+            send("redirect", PlayerJson.object().put("agent", destination));
             channel.close();
+        } else if (standby.getNonce() != 0) {
+            send("checked_in", PlayerJson.object());
+        } else if (message.hasStandby() && standby.getId() != standbyId) {
+            standbyId = standby.getId();
+            send("standby", PlayerJson.object().put("agent", standby.getAddress()));
         }
     }
 
@@ -100,7 +107,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     private void take(ObjectNode message) {
         String type = PlayerJson.text(message, "type");
         message.remove("type");
-        if (type.equals("hello")) {
+        if (type.equals("hello") || type.equals("check_in")) {
             WebDoor.Visit next =
                     new WebDoor.Visit(PlayerJson.ticket(PlayerJson.text(message, "ticket")), this, channel);
             if (visit != null && !sameViewer(visit, next)) {
@@ -117,10 +124,11 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         }
         Call call = switch (type) {
             case "hello" -> Call.PING;
+            case "check_in" -> Call.CHECK_IN;
             case "tune" -> PlayerJson.tune(message);
             case "report" -> PlayerJson.report(message);
             case "leave" -> PlayerJson.leave(message);
-            default -> throw Rejection.badRequest("'type' must be hello, tune, report or leave");
+            default -> throw Rejection.badRequest("'type' must be hello, check_in, tune, report or leave");
         };
         door.call(visit, call, heldNumber);
     }

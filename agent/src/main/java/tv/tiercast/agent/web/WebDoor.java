@@ -15,6 +15,7 @@ import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Reception;
 import tv.tiercast.agent.viewer.Session;
 import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.Confirm;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Report;
@@ -30,7 +31,7 @@ final class WebDoor {
 
     /** Hears what becomes of one connection's calls. */
     interface Visitor {
-        /** Every call brings a Welcome first, with the present assignment. */
+        /** Every call but a check-in brings a Welcome first, with the present assignment. */
         void onMessage(ToViewer message);
 
         /** The call has been taken as this request, whose answers follow. */
@@ -90,6 +91,11 @@ final class WebDoor {
             connections.onTicket(visit.channel, ticket.viewer());
         }
         long nowUs = lane.siteTimeUs();
+        if (call.checksIn()) {
+            CheckIn checkIn = CheckIn.newBuilder().setNonce(1).build();
+            reception.onCheckIn(ticket.viewer(), credential, 0, checkIn, mailbox, nowUs / 1_000);
+            return;
+        }
         reception.onHello(ticket.viewer(), credential, 0, mailbox, nowUs / 1_000);
         Session session = reception.find(ticket.viewer());
         if (session == null) {

@@ -24,6 +24,7 @@ import tv.tiercast.runtime.SiteSet;
  * sites is one line of {@link #sites()}; a node raises one of its own by listing a {@link Concern} in its vitals.
  */
 final class Alarms {
+    private static final long TAKEOVER_SHOWN_MS = 600_000;
     private static final long FULL_DISK_BYTES = 16L << 20;
     private static final long LOW_SITE_DISK_BYTES = 256L << 20;
 
@@ -72,6 +73,16 @@ final class Alarms {
                         false,
                         site -> late.contains(site.getSite()),
                         "held to the last " + source + ", which has not been renewed"));
+        view.states().stream()
+                .filter(site -> !site.getOwner().getReplaced().isEmpty()
+                        && wallMs - site.getOwner().getSinceWallMs() < TAKEOVER_SHOWN_MS)
+                .collect(Collectors.groupingBy(
+                        site -> site.getOwner().getCertificate() + " from "
+                                + site.getOwner().getReplaced(),
+                        TreeMap::new,
+                        Collectors.mapping(SiteState::getSite, Collectors.toSet())))
+                .forEach((who, taken) -> sites(
+                        "agent_takeover", false, site -> taken.contains(site.getSite()), "newly taken over by " + who));
         sites("no_agent", false, Condition.NO_AGENT, "never claimed by an agent");
     }
 

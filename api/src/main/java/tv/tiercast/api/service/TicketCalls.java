@@ -13,6 +13,7 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.Reply;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
@@ -20,6 +21,7 @@ import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -61,11 +63,17 @@ public final class TicketCalls {
         long expiresS = request.getExpiresInS() == 0 ? 0 : Instant.now().getEpochSecond() + request.getExpiresInS();
         Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
                 .issue(request.getViewer(), priority, expiresS);
+        SiteState state = stateOf(site);
         return IssuedTicket.newBuilder()
                 .setTicket(ticket.toText())
                 .setSite(site)
                 .setPriority(overridden == null ? priority : overridden)
-                .setAgent(agentOf(site))
+                .setAgent(state.getAgent())
+                .setStandby(state.getVitalsList().stream()
+                        .map(NodeVitals::getStandby)
+                        .filter(address -> !address.isEmpty())
+                        .findFirst()
+                        .orElse(""))
                 .build();
     }
 
@@ -99,13 +107,13 @@ public final class TicketCalls {
         }));
     }
 
-    /** The address is a courtesy: a ticket needs no quorum. */
-    private String agentOf(int site) {
+    /** The addresses are a courtesy: a ticket needs no quorum. */
+    private SiteState stateOf(int site) {
         try {
             Reply reply = shards.about(site, Query.newBuilder().setState(site)).reply();
-            return reply.getStatesCount() == 0 ? "" : reply.getStates(0).getAgent();
+            return reply.getStatesCount() == 0 ? SiteState.getDefaultInstance() : reply.getStates(0);
         } catch (OperationFailedException e) {
-            return "";
+            return SiteState.getDefaultInstance();
         }
     }
 

@@ -59,6 +59,9 @@ public final class TicketCommand extends ClientCommand {
                     issued.getAgent().isEmpty()
                             ? "No agent is known for the site."
                             : "The site's agent is at " + issued.getAgent());
+            if (!issued.getStandby().isEmpty()) {
+                spec.commandLine().getErr().println("Its standby is at " + issued.getStandby());
+            }
             if (Priorities.isValid(issued.getPriority()) && issued.getPriority() != request.getPriority()) {
                 progress("An override makes this viewer " + Screen.words(issued.getPriority())
                         + "; see 'tiercast priority'.");

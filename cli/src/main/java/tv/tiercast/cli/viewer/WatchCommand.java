@@ -80,6 +80,9 @@ public final class WatchCommand implements Callable<Integer> {
     @Option(names = "--agent", paramLabel = "HOST:PORT", description = "The site's agent. Default: ask the cluster.")
     private @Nullable Address agent;
 
+    @Option(names = "--standby", paramLabel = "HOST:PORT", description = "Its standby, in case it has already failed.")
+    private @Nullable Address standby;
+
     @Option(names = "--for", paramLabel = "SECONDS", description = "Leave after this long. Default: at Ctrl-C.")
     private @Nullable Double forS;
 
@@ -87,7 +90,8 @@ public final class WatchCommand implements Callable<Integer> {
     private boolean json;
 
     /** @param channels empty if the cluster was not asked */
-    private record Seat(Ticket ticket, Address agent, List<ChannelConfig> channels) {}
+    private record Seat(
+            Ticket ticket, Address agent, @Nullable Address standby, List<ChannelConfig> channels) {}
 
     @Override
     public Integer call() {
@@ -100,7 +104,7 @@ public final class WatchCommand implements Callable<Integer> {
         Measurement link = new Measurement(bandwidthKbps, Measurement.UNKNOWN, (int) (lossPercent * 10_000), 0);
         WatchLog log = new WatchLog(spec.commandLine().getOut(), json, seat.ticket(), seat.channels(), link);
         try (RealPlatform platform = RealPlatform.withoutLinks()) {
-            Viewer viewer = new Viewer(platform, seat.agent(), seat.ticket(), device, log);
+            Viewer viewer = new Viewer(platform, seat.agent(), seat.standby(), seat.ticket(), device, log);
             log.begin(device, seat.agent());
             requireAdmission(within(viewer.tune(number), ANSWER_WITHIN_S), seat.agent(), log);
             Thread onCtrlC = new Thread(() -> leave(viewer, log));
@@ -122,7 +126,7 @@ public final class WatchCommand implements Callable<Integer> {
             if (agent == null) {
                 throw new BadInputException("--ticket needs --agent, the address that 'tiercast ticket' printed");
             }
-            return new Seat(Ticket.parse(ticketText), agent, List.of());
+            return new Seat(Ticket.parse(ticketText), agent, standby, List.of());
         }
         if (!Priorities.isValid(priority)) {
             throw new BadInputException("a priority is critical, premium, standard or basic");
@@ -141,6 +145,7 @@ public final class WatchCommand implements Callable<Integer> {
             return new Seat(
                     Ticket.parse(issued.getTicket()),
                     agent == null ? Address.parse(issued.getAgent()) : agent,
+                    standby != null || issued.getStandby().isEmpty() ? standby : Address.parse(issued.getStandby()),
                     client.call(Endpoints.CONFIG, ConfigRequest.getDefaultInstance())
                             .getChannelsList());
         }

@@ -52,7 +52,7 @@ class InstallGuideIT {
 
     private static String onFreePorts(String guide, Ports ports) {
         Map<String, String> free = new HashMap<>();
-        for (int port : List.of(7100, 7101, 7102, 7110, 7111, 7112, 7120, 7121, 7122, 7500, 7600)) {
+        for (int port : List.of(7100, 7101, 7102, 7110, 7111, 7112, 7120, 7121, 7122, 7500, 7510, 7600)) {
             free.put("127.0.0.1:" + port, ports.take().toString());
         }
         return Pattern.compile("127\\.0\\.0\\.1:\\d+").matcher(guide).replaceAll(address -> free.get(address.group()));

@@ -185,6 +185,7 @@ public final class Queries implements QueryHandler {
                 .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
                 .ifPresent(state::setReadingDueFirst);
         return state.setSite(ledger.site())
+                .setOwner(ledger.owner())
                 .setVersion(ledger.version())
                 .setViewers(ledger.size())
                 .setParked(ledger.parked())

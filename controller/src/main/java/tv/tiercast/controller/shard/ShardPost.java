@@ -2,6 +2,7 @@ package tv.tiercast.controller.shard;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.link.Outbox;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
@@ -10,6 +11,7 @@ import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Replica;
+import tv.tiercast.runtime.SiteLogLines;
 
 /** Gives a shard's sites the time of the present turn, and sends what they say when it ends. */
 final class ShardPost implements SiteHost {
@@ -17,12 +19,14 @@ final class ShardPost implements SiteHost {
     private final NodeContext node;
     private final Outbox outbox = new Outbox();
     private final Map<Integer, DeclareAnswers.Builder> answers = new TreeMap<>();
+    private final SiteLogLines siteLog;
     private long nowMs;
     private boolean leading;
 
     ShardPost(Replica replica, NodeContext node) {
         this.replica = replica;
         this.node = node;
+        this.siteLog = new SiteLogLines(LoggerFactory.getLogger(Shard.class), replica.loop());
         beginTurn();
     }
 
@@ -59,6 +63,11 @@ final class ShardPost implements SiteHost {
     @Override
     public boolean isLeading() {
         return leading;
+    }
+
+    @Override
+    public SiteLogLines siteLog() {
+        return siteLog;
     }
 
     @Override

@@ -99,11 +99,13 @@ final class Claims {
         }
         Attach attach = claim.message.getAttach();
         Owner present = log.ledger().owner();
-        boolean failover = attach.getStandby() && !present.getViewerAddress().equals(attach.getViewerAddress());
+        boolean sameAgent = present.getViewerAddress().equals(attach.getViewerAddress())
+                && (present.getCertificate().isEmpty()
+                        || present.getCertificate().equals(attach.getCertificate()));
         String replaced = present.getCertificate().isEmpty() ? present.getViewerAddress() : present.getCertificate();
         return Owner.newBuilder()
                 .setCertificate(attach.getCertificate())
-                .setReplaced(failover ? replaced : "")
+                .setReplaced(sameAgent ? "" : replaced)
                 .setSinceWallMs(host.node().wallMs().getAsLong())
                 .setEpoch(Math.max(present.getEpoch(), attach.getForwarderEpoch()) + 1)
                 .setClockId(claim.message.getClockId())
@@ -116,6 +118,17 @@ final class Claims {
     Claim onOwnerChanged() {
         Claim waiting = claim;
         claim = null;
+        Owner owner = log.ledger().owner();
+        if (waiting != null
+                && host.isLeading()
+                && log.isOwner(waiting.message.getClockId())
+                && !owner.getReplaced().isEmpty()) {
+            host.siteLog()
+                    .warn(
+                            log.ledger().site(),
+                            "taken over by " + owner.getCertificate() + " at " + owner.getViewerAddress() + ", from "
+                                    + owner.getReplaced());
+        }
         return waiting != null && log.isOwner(waiting.message.getClockId()) ? waiting : null;
     }
 

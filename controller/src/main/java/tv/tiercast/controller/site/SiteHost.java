@@ -4,6 +4,7 @@ import tv.tiercast.controller.link.Outbox;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.runtime.SiteLogLines;
 
 /** What a site needs of the shard that holds it. */
 public interface SiteHost {
@@ -14,6 +15,8 @@ public interface SiteHost {
 
     /** Whether this replica leads and has applied all that came before. */
     boolean isLeading();
+
+    SiteLogLines siteLog();
 
     /** Flushed at the end of the turn. */
     Outbox outbox();

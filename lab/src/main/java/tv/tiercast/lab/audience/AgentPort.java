@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import tv.tiercast.client.AgentPair;
 import tv.tiercast.client.Viewer;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -22,30 +23,31 @@ final class AgentPort {
     private static final int LONGEST_ECHO_MS = 200;
 
     private final Lane lane;
-    private final InetSocketAddress agent;
+    private final AgentPair agents;
     private final DatagramPort port;
     private final Scenario.Reports reports;
     private final double messagesLost;
     private final Int2ObjectOpenHashMap<SimSite> sites = new Int2ObjectOpenHashMap<>();
     private final Map<Address, InetSocketAddress> resolved = new HashMap<>();
 
-    AgentPort(Network network, Loop loop, Lane lane, Address agent) {
+    AgentPort(Network network, Loop loop, Lane lane, SiteRoute route) {
         this.lane = lane;
-        this.agent = resolve(agent);
-        if (this.agent.isUnresolved()) {
-            throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
+        InetSocketAddress agent = resolve(route.agent());
+        if (agent.isUnresolved()) {
+            throw new BadInputException("the agent's host '" + route.agent().host() + "' is not known");
         }
+        this.agents = new AgentPair(agent, route.standby() == null ? null : resolve(route.standby()));
         this.reports = lane.population.scenario().reports();
         this.messagesLost = lane.population.scenario().messagesLost();
-        this.port = network.bind(Viewer.localAddressFor(this.agent), loop, this::onDatagram);
+        this.port = network.bind(Viewer.localAddressFor(agent), loop, this::onDatagram);
     }
 
     void add(SimSite site) {
         sites.put(site.number, site);
     }
 
-    InetSocketAddress agent() {
-        return agent;
+    AgentPair agents() {
+        return agents;
     }
 
     InetSocketAddress resolve(Address address) {
@@ -93,15 +95,15 @@ final class AgentPort {
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
         if (Datagrams.framed(length) && lane.random.nextDouble() >= messagesLost) {
             byte[] copy = Arrays.copyOf(data, length);
-            lane.inbox.add(() -> hear(copy));
+            lane.inbox.add(() -> hear(from, copy));
         }
     }
 
-    private void hear(byte[] data) {
+    private void hear(InetSocketAddress from, byte[] data) {
         SimSite site = sites.get(Datagrams.site(data));
         SimViewer viewer = site == null ? null : site.viewer(Datagrams.viewer(data));
         if (viewer != null) {
-            viewer.onDatagram(data, data.length);
+            viewer.onDatagram(from, data, data.length);
         }
     }
 }

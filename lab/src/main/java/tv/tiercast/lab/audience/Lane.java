@@ -69,7 +69,7 @@ final class Lane {
         this.uplinks = new UplinkScript(loop, inbox);
         Map<Address, ForwarderWatch> byForwarder = new LinkedHashMap<>();
         for (SiteRoute route : routes) {
-            AgentPort port = new AgentPort(platform.network(), loop, this, route.agent());
+            AgentPort port = new AgentPort(platform.network(), loop, this, route);
             ForwarderWatch watch = byForwarder.computeIfAbsent(
                     route.forwarder(),
                     address -> new ForwarderWatch(platform.network(), loop, inbox, address, uplinks));

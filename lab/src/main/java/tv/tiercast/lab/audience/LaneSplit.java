@@ -30,7 +30,10 @@ final class LaneSplit {
             }
             sitesByLane.forEach((lane, sites) -> lanes.computeIfAbsent(lane, unused -> new ArrayList<>())
                     .add(new SiteRoute(
-                            SiteSet.of(sites.stream().mapToInt(Integer::intValue)), route.agent(), route.forwarder())));
+                            SiteSet.of(sites.stream().mapToInt(Integer::intValue)),
+                            route.agent(),
+                            route.standby(),
+                            route.forwarder())));
         }
         return lanes.isEmpty() ? List.of(List.of()) : List.copyOf(lanes.values());
     }

@@ -111,6 +111,21 @@ final class Requester implements SessionHost, Runnable {
     }
 
     @Override
+    public boolean hasStandby() {
+        return viewer.hasStandby();
+    }
+
+    @Override
+    public void onStandby(Address standby) {
+        viewer.onStandby(standby);
+    }
+
+    @Override
+    public void sendToStandby(int length) {
+        viewer.sendToStandby(length);
+    }
+
+    @Override
     public void onRequest(Request request) {
         lane().coldStart.onWelcomed();
         if (open != null) {

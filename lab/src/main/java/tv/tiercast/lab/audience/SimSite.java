@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Uplink;
+import tv.tiercast.client.AgentPair;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.summary.DeliveryTable;
@@ -27,6 +28,9 @@ final class SimSite {
     /** By device. */
     final LastMileEvents[] lastMile;
 
+    /** What comes with a newcomer's ticket: where the site's viewers were last sent. */
+    AgentPair agents;
+
     private final SiteKey key;
     private final int firstAudience;
     /** By index; null once a viewer has gone. */
@@ -39,6 +43,7 @@ final class SimSite {
         this.number = number;
         this.key = key;
         this.port = port;
+        this.agents = port.agents();
         this.watch = watch;
         this.uplink = new TrueUplink(lane.population.uplinkKbps(number), table);
         this.firstAudience = lane.population.viewerCount(number);

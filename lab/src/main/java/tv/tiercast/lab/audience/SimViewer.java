@@ -1,7 +1,10 @@
 package tv.tiercast.lab.audience;
 
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.client.AgentPair;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.ViewerSession;
 import tv.tiercast.core.ledger.Priorities;
@@ -27,6 +30,7 @@ final class SimViewer {
     private static final double HABITS_LEAD_S = 30;
 
     private static final double PPM = 1e6;
+    private static final long NAT_MEMORY_US = 30_000_000;
 
     final SimSite site;
     final long id;
@@ -38,7 +42,11 @@ final class SimViewer {
     private final Requester requester;
     private final ViewerSession session;
     private final long[] trail = ReportTrail.create();
-    private InetSocketAddress agent;
+    private AgentPair agents;
+    // It sits behind a NAT, which lets in only its agent, and one other address for a while after it wrote there.
+    private @Nullable InetSocketAddress alsoOpenTo;
+    private long openUntilUs;
+
     private long bounds = TrailBounds.NONE;
     private int heldChannel;
     private int heldKbps;
@@ -61,7 +69,7 @@ final class SimViewer {
         this.device = site.lane.population.lineup().device(profile.device());
         this.paced = profile.paced();
         this.link = profile.link();
-        this.agent = site.port.agent();
+        this.agents = site.agents;
         this.requester = new Requester(this, ticket, profile);
         this.session = requester.session;
     }
@@ -144,8 +152,10 @@ final class SimViewer {
         return present;
     }
 
-    void onDatagram(byte[] data, int length) {
-        if (!isAsleep()) {
+    void onDatagram(InetSocketAddress from, byte[] data, int length) {
+        boolean natOpen =
+                from.equals(agents.agent()) || (from.equals(alsoOpenTo) && site.lane.inbox.clockUs() < openUntilUs);
+        if (natOpen && !isAsleep()) {
             session.onDatagram(data, length, ownClockUs());
         }
     }
@@ -200,11 +210,40 @@ final class SimViewer {
             ReportTrail.markSent(trail, measuredUs, Math.max(measuredUs, site.lane.inbox.nowUs()));
             recordBounds();
         }
-        site.port.sendMessage(agent, length);
+        site.port.sendMessage(agents.agent(), length);
     }
 
     void redirect(Address next) {
-        agent = site.port.resolve(next);
+        InetSocketAddress before = agents.agent();
+        share(agents.movedTo(site.port.resolve(next)));
+        if (!agents.agent().equals(before)) {
+            openTo(before);
+        }
+    }
+
+    void onStandby(Address standby) {
+        share(agents.withStandby(site.port.resolve(standby)));
+    }
+
+    boolean hasStandby() {
+        return agents.standby() != null;
+    }
+
+    void sendToStandby(int length) {
+        InetSocketAddress standby = Objects.requireNonNull(agents.standby());
+        openTo(standby);
+        site.port.sendMessage(standby, length);
+    }
+
+    /** A site's viewers share one pair, which then stays in the processor's cache. */
+    private void share(AgentPair next) {
+        site.agents = next.equals(site.agents) ? site.agents : next;
+        agents = site.agents;
+    }
+
+    private void openTo(InetSocketAddress address) {
+        alsoOpenTo = address;
+        openUntilUs = site.lane.inbox.clockUs() + NAT_MEMORY_US;
     }
 
     void recordRecentReports(long number) {
@@ -239,7 +278,7 @@ final class SimViewer {
             site.lane.counts.countSecond(rank, picture(bandwidthKbps, ownLossPpm, dropped));
             int length = session.writeReport(site.lane.buffer);
             if (length > 0) {
-                delayMs = site.port.sendReport(agent, length, atUs, events.reportDelayMs());
+                delayMs = site.port.sendReport(agents.agent(), length, atUs, events.reportDelayMs());
             }
         }
         ReportTrail.put(trail, atUs, paced ? Math.min(heldKbps, bandwidthKbps) : bandwidthKbps, lossPpm, delayMs);

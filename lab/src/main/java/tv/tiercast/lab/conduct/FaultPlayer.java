@@ -1,5 +1,6 @@
 package tv.tiercast.lab.conduct;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,8 @@ import tv.tiercast.lab.scenario.Scenario;
 /** Fires a scenario's faults on time, undoes them, and writes down those that really fired. */
 public final class FaultPlayer {
     private static final long LOOK_US = 20_000;
+    /** Time for a standby to be briefed, and for the viewers to check in with it. */
+    private static final long WARM_US = 10_000_000;
 
     private record Active(Action fault, List<Node> nodes, Runnable undo) {}
 
@@ -25,6 +28,7 @@ public final class FaultPlayer {
     private final IntUnaryOperator leaderOfSite;
     private final RunLog log;
     private final Map<Integer, Active> active = new LinkedHashMap<>();
+    private final Map<Node, Long> healedUs = new HashMap<>();
 
     public FaultPlayer(Scenario scenario, Stage stage, IntUnaryOperator leaderOfSite, RunLog log) {
         this.scenario = scenario;
@@ -91,6 +95,7 @@ public final class FaultPlayer {
             return;
         }
         active.remove(id);
+        fault.nodes().forEach(node -> healedUs.put(node, nowUs));
         log.write(
                 killed && fault.nodes().get(0).kind() != Node.Kind.CONTROLLER ? nowUs : lastLookUs,
                 RunEvent.newBuilder().setFaultUndone(FaultUndone.newBuilder().setId(id)));
@@ -100,13 +105,37 @@ public final class FaultPlayer {
         return switch (name.kind()) {
             case CONTROLLER -> List.of(Node.controller(name.number()));
             case LEADER_OF_SITE -> List.of(Node.controller(leaderOfSite.applyAsInt(name.number())));
-            case AGENT_OF_SITE -> List.of(Node.agent(hostOf(name.number())));
+            case AGENT_OF_SITE -> List.of(activeAgent(name.number()));
+            case STANDBY_OF_SITE ->
+                List.of(colleaguesOf(activeAgent(name.number())).get(0));
             case FORWARDER_OF_SITE -> List.of(Node.forwarder(hostOf(name.number())));
             case ALL_CONTROLLERS ->
                 IntStream.range(0, scenario.controllers())
                         .mapToObj(Node::controller)
                         .toList();
         };
+    }
+
+    private Node activeAgent(int site) {
+        return stage.activeAgent(site, Node.agent(hostOf(site)));
+    }
+
+    /** The other agents of its sites. */
+    private List<Node> colleaguesOf(Node agent) {
+        int hosts = stage.hostedSites().size();
+        return IntStream.range(0, scenario.agentsPerSite())
+                .mapToObj(turn -> Node.agent(agent.index() % hosts + turn * hosts))
+                .filter(other -> !other.equals(agent))
+                .toList();
+    }
+
+    private boolean hasWarmStandby(Node agent) {
+        List<Node> others = colleaguesOf(agent);
+        return !others.isEmpty()
+                && others.stream()
+                        .allMatch(other -> active.values().stream()
+                                        .noneMatch(on -> on.nodes().contains(other))
+                                && healedUs.getOrDefault(other, Long.MIN_VALUE) <= log.nowUs() - WARM_US);
     }
 
     private int hostOf(int site) {
@@ -131,7 +160,10 @@ public final class FaultPlayer {
                     .forEach(record::addSites);
             record.setMajority(controllersOut() >= Math.min(2, scenario.controllers()));
         } else {
-            stage.hostedSites().get(first.index()).stream().forEach(record::addSites);
+            stage.hostedSites().get(first.index() % stage.hostedSites().size()).stream()
+                    .forEach(record::addSites);
+            record.setCovered(
+                    first.kind() == Node.Kind.AGENT && !(fault instanceof Action.Degrade) && hasWarmStandby(first));
         }
         if (fault instanceof Action.Kill kill) {
             return record.setKind(Fault.Kind.KILL).setDetail("disk=" + lower(kill.disk()));

@@ -7,8 +7,13 @@ import tv.tiercast.runtime.SiteSet;
 
 /** The nodes on which faults are played: real processes or simulated ones. Called on the conductor's loop. */
 public interface Stage {
-    /** The sites of each agent, by index. The forwarder with the same index has the same sites. */
+    /** The sites of each host: a forwarder with that index, and the agents that {@link Node#agent} describes. */
     List<SiteSet> hostedSites();
+
+    /** The agent that owns the site now, or did last. */
+    default Node activeAgent(int site, Node first) {
+        return first;
+    }
 
     /**
      * Starts a fault.

@@ -60,10 +60,10 @@ public final class Fleet {
             }
         }
         for (Layout.Host host : layout.hosts()) {
-            if (here.test(Node.agent(host.index()))) {
+            if (here.test(Node.forwarder(host.index()))) {
                 startForwarder(host);
-                startAgent(host);
             }
+            host.agents().stream().filter(agent -> here.test(agent.node())).forEach(agent -> startAgent(host, agent));
         }
     }
 
@@ -132,14 +132,15 @@ public final class Fleet {
                         "--threads=" + sizing.lanes()));
     }
 
-    private void startAgent(Layout.Host host) {
-        Node node = Node.agent(host.index());
+    private void startAgent(Layout.Host host, Layout.Agent agent) {
+        Node node = agent.node();
         Map<String, Object> file = new LinkedHashMap<>();
         file.put(
                 "keys",
                 keys.enrol(Identity.Role.AGENT, node.toString(), host.sites(), List.of())
                         .toString());
         file.put("http", true);
+        file.put("role", node.index() == host.index() ? "any" : "standby");
         file.put(
                 "controllers",
                 layout.controllers().stream()
@@ -147,12 +148,12 @@ public final class Fleet {
                         .toList());
         file.put(
                 "lanes",
-                host.lanes().stream()
+                agent.lanes().stream()
                         .map(lane -> Map.of(
                                 "sites", lane.sites().toString(),
                                 "listen", lane.viewers().toString(),
                                 "forwarder", host.forwarder().toString(),
-                                "routes", routesOf(host, lane)))
+                                "routes", routesOf(host, node, lane)))
                         .toList());
         try {
             Path config = Files.writeString(folder.resolve(node + ".yaml"), new Yaml().dump(file));
@@ -162,8 +163,8 @@ public final class Fleet {
         }
     }
 
-    private Map<String, String> routesOf(Layout.Host host, Layout.Lane lane) {
-        Wiring.End self = new Wiring.End(Node.agent(host.index()), lane.sites());
+    private Map<String, String> routesOf(Layout.Host host, Node agent, Layout.Lane lane) {
+        Wiring.End self = new Wiring.End(agent, lane.sites());
         Map<String, String> routes = new LinkedHashMap<>();
         if (scenario.roundTripMs() > 0 || impairments().findAny().isPresent()) {
             for (Member member : layout.controllers()) {

@@ -15,10 +15,13 @@ import tv.tiercast.runtime.SiteSet;
 
 /** Which process hosts which sites, and at which address each node listens. */
 public record Layout(List<Member> controllers, List<Host> hosts) {
-    private static final int MOST_LANES = 160;
+    private static final int MOST_LANES = 220;
 
-    /** An agent and its forwarder. */
-    public record Host(int index, SiteSet sites, Address forwarder, List<Lane> lanes) {}
+    /** A forwarder and its agents. All but the first of those start as standbys. */
+    public record Host(int index, SiteSet sites, Address forwarder, List<Agent> agents) {}
+
+    /** The agents of one host have the same sites in the same lanes. */
+    public record Agent(Node node, List<Lane> lanes) {}
 
     /** One thread of an agent, with its own port for viewers and its own links. */
     public record Lane(SiteSet sites, Address viewers) {}
@@ -54,15 +57,32 @@ public record Layout(List<Member> controllers, List<Host> hosts) {
                 byLane.computeIfAbsent(List.of(site / hostCount % lanesPerHost, fate), key -> IntStream.builder())
                         .add(site);
             });
-            if (byLane.size() > MOST_LANES / Math.min(hostCount, 4)) {
+            if (byLane.size() > MOST_LANES / Math.min(hostCount, 4) / scenario.agentsPerSite()) {
                 throw new BadInputException("the scenario's cut_off events split an agent's sites into " + byLane.size()
                         + " parts; use fewer different sets of sites");
             }
-            List<Lane> lanes = byLane.values().stream()
-                    .map(lane -> new Lane(SiteSet.of(lane.build()), addresses.next(Node.agent(host))))
+            List<SiteSet> split = byLane.values().stream()
+                    .map(lane -> SiteSet.of(lane.build()))
                     .toList();
-            hosts.add(new Host(host, sites, addresses.next(Node.forwarder(host)), lanes));
+            List<Agent> agents = IntStream.range(0, scenario.agentsPerSite())
+                    .mapToObj(turn -> Node.agent(
+                            host + turn * Math.min(hostCount, scenario.sites().count())))
+                    .map(node -> new Agent(
+                            node,
+                            split.stream()
+                                    .map(lane -> new Lane(lane, addresses.next(node)))
+                                    .toList()))
+                    .toList();
+            hosts.add(new Host(host, sites, addresses.next(Node.forwarder(host)), agents));
         }
         return new Layout(controllers, List.copyOf(hosts));
+    }
+
+    public Address forwarderOf(int site) {
+        return hosts.stream()
+                .filter(host -> host.sites().contains(site))
+                .findFirst()
+                .orElseThrow()
+                .forwarder();
     }
 }

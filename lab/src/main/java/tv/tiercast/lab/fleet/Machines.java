@@ -14,7 +14,7 @@ import tv.tiercast.runtime.BadInputException;
  *
  * @param self this machine's name in the lists
  * @param runner the machine that plays the operator, and merges and checks the history
- * @param siteHosts each runs an agent, a forwarder and their viewers
+ * @param siteHosts each runs an agent, a forwarder and their viewers, and the standby of the host before it
  */
 public record Machines(String self, String runner, List<String> controllers, List<String> siteHosts, int firstPort) {
     public Machines {
@@ -59,6 +59,20 @@ public record Machines(String self, String runner, List<String> controllers, Lis
     }
 
     private String hostOf(Node node) {
-        return (node.kind() == Node.Kind.CONTROLLER ? controllers : siteHosts).get(node.index());
+        if (node.kind() == Node.Kind.CONTROLLER) {
+            return controllers.get(node.index());
+        }
+        int turn = node.index() / siteHosts.size();
+        if (turn < siteHosts.size()) {
+            return siteHosts.get((node.index() + turn) % siteHosts.size());
+        }
+        // With fewer site hosts than agents for each site, the other machines take the rest.
+        return Stream.concat(Stream.of(runner), controllers.stream())
+                .filter(host -> !siteHosts.contains(host))
+                .distinct()
+                .skip(turn - siteHosts.size())
+                .findFirst()
+                .orElseThrow(() -> new BadInputException(
+                        "there are too few machines to give each of a site's agents its own; lower 'agents_per_site'"));
     }
 }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import tv.tiercast.lab.conduct.ActiveAgents;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.conduct.Stage;
 import tv.tiercast.lab.scenario.Action;
@@ -33,6 +34,7 @@ public final class ProcessStage implements Stage {
     private final Children children;
     private final Wiring wiring;
     private final Executor restarts;
+    private final ActiveAgents agents;
     private final Multiset<Node> paused = HashMultiset.create();
     private final Multiset<Node> asleep = HashMultiset.create();
     private final List<Slowed> slowed = new CopyOnWriteArrayList<>();
@@ -40,7 +42,9 @@ public final class ProcessStage implements Stage {
     /**
      * @param restarts may block, while folders are copied and processes started
      */
-    public ProcessStage(Layout layout, Fleet fleet, Children children, Wiring wiring, Executor restarts) {
+    public ProcessStage(
+            Layout layout, Fleet fleet, Children children, Wiring wiring, ActiveAgents agents, Executor restarts) {
+        this.agents = agents;
         this.layout = layout;
         this.fleet = fleet;
         this.children = children;
@@ -74,6 +78,11 @@ public final class ProcessStage implements Stage {
     }
 
     @Override
+    public Node activeAgent(int site, Node first) {
+        return agents.ofSite(site, first);
+    }
+
+    @Override
     public Optional<Runnable> strike(Action fault, List<Node> nodes) {
         // A node on another machine is struck there.
         List<Node> here = nodes.stream().filter(fleet.nodes()::containsKey).toList();
@@ -81,7 +90,7 @@ public final class ProcessStage implements Stage {
             List<Runnable> undo = here.stream()
                     .filter(node -> child(node).isUp())
                     .map(node -> fault instanceof Action.Kill kill
-                            ? kill(node, kill.disk())
+                            ? kill.silent() ? lose(node, kill.disk()) : kill(node, kill.disk())
                             : ((Action.Pause) fault).clockStops() ? sleep(node) : pause(node))
                     .toList();
             return undo.isEmpty() && !here.isEmpty()
@@ -105,7 +114,9 @@ public final class ProcessStage implements Stage {
     @Override
     public boolean isBack(Node node) {
         if (node.kind() != Node.Kind.CONTROLLER) {
-            return child(node).hasSaid(node.kind().name().toLowerCase(Locale.ROOT) + " ready");
+            // The machine that runs it waits for it.
+            return !fleet.nodes().containsKey(node)
+                    || child(node).hasSaid(node.kind().name().toLowerCase(Locale.ROOT) + " ready");
         }
         // A controller serves sites before its API is up, which is when it says that it is ready.
         try (Socket probe = new Socket()) {
@@ -142,6 +153,12 @@ public final class ProcessStage implements Stage {
             orderDegradation(node);
             resume.run();
         };
+    }
+
+    /** A stopped process closes nothing and answers nothing, as on a machine that has gone. */
+    private Runnable lose(Node node, Action.Kill.Disk disk) {
+        child(node).signal("STOP");
+        return () -> kill(node, disk).run();
     }
 
     private Runnable pause(Node node) {

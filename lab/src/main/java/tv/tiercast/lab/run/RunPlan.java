@@ -7,6 +7,7 @@ import tv.tiercast.lab.fleet.Machines;
 import tv.tiercast.lab.fleet.Sizing;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Event;
+import tv.tiercast.lab.scenario.NodeName;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.runtime.BadInputException;
 
@@ -38,15 +39,14 @@ public record RunPlan(
                 throw new BadInputException("there are more site hosts than sites");
             }
             if (!FaultPlayer.faultsOf(scenario).stream().map(Event::action).allMatch(Spread::canPlay)) {
-                throw new BadInputException("across machines a fault must name controller-N or all-controllers, and"
-                        + " cannot bring back an old disk; do other faults to the machines themselves");
+                throw new BadInputException(
+                        "across machines a fault cannot name leader-of-site-N, or bring back an old disk");
             }
         }
 
-        /** Each machine plays the faults by itself, so all must agree on whom one hits without asking. */
+        /** Each machine plays the faults by itself, so all must agree on whom one hits, and only the runner follows the leaders. */
         private static boolean canPlay(Action fault) {
-            return !(fault instanceof Action.OnNode onNode
-                            && onNode.node().kind().namesSite())
+            return !(fault instanceof Action.OnNode onNode && onNode.node().kind() == NodeName.Kind.LEADER_OF_SITE)
                     && !(fault instanceof Action.Kill kill && kill.disk() == Action.Kill.Disk.OLD);
         }
     }

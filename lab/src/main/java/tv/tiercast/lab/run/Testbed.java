@@ -13,6 +13,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.setup.ClusterKeys;
+import tv.tiercast.lab.audience.SiteRoute;
+import tv.tiercast.lab.conduct.ActiveAgents;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.fleet.Child;
 import tv.tiercast.lab.fleet.Children;
@@ -33,6 +35,9 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 /** This machine's part of a run: keys, wires, nodes and viewers. Closing it stops them all. */
 final class Testbed implements AutoCloseable {
+    /** Longer than any machine is late with a fault. */
+    private static final long SPREAD_LAG_MS = 500;
+
     final Children children;
     final RealPlatform platform;
     final ProcessStage stage;
@@ -68,7 +73,9 @@ final class Testbed implements AutoCloseable {
         Wiring wiring = new Wiring(wireLoops::next, scenario.roundTripMs());
         children = new Children(folder.resolve("logs"));
         fleet = new Fleet(scenario, layout, plan.sizing(), keys, folder, children, wiring);
-        stage = new ProcessStage(layout, fleet, children, wiring, restarts);
+        ActiveAgents agents =
+                new ActiveAgents(platform, scenario, layout::forwarderOf, spread == null ? 0 : SPREAD_LAG_MS);
+        stage = new ProcessStage(layout, fleet, children, wiring, agents, restarts);
     }
 
     void startNodes(NetworkConfig network) {
@@ -112,9 +119,16 @@ final class Testbed implements AutoCloseable {
         if (plan.spread() == null) {
             command.add("--out=" + plan.folder().path());
         }
-        share.forEach(host -> host.lanes()
-                .forEach(lane ->
-                        command.add("--route=" + lane.sites() + "=" + lane.viewers() + "," + host.forwarder())));
+        for (Layout.Host host : share) {
+            List<Layout.Lane> lanes = host.agents().get(0).lanes();
+            for (int i = 0; i < lanes.size(); i++) {
+                Address standby = host.agents().size() > 1
+                        ? host.agents().get(1).lanes().get(i).viewers()
+                        : null;
+                command.add("--route="
+                        + new SiteRoute(lanes.get(i).sites(), lanes.get(i).viewers(), standby, host.forwarder()));
+            }
+        }
         return command;
     }
 

@@ -107,7 +107,8 @@ public sealed interface Action {
         }
     }
 
-    record Kill(NodeName node, Disk disk) implements OnNode {
+    /** With {@code silent}, its connections stay open until it restarts, as when its machine is lost. */
+    record Kill(NodeName node, Disk disk, boolean silent) implements OnNode {
         public enum Disk {
             KEPT,
             EMPTY,
@@ -118,7 +119,7 @@ public sealed interface Action {
     /** With {@code clockStops}, it is the machine that sleeps. */
     record Pause(NodeName node, boolean clockStops) implements OnNode {}
 
-    /** With {@code oneWay}, only what the controller sends is dropped. */
+    /** With {@code oneWay}, only what the node sends is dropped. */
     record Isolate(NodeName node, From from, boolean oneWay) implements OnNode {
         public enum From {
             ALL,

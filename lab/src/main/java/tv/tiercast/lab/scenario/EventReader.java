@@ -30,10 +30,12 @@ final class EventReader {
     private final Map<String, Kind> kinds = new LinkedHashMap<>();
     private final int siteCount;
     private final int controllers;
+    private final int agentsPerSite;
     private final Set<Integer> channels;
     private final Collection<String> devices;
 
-    EventReader(int siteCount, int controllers, NetworkConfig network) {
+    EventReader(int siteCount, int controllers, int agentsPerSite, NetworkConfig network) {
+        this.agentsPerSite = agentsPerSite;
         this.siteCount = siteCount;
         this.controllers = controllers;
         this.channels =
@@ -47,7 +49,7 @@ final class EventReader {
         kind("depart", event -> flow(event, Way.DEPART, 1), "sites", "share", "over_s", "priority", "channel");
         kind("delay_reports", this::delayReports, "sites", "devices", "by_s");
         kind("sleep", event -> new Action.Sleep(sites(event), event.number("share", 1, 0, 1)), "sites", "share");
-        kind("kill", this::kill, "node", "disk");
+        kind("kill", this::kill, "node", "disk", "silent");
         kind("pause", event -> new Action.Pause(node(event), event.bool("clock_stops", false)), "node", "clock_stops");
         kind("isolate", this::isolate, "node", "from", "one_way");
         kind("cut_off", event -> new Action.CutOff(sites(event)), "sites");
@@ -126,15 +128,18 @@ final class EventReader {
     }
 
     private Action kill(YamlMap event) {
-        return new Action.Kill(node(event), choice(event, "disk", Action.Kill.Disk.KEPT));
+        return new Action.Kill(node(event), choice(event, "disk", Action.Kill.Disk.KEPT), event.bool("silent", false));
     }
 
     private Action isolate(YamlMap event) {
         NodeName node = node(event);
-        if (!node.kind().isController()) {
-            throw event.require("node").error("only a controller can be isolated; for sites, use cut_off");
+        Action.Isolate.From from = choice(event, "from", Action.Isolate.From.ALL);
+        if (!node.kind().isController() && !(node.kind().isAgent() && from == Action.Isolate.From.CONTROLLERS)) {
+            throw event.require("node")
+                    .error(
+                            "only a controller can be isolated, or an agent with 'from: controllers'; for sites, use cut_off");
         }
-        return new Action.Isolate(node, choice(event, "from", Action.Isolate.From.ALL), event.bool("one_way", false));
+        return new Action.Isolate(node, from, event.bool("one_way", false));
     }
 
     private Action degrade(YamlMap event) {
@@ -157,6 +162,9 @@ final class EventReader {
     private NodeName node(YamlMap event) {
         YamlValue value = event.require("node");
         NodeName node = value.parse(NodeName::parse);
+        if (node.kind() == NodeName.Kind.STANDBY_OF_SITE && agentsPerSite == 1) {
+            throw value.error("there is no standby with 'agents_per_site: 1'");
+        }
         int count = node.kind().namesSite() ? siteCount : controllers;
         if (node.number() >= count) {
             String numbered = node.kind().namesSite() ? "sites" : "controllers";

@@ -14,6 +14,7 @@ public record NodeName(Kind kind, int number) {
         CONTROLLER("controller-"),
         LEADER_OF_SITE("leader-of-site-"),
         AGENT_OF_SITE("agent-of-site-"),
+        STANDBY_OF_SITE("standby-of-site-"),
         FORWARDER_OF_SITE("forwarder-of-site-"),
         ALL_CONTROLLERS("all-controllers");
 
@@ -28,7 +29,11 @@ public record NodeName(Kind kind, int number) {
         }
 
         public boolean isController() {
-            return this != AGENT_OF_SITE && this != FORWARDER_OF_SITE;
+            return !isAgent() && this != FORWARDER_OF_SITE;
+        }
+
+        public boolean isAgent() {
+            return this == AGENT_OF_SITE || this == STANDBY_OF_SITE;
         }
     }
 
@@ -42,7 +47,7 @@ public record NodeName(Kind kind, int number) {
             }
         }
         throw new BadInputException("'" + text + "' is not a node; use controller-N, leader-of-site-N,"
-                + " agent-of-site-N, forwarder-of-site-N or all-controllers");
+                + " agent-of-site-N, standby-of-site-N, forwarder-of-site-N or all-controllers");
     }
 
     @Override

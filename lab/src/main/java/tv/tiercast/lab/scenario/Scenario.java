@@ -17,6 +17,7 @@ import tv.tiercast.runtime.SiteSet;
 /**
  * A fleet, its audience and what happens to them. Build one in code with {@link #parse} and the {@code with} methods.
  *
+ * @param agentsPerSite one active agent, and its standbys
  * @param network the channels, devices and policy: the built-in ones, or a network file's. Its sites play no part.
  * @param devices each device's share of viewers; they sum to 1
  * @param priorities each priority's share of viewers; they sum to 1
@@ -28,6 +29,7 @@ public record Scenario(
         long seed,
         double durationS,
         int controllers,
+        int agentsPerSite,
         double roundTripMs,
         Sites sites,
         Channels channels,
@@ -132,6 +134,7 @@ public record Scenario(
                 newSeed,
                 newDurationS,
                 controllers,
+                agentsPerSite,
                 roundTripMs,
                 newSites,
                 channels,

@@ -39,6 +39,7 @@ final class ScenarioReader {
                 "seed",
                 "duration_s",
                 "controllers",
+                "agents_per_site",
                 "round_trip_ms",
                 "sites",
                 "channels",
@@ -52,6 +53,7 @@ final class ScenarioReader {
                 "messages_lost",
                 "events");
         int controllers = file.integer("controllers", 3, 1, 64);
+        int agentsPerSite = file.integer("agents_per_site", 2, 1, 4);
         Scenario.Sites sites = sites(file.map("sites"));
         YamlMap channels = file.map("channels").allow("count", "zipf");
         NetworkConfig network = network(file, channels);
@@ -69,6 +71,7 @@ final class ScenarioReader {
                         .orElse(1L),
                 file.number("duration_s", 60, 0.001, MAX_S),
                 controllers,
+                agentsPerSite,
                 file.number("round_trip_ms", 0, 0, 10_000),
                 sites,
                 new Scenario.Channels(network.getChannelsCount(), channels.number("zipf", 1, 0, 10)),
@@ -80,7 +83,7 @@ final class ScenarioReader {
                 file.number("turnover_per_hour", 1, 0, 3_600),
                 reports(file.map("reports")),
                 file.number("messages_lost", 0.002, 0, 1),
-                new EventReader(sites.count(), controllers, network).read(file.list("events")));
+                new EventReader(sites.count(), controllers, agentsPerSite, network).read(file.list("events")));
     }
 
     private static NetworkConfig network(YamlMap file, YamlMap channels) {

@@ -15,6 +15,7 @@ final class Script {
     final SplittableRandom random;
     final int sites;
     final int controllers;
+    final int agentsPerSite;
 
     private final List<Line> lines = new ArrayList<>();
     private final List<Double> moments = new ArrayList<>();
@@ -23,6 +24,7 @@ final class Script {
         random = new SplittableRandom(seed).split();
         sites = random.nextInt(2, 5);
         controllers = random.nextInt(8) == 0 ? 5 : 3;
+        agentsPerSite = one(1, 2, 2, 2, 3);
     }
 
     /** {@code what} is the event's kind and its keys. */
@@ -61,6 +63,10 @@ final class Script {
 
     String controller() {
         return random.nextBoolean() ? "leader-of-site-" + site() : "controller-" + random.nextInt(controllers);
+    }
+
+    String agent() {
+        return (agentsPerSite > 1 && random.nextInt(4) == 0 ? "standby" : "agent") + "-of-site-" + site();
     }
 
     String siteNode() {

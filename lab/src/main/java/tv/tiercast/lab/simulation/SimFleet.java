@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.AgentNode;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
+import tv.tiercast.agent.StartingRole;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.ControllerSettings;
 import tv.tiercast.controller.operator.Settings;
@@ -62,7 +63,7 @@ final class SimFleet {
             controllers.add(controller(id));
             controllerMachines.add(controllers.get(id).machine());
         }
-        for (int index = 0; index < 2 * Plot.HOSTS; index++) {
+        for (int index = 0; index < (scenario.agentsPerSite() + 1) * Plot.HOSTS; index++) {
             agents.add(agent(index));
         }
         createCluster(first);
@@ -70,8 +71,8 @@ final class SimFleet {
         for (int index = 0; index < Plot.HOSTS; index++) {
             forwarders.add(forwarder(index));
             forwarders.get(index).startIfAllowed();
-            agents.get(index).host.startIfAllowed();
         }
+        agents.subList(0, scenario.agentsPerSite() * Plot.HOSTS).forEach(agent -> agent.host.startIfAllowed());
     }
 
     /** Gives each founder, which must be down, a new disk with a new cluster on it. */
@@ -125,7 +126,12 @@ final class SimFleet {
     }
 
     Host rivalAgent(int index) {
-        return agents.get(Plot.HOSTS + index).host;
+        return agents.get(scenario.agentsPerSite() * Plot.HOSTS + index).host;
+    }
+
+    /** One of a host's agents, the rival aside. */
+    Node someAgent(int index, int pick) {
+        return Node.agent(index + pick % scenario.agentsPerSite() * Plot.HOSTS);
     }
 
     /** Every agent, rivals too, that serves one of these sites. */
@@ -141,7 +147,7 @@ final class SimFleet {
     }
 
     SiteSet sitesOf(int index) {
-        return Plot.sitesOfHost(index, scenario.sites().count());
+        return Plot.sitesOfHost(index % Plot.HOSTS, scenario.sites().count());
     }
 
     List<SiteRoute> routes() {
@@ -149,6 +155,7 @@ final class SimFleet {
                 .mapToObj(site -> new SiteRoute(
                         SiteSet.of(IntStream.of(site)),
                         viewerAddress(site % Plot.HOSTS, site),
+                        scenario.agentsPerSite() > 1 ? viewerAddress(site % Plot.HOSTS + Plot.HOSTS, site) : null,
                         forwarderAddress(site % Plot.HOSTS)))
                 .toList();
     }
@@ -225,10 +232,14 @@ final class SimFleet {
                 .map(sites -> new LaneSettings(
                         sites, viewerAddress(number, sites.stream().min().orElseThrow()), forwarderAddress(index)))
                 .toList();
+        int turn = number / Plot.HOSTS;
+        StartingRole role = turn == 0
+                ? StartingRole.ANY
+                : turn < scenario.agentsPerSite() ? StartingRole.STANDBY : StartingRole.TAKE_OVER;
         Host host = host(
                 Node.agent(number),
                 sitesOf(index),
-                platform -> new AgentNode(platform, new AgentSettings(seeds, lanes)));
+                platform -> new AgentNode(platform, new AgentSettings(seeds, lanes, role)));
         Duration roundTrip = Duration.ofNanos(Math.round(scenario.roundTripMs() * 1e6));
         controllers.forEach(
                 controller -> world.network().setRoundTrip(controller.machine(), host.machine(), roundTrip));
@@ -252,7 +263,7 @@ final class SimFleet {
         return Address.loopback(10_000 + 1_000 * agent + (agent % Plot.HOSTS == 0 ? 0 : site));
     }
 
-    private static Address forwarderAddress(int index) {
+    static Address forwarderAddress(int index) {
         return Address.loopback(7600 + index);
     }
 }

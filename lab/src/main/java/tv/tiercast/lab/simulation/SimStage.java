@@ -5,9 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tv.tiercast.lab.conduct.ActiveAgents;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.conduct.Stage;
 import tv.tiercast.lab.scenario.Action;
+import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
@@ -19,11 +23,16 @@ final class SimStage implements Stage {
 
     private final World world;
     private final SimFleet fleet;
+    private final ActiveAgents agents;
 
     /** Then a forwarder's disk may be a ledger's only copy, and is not spoiled as well. */
     private final boolean restores;
 
     SimStage(World world, SimFleet fleet, Plot plot) {
+        Platform monitor = world.machine("rosters", new Identity(Identity.Role.MONITOR, "rosters", SiteSet.ALL))
+                .boot();
+        this.agents = new ActiveAgents(
+                monitor, Scenario.parse(plot.scenario()), site -> SimFleet.forwarderAddress(site % Plot.HOSTS), 0);
         this.restores = plot.twists().stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE);
         this.world = world;
         this.fleet = fleet;
@@ -32,6 +41,11 @@ final class SimStage implements Stage {
     @Override
     public List<SiteSet> hostedSites() {
         return IntStream.range(0, Plot.HOSTS).mapToObj(fleet::sitesOf).toList();
+    }
+
+    @Override
+    public Node activeAgent(int site, Node first) {
+        return agents.ofSite(site, first);
     }
 
     @Override
@@ -49,6 +63,9 @@ final class SimStage implements Stage {
         if (fault instanceof Action.Kill kill) {
             boolean spoils = kill.disk() != Action.Kill.Disk.KEPT
                     && (node.kind() == Node.Kind.CONTROLLER ? fleet.claimBadDisk(host) : !restores);
+            if (kill.silent()) {
+                host.machine().powerLoss();
+            }
             return kill(host, spoils ? kill.disk() : Action.Kill.Disk.KEPT);
         } else if (fault instanceof Action.Isolate isolate) {
             return isolate(host.machine(), isolate);

@@ -10,7 +10,7 @@ public record Twist(Kind kind, double atS, double forS, int pick) {
         /** One node's links are reset again and again, losing the frames under way. */
         RESETS,
         FULL_DISK,
-        /** A second agent claims a host's sites while the first still runs. */
+        /** One more agent takes a host's sites from their healthy owner. */
         RIVAL_AGENT,
         /** A tier is withdrawn, a base budget shrinks or the policy changes. */
         CONFIG_CHANGE,

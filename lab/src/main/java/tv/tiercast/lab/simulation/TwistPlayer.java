@@ -44,15 +44,15 @@ final class TwistPlayer {
         int founders = fleet.controllers().size() - 1;
         int host = pick % Plot.HOSTS;
         Node controller = Node.controller(pick % founders);
+        Node agent = fleet.someAgent(host, pick / 100);
         return switch (twist.kind()) {
             case PAIR_PARTITION -> {
-                Node other = pick / 6 % 3 == 0 ? Node.agent(host) : Node.controller((pick + 1 + host) % founders);
+                Node other = pick / 6 % 3 == 0 ? agent : Node.controller((pick + 1 + host) % founders);
                 yield record(twist, controller, partition(controller, other, pick / 18));
             }
-            case SITE_PARTITION ->
-                record(twist, Node.agent(host), partition(Node.agent(host), Node.forwarder(host), pick / 2));
+            case SITE_PARTITION -> record(twist, agent, partition(agent, Node.forwarder(host), pick / 2));
             case RESETS -> {
-                Node node = pick / 6 % 2 == 0 ? controller : Node.agent(host);
+                Node node = pick / 6 % 2 == 0 ? controller : agent;
                 yield record(twist, node, resetOften(machine(node), 20 + pick));
             }
             case FULL_DISK -> {

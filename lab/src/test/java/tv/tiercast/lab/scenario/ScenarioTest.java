@@ -72,7 +72,7 @@ class ScenarioTest {
                         new Action.Flow(all, Action.Flow.Way.ARRIVE, 2, 0, Priority.BASIC, 7),
                         new Action.Flow(all, Action.Flow.Way.DEPART, 0.5, 0, null, Action.ANY_CHANNEL),
                         new Action.DelayReports(all, List.of("phone"), 6),
-                        new Action.Kill(NodeName.parse("controller-2"), Action.Kill.Disk.OLD),
+                        new Action.Kill(NodeName.parse("controller-2"), Action.Kill.Disk.OLD, false),
                         new Action.Pause(NodeName.ALL_CONTROLLERS, false),
                         new Action.Isolate(
                                 new NodeName(NodeName.Kind.LEADER_OF_SITE, 8), Action.Isolate.From.SITES, true),
