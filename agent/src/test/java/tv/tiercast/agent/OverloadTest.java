@@ -68,6 +68,16 @@ class OverloadTest {
     }
 
     @Test
+    void aLaneThatIsBehindAsksForNoHelloBecauseAReportIsLate() {
+        stayBehind(400);
+        viewer.hints.clear();
+        viewer.reportDelayMs = 1_100;
+        stayBehind(10_000);
+
+        assertThat(viewer.hints).isEmpty();
+    }
+
+    @Test
     void timeSpentBehindIsNotSilence() {
         viewer.reporting = false;
         rig.run(250_000);

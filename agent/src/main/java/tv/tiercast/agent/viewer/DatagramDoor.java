@@ -97,7 +97,8 @@ public final class DatagramDoor {
             boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)
                     : reception.onMessage(session, ticket, message, sender, nowMs);
-            if (taken && (!session.isOutOfStep() || message.hasConfirm())) {
+            // A backlog makes every report late, and calling for Hellos would only lengthen it.
+            if (taken && (!session.isOutOfStep() || message.hasConfirm() || triage.isBehind(nowMs))) {
                 return null;
             }
         }

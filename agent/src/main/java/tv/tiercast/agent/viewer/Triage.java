@@ -80,7 +80,7 @@ final class Triage {
         return (isBehind(nowMs) ? recallsWhenBehind : recalls).draw(1, nowMs);
     }
 
-    private boolean isBehind(long nowMs) {
+    boolean isBehind(long nowMs) {
         return nowMs < behindUntilMs;
     }
 
