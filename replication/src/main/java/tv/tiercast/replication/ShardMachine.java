@@ -28,6 +28,11 @@ public interface ShardMachine {
         return false;
     }
 
+    /** Grows in step with the work that the shard causes, in any unit that all shards share. */
+    default long size() {
+        return 0;
+    }
+
     /** The shard has left this controller. Nothing is called after this. */
     void onRemoved();
 }

@@ -28,6 +28,7 @@ public final class Machine {
     private boolean toleratesFailure;
     private long wallOffsetMs;
     private long hiccupNanos = 500_000;
+    private long taskNanos;
     private long delayNanos;
     private long jitterNanos;
 
@@ -167,6 +168,11 @@ public final class Machine {
         hiccupNanos = longest.toNanos();
     }
 
+    /** How long each task keeps its loop from the next one. No time at first. */
+    public void setTaskTime(Duration time) {
+        taskNanos = time.toNanos();
+    }
+
     /** Delays all that this machine sends, by {@code delay} and a random part of {@code jitter}. */
     public void setSendDelay(Duration delay, Duration jitter) {
         delayNanos = delay.toNanos();
@@ -192,6 +198,10 @@ public final class Machine {
 
     long wallOffsetMs() {
         return wallOffsetMs;
+    }
+
+    long taskNanos() {
+        return taskNanos;
     }
 
     long hiccupNanos() {

@@ -20,6 +20,7 @@ final class SimLoop implements Loop {
     private final Runnable wake = this::wake;
     private boolean waking;
     private long busyUntilNanos;
+    private long busyNanos;
 
     SimLoop(SimProcess process, Timeline timeline, String name) {
         this.process = process;
@@ -30,6 +31,11 @@ final class SimLoop implements Loop {
     @Override
     public long nowNanos() {
         return process.clockOriginNanos() + clock().read(timeline.taskNanos());
+    }
+
+    @Override
+    public long busyNanos() {
+        return busyNanos;
     }
 
     @Override
@@ -114,7 +120,8 @@ final class SimLoop implements Loop {
         } catch (RuntimeException | AssertionError e) {
             process.fail("a task on loop " + name + " threw " + e, e);
         } finally {
-            busyUntilNanos = timeline.endTask();
+            busyUntilNanos = timeline.endTask() + process.machine().taskNanos();
+            busyNanos += busyUntilNanos - timeline.nowNanos();
         }
     }
 

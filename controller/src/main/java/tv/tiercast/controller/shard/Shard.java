@@ -144,6 +144,11 @@ public final class Shard implements ShardMachine, HostedShard {
     }
 
     @Override
+    public long size() {
+        return gauges.viewers();
+    }
+
+    @Override
     public void onRemoved() {
         removed = true;
         ticker.cancel();

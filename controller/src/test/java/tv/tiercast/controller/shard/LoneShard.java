@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import tv.tiercast.controller.node.ClusterClock;
@@ -49,8 +50,8 @@ final class LoneShard implements Shard.Watcher {
         ByteString settings = SettingsEdits.first(network.build(), MasterKeys.generate(1, () -> 1), ByteString.EMPTY)
                 .toByteString();
         Placement here = new Placement(List.of(0), Replica.NOBODY);
-        Fleet fleet =
-                new Fleet(new Directory(1, List.of(), List.of(), List.of(), here, List.of(here), 1, settings), null);
+        Fleet fleet = new Fleet(
+                new Directory(1, List.of(), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node = new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters);
         shard = new Shard(replica, node, (view, query) -> query, this);

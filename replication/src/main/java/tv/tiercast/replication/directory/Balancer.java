@@ -2,6 +2,7 @@ package tv.tiercast.replication.directory;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +20,8 @@ import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 
 /**
- * Picks the next step towards three replicas of every shard, spread evenly over the active members with
- * their leaders. One shard moves at a time, and the directory records it, so any keeper can carry on.
+ * Picks the next step towards three replicas of every shard, spread with their leaders over the active
+ * members, in proportion to their shares. One shard moves at a time, and the directory records it, so any keeper can carry on.
  */
 public final class Balancer {
     public static final int REPLICAS = 3;
@@ -59,7 +60,7 @@ public final class Balancer {
         if (groups().anyMatch(shard -> directory.placement(shard).moving())) {
             return first(this::undoStuckMove);
         }
-        return first(this::refill).or(this::evenReplicas).or(this::evenLeaders);
+        return first(this::refill).or(this::evenLeaders).or(this::evenReplicas);
     }
 
     private Optional<Edit> undoStuckMove(int shard) {
@@ -85,24 +86,21 @@ public final class Balancer {
         }
         return active.stream()
                 .filter(id -> isUp.test(id) && !replicas.contains(id))
-                .min(Comparator.comparingLong(this::replicaCount))
+                .min(Comparator.comparingDouble(id -> level(id, replicaCount(id) + 1)))
                 .map(to -> move(shard, leaving, to));
     }
 
     private Optional<Edit> evenReplicas() {
-        List<Integer> byLoad = active.stream()
-                .filter(isUp::test)
-                .sorted(Comparator.comparingLong(this::replicaCount))
-                .toList();
-        if (byLoad.isEmpty()) {
+        List<Integer> up = active.stream().filter(isUp::test).toList();
+        if (up.isEmpty()) {
             return Optional.empty();
         }
-        int to = byLoad.get(0);
-        int from = byLoad.get(byLoad.size() - 1);
-        if (replicaCount(from) - replicaCount(to) < 2) {
+        int to = Collections.min(up, Comparator.comparingDouble(id -> level(id, replicaCount(id) + 1)));
+        int from = Collections.max(up, Comparator.comparingDouble(id -> level(id, replicaCount(id))));
+        if (level(to, replicaCount(to) + 1) >= level(from, replicaCount(from))) {
             return Optional.empty();
         }
-        boolean passLead = leaderCount(from) > leaderCount(to) + 1;
+        boolean passLead = shouldPassLead(from, to);
         return shards().filter(shard -> holds(from, shard) && !holds(to, shard) && canMove(shard, from))
                 .boxed()
                 .max(Comparator.comparing(shard -> leads(from, shard) == passLead))
@@ -111,12 +109,12 @@ public final class Balancer {
 
     private Optional<Edit> evenLeaders() {
         return active.stream()
-                .sorted(Comparator.comparingLong(this::leaderCount).reversed())
+                .sorted(Comparator.comparingDouble(id -> -level(id, leaderCount(id))))
                 .flatMap(from -> shedLead(from).stream())
                 .findFirst();
     }
 
-    /** Searches for a chain of leads that ends at a member with two fewer, and takes its last link. */
+    /** Searches for a chain of leads that ends at a member with room for one more, and takes its last link. */
     private Optional<Edit> shedLead(int busy) {
         Queue<Integer> frontier = new ArrayDeque<>(List.of(busy));
         Set<Integer> seen = new HashSet<>(frontier);
@@ -128,7 +126,7 @@ public final class Balancer {
                     if (!active.contains(to) || !seen.add(to)) {
                         continue;
                     }
-                    if (leaderCount(to) <= leaderCount(busy) - 2) {
+                    if (shouldPassLead(busy, to)) {
                         List<Integer> line = new ArrayList<>(now.replicas());
                         line.set(line.indexOf(to), from);
                         line.set(0, to);
@@ -139,6 +137,15 @@ public final class Balancer {
             }
         }
         return Optional.empty();
+    }
+
+    private boolean shouldPassLead(int from, int to) {
+        return level(to, leaderCount(to) + 1) < level(from, leaderCount(from));
+    }
+
+    /** How loaded the member would be with so many replicas, or leads. */
+    private double level(int id, long count) {
+        return (double) count / directory.sharePercent(id);
     }
 
     private Edit move(int shard, int from, int to) {

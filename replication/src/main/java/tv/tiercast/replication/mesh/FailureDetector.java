@@ -113,6 +113,7 @@ final class FailureDetector {
         judge();
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // only this thread writes it
     void tick() {
         ticks++;
         if (ticks % FORGET_ONE_EVERY_TICKS == 0) {

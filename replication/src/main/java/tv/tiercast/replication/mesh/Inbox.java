@@ -27,15 +27,18 @@ final class Inbox implements LinkHandler {
     private final IntFunction<Loop> lanes;
     private final Hello self;
     private final MeshHandler handler;
+    private final Prober prober;
     private final FailureDetector detector = new FailureDetector(this::publishPeers);
     private final Map<Link, Hello> callers = new LinkedHashMap<>();
     private final AtomicBoolean urgencyDue = new AtomicBoolean();
 
-    Inbox(Loop loop, IntFunction<Loop> lanes, Hello self, MeshHandler handler) {
+    Inbox(Loop loop, IntFunction<Loop> lanes, Hello self, MeshHandler handler, Prober prober) {
         this.loop = loop;
         this.lanes = lanes;
         this.self = self;
         this.handler = handler;
+        this.prober = prober;
+        loop.every(Prober.PERIOD_MS, MILLISECONDS, this::probe);
         loop.every(FailureDetector.TICK_MS, MILLISECONDS, detector::tick);
         loop.every(NOTICE_MS, MILLISECONDS, this::announce);
     }
@@ -101,6 +104,8 @@ final class Inbox implements LinkHandler {
             detector.onHeard(caller.getFrom());
         } else if (message.hasUnheardTicks()) {
             detector.onHeardUnheeded(caller.getFrom(), message.getUnheardTicks());
+        } else if (message.hasProbe()) {
+            prober.onProbe(caller.getFrom(), message.getProbe(), loop.nowNanos() / 1_000);
         } else if (message.hasFetchDirectory()) {
             link.send(handler.notice(true).toByteArray());
         } else if (caller.getCluster() != 0) {
@@ -188,6 +193,10 @@ final class Inbox implements LinkHandler {
         public void onClose(Link link) {
             loop.execute(() -> Inbox.this.onClose(link));
         }
+    }
+
+    private void probe() {
+        prober.tick(detector.linked(), detector.up(), handler.measureLoad(loop.nowNanos()), loop.nowNanos() / 1_000);
     }
 
     private void publishPeers() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
+import tv.tiercast.replication.wire.Probe;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
@@ -33,6 +34,7 @@ public final class Mesh {
     private final Map<Address, Address> routes;
     private final List<Loop> lanes = new ArrayList<>();
     private final Loop inboxLoop;
+    private final Prober prober;
     private final Map<Integer, List<Outbound>> peers = new ConcurrentSkipListMap<>();
     private final List<Outbound> seeds = new ArrayList<>();
     private Hello self;
@@ -47,6 +49,7 @@ public final class Mesh {
                 .setFrom(id)
                 .setIncarnation(platform.randomLong())
                 .build();
+        prober = new Prober(id, this::sendProbe);
         inboxLoop = platform.newLoop("peers");
         lanes.add(platform.newLoop("pulse"));
         lanes.add(platform.newLoop("cluster"));
@@ -71,7 +74,7 @@ public final class Mesh {
     public void join(long cluster, Address listen) {
         seeds.forEach(Outbound::stop);
         self = self.toBuilder().setCluster(cluster).build();
-        inbox = new Inbox(inboxLoop, lane -> lanes.get(shardLane(lane - FIRST_SHARD_LANE)), self, handler);
+        inbox = new Inbox(inboxLoop, lane -> lanes.get(shardLane(lane - FIRST_SHARD_LANE)), self, handler, prober);
         platform.network().listen(listen, () -> inboxLoop, inbox);
     }
 
@@ -106,6 +109,11 @@ public final class Mesh {
         }
     }
 
+    /** Any thread may call it. */
+    public Measurements measurements() {
+        return prober.measurements();
+    }
+
     public long queuedBytes(int to, int shard) {
         List<Outbound> links = peers.get(to);
         return links == null ? 0 : links.get(laneOf(shard)).queuedBytes();
@@ -137,6 +145,14 @@ public final class Mesh {
 
     private Address route(Address advertised) {
         return routes.getOrDefault(advertised, advertised);
+    }
+
+    private void sendProbe(int to, Probe probe) {
+        List<Outbound> links = peers.get(to);
+        if (links != null) {
+            links.get(PULSE_LANE)
+                    .send(PeerMessage.newBuilder().setProbe(probe).build().toByteArray());
+        }
     }
 
     private void pulse() {

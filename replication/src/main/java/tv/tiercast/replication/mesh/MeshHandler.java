@@ -1,6 +1,8 @@
 package tv.tiercast.replication.mesh;
 
 import java.util.List;
+import java.util.Optional;
+import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Link;
@@ -17,6 +19,9 @@ public interface MeshHandler {
 
     /** On the control loop. A fetch may be sent on the link. */
     void onNotice(Link link, Notice notice);
+
+    /** Asked for every 100 ms, always on the same loop. Empty if it would mislead. */
+    Optional<Load> measureLoad(long nowNanos);
 
     /** What to tell those who dial this node. */
     Notice notice(boolean withDirectory);

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,12 +29,14 @@ import tv.tiercast.replication.directory.Directories;
 import tv.tiercast.replication.directory.DirectoryMachine;
 import tv.tiercast.replication.directory.Edit;
 import tv.tiercast.replication.directory.Editor;
+import tv.tiercast.replication.directory.ShareTuner;
 import tv.tiercast.replication.mesh.Mesh;
 import tv.tiercast.replication.mesh.MeshHandler;
 import tv.tiercast.replication.shard.ShardReplica;
 import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.replication.wire.DirectoryState;
+import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Address;
@@ -54,6 +57,7 @@ public final class ClusterNode implements Cluster {
     private final Mesh mesh;
     private final Editor editor;
     private final Shards shards;
+    private final ShareTuner tuner = new ShareTuner();
     private volatile @Nullable ClusterHandler handler;
     private @Nullable DirectoryMachine keeper;
     private long unlistedInVersion;
@@ -248,6 +252,7 @@ public final class ClusterNode implements Cluster {
             roster.declaredGone().forEach(id -> editor.suggest(Edit.gone(id)));
             new Balancer(roster.directory(), roster::isUp, id -> roster.downMs(id, nowMs))
                     .next()
+                    .or(() -> tuner.next(roster.directory(), mesh.measurements()::load, nowMs))
                     .ifPresent(editor::suggest);
         }
     }
@@ -311,6 +316,11 @@ public final class ClusterNode implements Cluster {
             } else {
                 roster.onNotice(link, notice, loop().nowMs());
             }
+        }
+
+        @Override
+        public Optional<Load> measureLoad(long nowNanos) {
+            return shards.measureLoad(nowNanos);
         }
 
         @Override

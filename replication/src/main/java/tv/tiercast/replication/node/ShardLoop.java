@@ -35,6 +35,8 @@ final class ShardLoop {
     private final Set<Integer> erasing = new HashSet<>();
     private Directory directory;
     private volatile List<ClusterStatus.Shard> status = List.of();
+    private volatile long work;
+    private volatile boolean warmingUp;
 
     ShardLoop(
             Loop loop,
@@ -57,6 +59,18 @@ final class ShardLoop {
 
     List<ClusterStatus.Shard> status() {
         return status;
+    }
+
+    long work() {
+        return work;
+    }
+
+    boolean isWarmingUp() {
+        return warmingUp;
+    }
+
+    long busyNanos() {
+        return loop.busyNanos();
     }
 
     void onDirectory(Directory newer) {
@@ -87,6 +101,8 @@ final class ShardLoop {
             }
         }
         status = replicas.values().stream().map(ShardReplica::status).toList();
+        work = replicas.values().stream().mapToLong(ShardReplica::work).sum();
+        warmingUp = replicas.values().stream().anyMatch(ShardReplica::isWarmingUp);
     }
 
     private void reconcile(int shard) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -16,11 +17,13 @@ import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.directory.Edit;
 import tv.tiercast.replication.directory.Editor;
+import tv.tiercast.replication.mesh.Measurements;
 import tv.tiercast.replication.mesh.Mesh;
 import tv.tiercast.replication.shard.Host;
 import tv.tiercast.replication.shard.ShardReplica;
 import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.store.StoredShard;
+import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Loop;
 
@@ -30,6 +33,7 @@ final class Shards implements Host {
     private final Roster roster;
     private final Mesh mesh;
     private final Editor editor;
+    private final LoadMeter meter = new LoadMeter();
     private volatile Map<Loop, ShardLoop> loops = Map.of();
 
     Shards(int self, Roster roster, Mesh mesh, Editor editor) {
@@ -73,6 +77,18 @@ final class Shards implements Host {
                 .flatMap(loop -> loop.status().stream())
                 .sorted(Comparator.comparingInt(ClusterStatus.Shard::shard))
                 .toList();
+    }
+
+    /** Only one loop may call it. The directory's loop does other work, and is left out. */
+    Optional<Load> measureLoad(long nowNanos) {
+        Map<Loop, ShardLoop> ofShards = new LinkedHashMap<>(loops);
+        ofShards.remove(mesh.loopOf(Cluster.NO_SHARD));
+        return meter.measure(List.copyOf(ofShards.values()), nowNanos);
+    }
+
+    @Override
+    public Measurements measurements() {
+        return mesh.measurements();
     }
 
     @Override

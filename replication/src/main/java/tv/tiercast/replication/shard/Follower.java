@@ -20,6 +20,7 @@ final class Follower {
     private long durableIndex;
     private long writeMs;
     private long warmingUpAtMs = -NEVER / 2;
+    private boolean served;
     private boolean probeDue;
     private boolean snapshotDue;
     private @Nullable ChunkPump snapshot;
@@ -39,6 +40,16 @@ final class Follower {
     /** A round trip and a sync, at their worst of late. */
     long writeMs() {
         return writeMs;
+    }
+
+    /** The part of that which the network does not explain. */
+    long syncMs() {
+        return writeMs - shard.host.measurements().roundTripUs(shard.self(), id).orElse(0) / 1_000;
+    }
+
+    /** Whether it has caught up since it started, as it last said. */
+    boolean isServed() {
+        return served && isInTouch();
     }
 
     long silentMs() {
@@ -61,6 +72,7 @@ final class Follower {
 
     /** It has restarted, and its disk may hold less than it once acknowledged. */
     void onRestarted() {
+        served = false;
         durableIndex = 0;
         healthySinceMs = NEVER;
         onMessagesLost();
@@ -89,7 +101,8 @@ final class Follower {
         long latestMs = shard.loop.nowMs() - ack.getBeatSentMs() + ack.getSyncUs() / 1_000;
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
         warmingUpAtMs = ack.getWarmingUp() ? heardMs : warmingUpAtMs;
-        boolean healthy = ack.getServed() && ack.getCommit() >= expectedCommit;
+        served = ack.getServed();
+        boolean healthy = served && ack.getCommit() >= expectedCommit;
         healthySinceMs = healthy ? Math.min(healthySinceMs, heardMs) : NEVER;
         if (ack.getCommit() < expectedCommit) {
             shard.raft.followers().update(id);

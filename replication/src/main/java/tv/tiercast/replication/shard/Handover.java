@@ -1,15 +1,24 @@
 package tv.tiercast.replication.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.replication.wire.Position;
 
 /**
- * Passes leadership to a replica further up the line, once that one has been healthy for a while. The
- * leader stops proposing, waits until the heir holds all of a fully committed log, and tells it to stand.
+ * Passes leadership to a replica further up the line, once that one has been healthy for a while, or to
+ * the best of the others if the leader is slow. The leader stops proposing, waits until the heir holds all of a fully committed log, and tells it to stand.
  */
 final class Handover {
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+
     /** Long enough for the storm that followed a failure to pass. */
     private static final long SETTLE_MS = 3_000;
 
@@ -17,6 +26,7 @@ final class Handover {
     private static final long STAGGER_MS = 100;
     private static final int STAGGER_SLOTS = 24;
     private static final long GIVE_UP_MS = 100;
+    private static final long RETRY_MS = 500;
 
     /** An heir is quick enough below the first; above the second a handover would stall the shard. */
     private static final long QUICK_MS = 20;
@@ -48,29 +58,49 @@ final class Handover {
             }
             return;
         }
-        int bestRank = shard.rank(shard.self());
-        if (bestRank == 0) {
+        boolean slow = shard.slowness.isSlow(shard.self());
+        if (!slow && shard.rank(shard.self()) == 0) {
             return;
         }
+        (slow ? relief() : rightfulLeader()).ifPresent(chosen -> {
+            heir = chosen;
+            sinceMs = shard.nowMs();
+            patienceMs = GIVE_UP_MS + 3 * follower(chosen).writeMs();
+            told = false;
+            if (slow) {
+                LOG.warn("Passing shard {} to controller {}, which reaches a majority much sooner", shard.number, heir);
+            }
+        });
+    }
+
+    private Optional<Integer> rightfulLeader() {
         boolean mustLeave = !shard.placement().staying().contains(shard.self());
         long waitMs =
                 mustLeave ? LEAVING_SETTLE_MS : SETTLE_MS + STAGGER_MS * Math.floorMod(shard.number, STAGGER_SLOTS);
-        if (shard.nowMs() - sinceMs < waitMs) {
-            return;
-        }
-        for (int voter : shard.raft.members().getVotersList()) {
-            Follower follower = followers.get(voter);
-            if (follower != null
-                    && shard.rank(voter) < bestRank
-                    && follower.healthyMs() >= waitMs
-                    && (mustLeave || (isWarm(follower, waitMs) && isQuick(follower)))) {
-                bestRank = shard.rank(voter);
-                heir = voter;
-                sinceMs = shard.nowMs();
-                patienceMs = GIVE_UP_MS + 3 * follower.writeMs();
-                told = false;
-            }
-        }
+        return candidates(waitMs)
+                .filter(id -> shard.rank(id) < shard.rank(shard.self())
+                        && follower(id).healthyMs() >= waitMs
+                        && (mustLeave || (isWarm(follower(id), waitMs) && isQuick(id))))
+                .min(Comparator.comparing(shard.slowness::isSlow).thenComparing(shard::rank));
+    }
+
+    private Optional<Integer> relief() {
+        return candidates(RETRY_MS)
+                .filter(id -> follower(id).isServed() && !shard.slowness.isSlow(id))
+                .min(Comparator.<Integer, Boolean>comparing(id -> !isWarm(follower(id), SETTLE_MS))
+                        .thenComparing(id -> !hasQuickDisk(id))
+                        .thenComparing(shard::rank));
+    }
+
+    /** None until this long after the term began, or the last attempt ended. */
+    private Stream<Integer> candidates(long waitMs) {
+        return shard.nowMs() - sinceMs < waitMs
+                ? Stream.empty()
+                : shard.raft.members().getVotersList().stream().filter(followers::containsKey);
+    }
+
+    private Follower follower(int id) {
+        return requireNonNull(followers.get(id));
     }
 
     /** Called after every step. */
@@ -92,12 +122,16 @@ final class Handover {
     }
 
     /** A node with a slow disk or link is better left a follower, where the other one hides it. */
-    private boolean isQuick(Follower candidate) {
+    private boolean isQuick(int id) {
+        return follower(id).writeMs() < TOO_SLOW_MS && hasQuickDisk(id) && shard.slowness.isProven(id);
+    }
+
+    private boolean hasQuickDisk(int id) {
         long quickestMs = followers.values().stream()
                 .filter(Follower::isInTouch)
-                .mapToLong(Follower::writeMs)
+                .mapToLong(Follower::syncMs)
                 .min()
                 .orElse(0);
-        return candidate.writeMs() < Math.min(TOO_SLOW_MS, Math.max(QUICK_MS, 2 * quickestMs));
+        return follower(id).syncMs() < Math.max(QUICK_MS, 2 * quickestMs);
     }
 }

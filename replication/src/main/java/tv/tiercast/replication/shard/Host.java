@@ -2,6 +2,7 @@ package tv.tiercast.replication.shard;
 
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
+import tv.tiercast.replication.mesh.Measurements;
 import tv.tiercast.replication.wire.PeerMessage;
 
 /** What a replica needs from the controller that it runs in. Any loop may call it. */
@@ -18,6 +19,8 @@ public interface Host {
 
     /** Whether the member has been down for long enough to be shut out. */
     boolean isAbsent(int member);
+
+    Measurements measurements();
 
     /** For the next moments, a shorter silence counts as being down. */
     void watchPeersClosely();

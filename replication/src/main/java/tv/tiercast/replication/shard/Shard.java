@@ -16,6 +16,7 @@ final class Shard {
     final Host host;
     final RaftCore raft;
     final BooleanSupplier warmingUp;
+    final Slowness slowness = new Slowness(this);
     private long nowMs;
 
     Shard(int number, Loop loop, Host host, RaftCore raft, BooleanSupplier warmingUp) {
@@ -33,6 +34,7 @@ final class Shard {
 
     void tick() {
         nowMs += TICK_MS;
+        slowness.tick();
     }
 
     int self() {

@@ -28,6 +28,9 @@ public final class ShardReplica implements Replica {
     /** How often {@link #tick} is to be called. */
     public static final int TICK_MS = Shard.TICK_MS;
 
+    /** A leader plans; a follower only reads reports and applies records. */
+    private static final int LEADER_WORK = 2;
+
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
     private final Shard shard;
@@ -151,6 +154,11 @@ public final class ShardReplica implements Replica {
                 startup.isDone() && startup.awaited().isEmpty() && !served() ? exclusion.awaited() : startup.awaited());
     }
 
+    /** What it should cost this controller, in the machine's unit of size. */
+    public long work() {
+        return (machine.size() + 1) * (leadership == null ? 1 : LEADER_WORK);
+    }
+
     /** Whether its log has shown that it was once removed from the group. Its state is then of no use. */
     public boolean isRemoved() {
         return raft.isRemoved();
@@ -211,7 +219,7 @@ public final class ShardReplica implements Replica {
         settle();
     }
 
-    private boolean isWarmingUp() {
+    public boolean isWarmingUp() {
         return machine.isWarmingUp();
     }
 

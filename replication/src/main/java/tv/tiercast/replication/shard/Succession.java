@@ -15,7 +15,7 @@ import tv.tiercast.storage.AppendLog;
 /**
  * Elections without a random wait. A replica that knows no living leader reports a vacancy, with its
  * last entry. Once a majority has, all of them see the same winner: the longest log, among equals one
- * that is neither new nor warming up, and then the first in the placement. Only that one stands, so votes seldom
+ * that is not new, slow or warming up, and then the first in the placement. Only that one stands, so votes seldom
  * split, and a replica that is alone in its doubt never raises the term.
  */
 final class Succession {
@@ -127,7 +127,9 @@ final class Succession {
                 .setLast(last)
                 .setDemanded(demanded)
                 .setCanStand(canStand() && isMajorityUp(voter -> true))
-                .setWarmingUp(shard.warmingUp.getAsBoolean() || lastLeader == Replica.NOBODY)
+                .setWarmingUp(shard.warmingUp.getAsBoolean()
+                        || lastLeader == Replica.NOBODY
+                        || shard.slowness.isSlow(shard.self()))
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {

@@ -1,0 +1,109 @@
+package tv.tiercast.replication.directory;
+
+import static java.util.Objects.requireNonNull;
+import static tv.tiercast.replication.Directory.FULL_SHARE;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+import tv.tiercast.replication.wire.Load;
+
+/**
+ * Sets each controller's share of the shards by its measured speed: the work that it does in a busy second, against the
+ * other controllers'. A share falls only if the controller is both slower and busier than they are, so a large shard is
+ * not chased from one machine to the next. It rises much later than it falls.
+ */
+public final class ShareTuner {
+    private static final Logger LOG = LoggerFactory.getLogger(ShareTuner.class);
+    private static final double LEAST_BUSY = 0.05;
+    private static final double BUSIER = 1.3;
+    private static final double STEP = 1.5;
+    private static final int AS_GOOD_AS_FULL = 80;
+    private static final int LEAST_SHARE = 20;
+    private static final long FALL_AFTER_MS = 4_000;
+    private static final long RISE_AFTER_MS = 30_000;
+    private static final int MAX_DOUBLINGS = 7;
+    private static final long LONGEST_GAP_MS = 1_000;
+
+    private final Map<Integer, Trend> trends = new HashMap<>();
+    private final Map<Integer, Integer> rises = new HashMap<>();
+    private long calledMs;
+
+    private record Trend(boolean falls, long sinceMs) {}
+
+    /** Call it several times a second while no shard moves. */
+    public Optional<Edit> next(Directory directory, IntFunction<Optional<Load>> loadOf, long nowMs) {
+        Map<Integer, Load> loads = new TreeMap<>();
+        directory.members().stream()
+                .map(Member::id)
+                .filter(directory::isActive)
+                .forEach(id -> loadOf.apply(id).ifPresent(load -> loads.put(id, load)));
+        if (Math.abs(nowMs - calledMs) > LONGEST_GAP_MS || loads.size() < Balancer.REPLICAS) {
+            trends.clear();
+        }
+        calledMs = nowMs;
+        trends.keySet().retainAll(loads.keySet());
+        for (int id : loads.keySet()) {
+            int now = directory.sharePercent(id);
+            int due = dueShare(id, now, loads);
+            Trend trend = trends.compute(
+                    id,
+                    (unused, old) -> due == now
+                            ? null
+                            : old != null && old.falls() == due < now ? old : new Trend(due < now, nowMs));
+            if (trend != null && nowMs - trend.sinceMs() >= waitMs(id, trend)) {
+                trends.clear();
+                rises.merge(id, trend.falls() ? 0 : 1, Integer::sum);
+                LOG.warn("By its measured speed, controller {} now gets {}% of an even share of the shards", id, due);
+                return Optional.of(Edit.share(id, due));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Each rise doubles the wait for the next, in case the controller is quick only while it has little to do. */
+    private long waitMs(int id, Trend trend) {
+        return trend.falls() ? FALL_AFTER_MS : RISE_AFTER_MS << Math.min(MAX_DOUBLINGS, rises.getOrDefault(id, 0));
+    }
+
+    private static int dueShare(int id, int now, Map<Integer, Load> loads) {
+        Map<Integer, Load> others = new TreeMap<>(loads);
+        Load own = requireNonNull(others.remove(id));
+        others.values().removeIf(load -> load.getWork() == 0);
+        if (others.size() < 2) {
+            return now;
+        }
+        double usualBusy = median(others.values(), Load::getBusy);
+        int bySpeed = percent(cost(own) == 0 ? 1 : median(others.values(), ShareTuner::cost) / cost(own));
+        if (STEP * bySpeed <= now && own.getBusy() >= Math.max(LEAST_BUSY, BUSIER * usualBusy)) {
+            return bySpeed;
+        }
+        // With few shards less is done in each batch, so a controller looks slower than it is. Its idle time tells
+        // better.
+        boolean idle = BUSIER * own.getBusy() < usualBusy;
+        int deserved = Math.max(bySpeed, idle ? percent(now * usualBusy / own.getBusy() / FULL_SHARE) : 0);
+        return deserved == FULL_SHARE || deserved >= BUSIER * now ? deserved : now;
+    }
+
+    private static int percent(double share) {
+        double percent = Math.max(LEAST_SHARE, FULL_SHARE * share);
+        return percent >= AS_GOOD_AS_FULL ? FULL_SHARE : (int) Math.round(percent);
+    }
+
+    private static double cost(Load load) {
+        return load.getWork() == 0 ? 0 : (double) load.getBusy() / load.getWork();
+    }
+
+    private static double median(Collection<Load> loads, ToDoubleFunction<Load> value) {
+        double[] sorted = loads.stream().mapToDouble(value).sorted().toArray();
+        return sorted[sorted.length / 2];
+    }
+}
