@@ -20,6 +20,7 @@ def controller_fault(draw, sites):
         f"do: isolate, node: {node}, from: {draw.choice(['controllers', 'sites'])}",
         f"do: isolate, node: {node}, from: {draw.choice(['all', 'controllers', 'sites'])}, one_way: true",
         f"do: degrade, node: {node}, {degradation(draw)}",
+        f"do: degrade, node: all-controllers, fsync_ms: {draw.choice([200, 500])}",
         f"do: {draw.choice(['kill', 'pause'])}, node: all-controllers",
     ])
 
@@ -35,6 +36,7 @@ def site_fault(draw, sites):
         f"do: {draw.choice(['kill', 'pause'])}, node: standby-of-site-{site}",
         f"do: kill, node: forwarder-of-site-{site}, disk: {draw.choice(['kept', 'old', 'empty'])}",
         f"do: pause, node: forwarder-of-site-{site}",
+        f"do: degrade, node: forwarder-of-site-{site}, {draw.choice(['fsync_ms: 500', 'disk_full: true'])}",
         f"do: degrade, node: {draw.choice(['agent', 'forwarder'])}-of-site-{site}, {degradation(draw)}",
         f"do: cut_off, sites: {first}-{first + max(1, sites // 10) - 1}",
     ])

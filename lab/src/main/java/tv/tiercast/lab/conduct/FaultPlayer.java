@@ -174,7 +174,9 @@ public final class FaultPlayer {
         }
         return fault instanceof Action.Pause
                 ? record.setKind(Fault.Kind.PAUSE)
-                : record.setKind(Fault.Kind.DEGRADE).setDetail(fault.toString());
+                : record.setKind(Fault.Kind.DEGRADE)
+                        .setDetail(fault
+                                + (fault instanceof Action.Degrade degrade && degrade.diskFull() ? " disk=full" : ""));
     }
 
     /** Each shard has three replicas, so two controllers that are out may stop one. */

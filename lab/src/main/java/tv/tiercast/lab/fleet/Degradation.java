@@ -13,14 +13,16 @@ import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SkewedClock;
 import tv.tiercast.runtime.real.RealLoop;
 
-/** A slow disk and wrong clocks for the node in this process, as the runner orders them. */
+/** A slow or full disk and wrong clocks for the node in this process, as the runner orders them. */
 public final class Degradation {
     private final SkewedClock clock = new SkewedClock();
     private volatile double fsyncMs;
     private volatile double clockOffsetS;
+    private volatile boolean diskFull;
 
-    static String order(double fsyncMs, double clockOffsetS, double clockRatePpm, boolean clockStopped) {
-        return fsyncMs + " " + clockOffsetS + " " + clockRatePpm + " " + clockStopped;
+    static String order(
+            double fsyncMs, double clockOffsetS, double clockRatePpm, boolean clockStopped, boolean diskFull) {
+        return fsyncMs + " " + clockOffsetS + " " + clockRatePpm + " " + clockStopped + " " + diskFull;
     }
 
     public void obey(String order) {
@@ -29,6 +31,7 @@ public final class Degradation {
         clockOffsetS = Double.parseDouble(words[1]);
         clock.setRatePpm(Double.parseDouble(words[2]), System.nanoTime());
         clock.setStopped(Boolean.parseBoolean(words[3]), System.nanoTime());
+        diskFull = Boolean.parseBoolean(words[4]);
     }
 
     public Platform applyTo(Platform platform) {
@@ -121,7 +124,7 @@ public final class Degradation {
 
         @Override
         public long freeBytes() throws IOException {
-            return real.freeBytes();
+            return by.diskFull ? 0 : real.freeBytes();
         }
     }
 
@@ -138,6 +141,9 @@ public final class Degradation {
 
         @Override
         public void write(long position, ByteBuffer from) throws IOException {
+            if (by.diskFull) {
+                throw new IOException("No space left on device");
+            }
             real.write(position, from);
         }
 

@@ -182,7 +182,8 @@ public final class ProcessStage implements Stage {
                         on.stream().mapToDouble(Action.Degrade::fsyncMs).sum(),
                         on.stream().mapToDouble(Action.Degrade::clockOffsetS).sum(),
                         on.stream().mapToDouble(Action.Degrade::clockRatePpm).reduce(0, (first, last) -> last),
-                        asleep.contains(node)));
+                        asleep.contains(node),
+                        on.stream().anyMatch(Action.Degrade::diskFull)));
     }
 
     private Child child(Node node) {

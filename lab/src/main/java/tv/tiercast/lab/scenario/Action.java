@@ -129,6 +129,12 @@ public sealed interface Action {
     }
 
     record Degrade(
-            NodeName node, double delayMs, double jitterMs, double fsyncMs, double clockOffsetS, double clockRatePpm)
+            NodeName node,
+            double delayMs,
+            double jitterMs,
+            double fsyncMs,
+            double clockOffsetS,
+            double clockRatePpm,
+            boolean diskFull)
             implements OnNode {}
 }

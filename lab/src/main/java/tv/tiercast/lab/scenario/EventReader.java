@@ -143,13 +143,20 @@ final class EventReader {
     }
 
     private Action degrade(YamlMap event) {
+        NodeName node = node(event);
+        boolean diskFull = event.bool("disk_full", false);
+        if (diskFull && node.kind() != NodeName.Kind.FORWARDER_OF_SITE) {
+            throw event.require("disk_full")
+                    .error("only a forwarder runs on with a full disk; for another node, use kill");
+        }
         return new Action.Degrade(
-                node(event),
+                node,
                 event.number("delay_ms", 0, 0, 60_000),
                 event.number("jitter_ms", 0, 0, 60_000),
                 event.number("fsync_ms", 0, 0, 60_000),
                 event.number("clock_offset_s", 0, -1e9, 1e9),
-                event.number("clock_rate_ppm", 0, -500_000, 500_000));
+                event.number("clock_rate_ppm", 0, -500_000, 500_000),
+                diskFull);
     }
 
     private static SiteSet sites(YamlMap event) {

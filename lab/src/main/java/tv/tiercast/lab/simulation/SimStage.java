@@ -113,7 +113,13 @@ final class SimStage implements Stage {
         machine.disk().setSyncTime(USUAL_SYNC.plus(millis(degrade.fsyncMs())));
         machine.setWallOffset(millis(degrade.clockOffsetS() * 1_000));
         machine.setClockRatePpm(degrade.clockRatePpm());
+        if (degrade.diskFull()) {
+            machine.disk().fill(0);
+        }
         return () -> {
+            if (degrade.diskFull()) {
+                machine.disk().unfill();
+            }
             machine.setSendDelay(Duration.ZERO, Duration.ZERO);
             machine.disk().setSyncTime(USUAL_SYNC);
             machine.setWallOffset(Duration.ZERO);

@@ -77,7 +77,7 @@ class ScenarioTest {
                         new Action.Isolate(
                                 new NodeName(NodeName.Kind.LEADER_OF_SITE, 8), Action.Isolate.From.SITES, true),
                         new Action.CutOff(all),
-                        new Action.Degrade(NodeName.parse("agent-of-site-0"), 0, 0, 0, -30, -500));
+                        new Action.Degrade(NodeName.parse("agent-of-site-0"), 0, 0, 0, -30, -500, false));
     }
 
     @Test
