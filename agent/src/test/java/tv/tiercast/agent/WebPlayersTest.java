@@ -106,7 +106,7 @@ class WebPlayersTest {
     }
 
     @Test
-    void cmcdThroughputReachesTheControllersByQueryOrHeader() {
+    void cmcdThroughputReachesTheControllersByQueryHeaderOrEvent() {
         settled("/v1/tune", TUNE);
         assertThat(call("/v1/cmcd/seg1.m4s?CMCD=mtp%3D50000%2Cot%3Dv", null).status)
                 .isEqualTo(200);
@@ -116,6 +116,11 @@ class WebPlayersTest {
         send("/v1/cmcd", null, "CMCD-Request", "bl=21300,mtp=50000", "CMCD-Object", "ot=av")
                 .join();
         site.await(cluster -> LinkState.isFresh(cluster.measurements.link(2)));
+        ticket = site.ticket(3);
+        settled("/v1/tune", TUNE);
+        assertThat(call("/v1/cmcd", "e=t,mtp=(50000;v),sta=p,ts=1799147359414,v=2\n").status)
+                .isEqualTo(200);
+        site.await(cluster -> LinkState.isFresh(cluster.measurements.link(3)));
     }
 
     @Test

@@ -1,9 +1,11 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.link.LinkFilter;
+
 /**
  * How far one viewer's idea of site time can be trusted. Either side's clock may be slewed, and a device's stands still
- * while it sleeps. A viewer that is out of step is asked for a Hello, and its Welcome then names a new <em>reading</em>
- * of the site's clock. That makes any client start its estimate afresh, and shows which estimate a message is dated by.
+ * while it sleeps. A viewer that is out of step is asked for a Hello. If it may be ahead, its Welcome names a new
+ * <em>reading</em> of the site's clock. That makes any client start its estimate afresh, and shows which estimate a message is dated by.
  */
 final class ClockSync {
     /** A viewer that is further ahead of site time must say Hello again. */
@@ -18,7 +20,7 @@ final class ClockSync {
     /** What our own clock, if it is the slow one, can fail to count of a measurement's 5 s. */
     private static final long SLOW_CLOCK_MS = 5_000 / SLEW_DIVISOR;
 
-    /** A report this late was held up, or dated by a clock that has slept. Only a new reading can tell. */
+    /** A report this late was held up, or dated by a clock that has slept. Only a Hello can tell. */
     private static final long LATE_MS = 1_000;
 
     /** How long a viewer counts as in step, or as ahead, after it was seen so. */
@@ -37,6 +39,7 @@ final class ClockSync {
     private long aheadMs = LONG_AGO;
     private long doubtedMs = LONG_AGO;
     private boolean doubted;
+    private boolean mayHaveSlept;
     private long recallAtMs;
     private byte recalls;
     private boolean needsHello;
@@ -50,18 +53,23 @@ final class ClockSync {
     void onHello(long nowMs) {
         if (inStepMs == LONG_AGO) {
             inStepMs = nowMs;
-        } else if (doubted || nowMs - inStepMs > SETTLE_MS) {
+        } else if (doubted || (recalls == 0 && nowMs - inStepMs > SETTLE_MS)) {
             reading++;
             formerInStepMs = inStepMs;
             readMs = nowMs;
             onTold(nowMs);
+        } else if (mayHaveSlept) {
+            readMs = nowMs; // any client sets its estimate forward, and a new reading would cost its request a round
+            // trip
         }
+        mayHaveSlept = false;
     }
 
     /** The viewer surely hears the time now, and takes it as it is. */
     void onTold(long nowMs) {
         inStepMs = nowMs;
         doubted = false;
+        recalls = 0;
     }
 
     /** Whether a request or Confirm with this id and stamp can be taken. If not, its viewer must say Hello. */
@@ -100,11 +108,13 @@ final class ClockSync {
             return 0; // the viewer has dated it anew, and may have slept since it measured
         }
         if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
-            if (nowMs - stampMs < LATE_MS) {
+            if (nowMs - stampMs >= LATE_MS) {
+                mayHaveSlept |= recall(nowMs) && nowMs - stampMs > LinkFilter.WINDOW_MS;
+            } else if (recalls > 0 && sinceInStepMs > SETTLE_MS) {
+                doubt(nowMs); // its delay has ended, or its lead has caught up with it
+            } else {
                 inStepMs = nowMs;
                 recalls = 0;
-            } else if (recall(nowMs)) {
-                doubt(nowMs);
             }
         }
         return Math.min(stampMs, nowMs)

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.web;
 
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.Report;
 
@@ -23,7 +24,12 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn) {
     /**
      * A measurement.
      *
+     * @param reportOnTier given the rate of the tier that the viewer holds
      * @param clockId the clock of the report's own date; 0 to date it {@code ageMs} before its arrival
      */
-    record Reading(Report report, long clockId, long ageMs) {}
+    record Reading(IntFunction<Report> reportOnTier, long clockId, long ageMs) {
+        Reading(Report report, long clockId, long ageMs) {
+            this(tierKbps -> report, clockId, ageMs);
+        }
+    }
 }

@@ -118,7 +118,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static Call cmcd(FullHttpRequest request, Map<String, List<String>> query) {
         List<String> parts = new ArrayList<>(query.getOrDefault(Cmcd.QUERY, List.of()));
         Cmcd.HEADERS.forEach(name -> parts.addAll(request.headers().getAll(name)));
-        return Cmcd.read(parts);
+        Throughput measured = Cmcd.read(parts, request.content().toString(UTF_8));
+        return measured == null ? Call.PING : new Call(null, new Call.Reading(measured::reportOn, 0, measured.ageMs()));
     }
 
     private static long after(Map<String, List<String>> query) {

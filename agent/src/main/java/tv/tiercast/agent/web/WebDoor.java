@@ -101,7 +101,7 @@ final class WebDoor {
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
-        FromViewer message = translate(visit, call, reception.clockId(session), nowUs)
+        FromViewer message = translate(visit, call, session.kbps(), reception.clockId(session), nowUs)
                 .setHeldNumber(heldNumber)
                 .build();
         if (!reception.onMessage(session, credential, message, mailbox, nowUs / 1_000)) {
@@ -130,14 +130,14 @@ final class WebDoor {
         return credential;
     }
 
-    private FromViewer.Builder translate(Visit visit, Call call, long clockId, long nowUs) {
+    private FromViewer.Builder translate(Visit visit, Call call, int tierKbps, long clockId, long nowUs) {
         FromViewer.Builder message = FromViewer.newBuilder().setClockId(clockId);
         Call.Reading reading = call.reading();
-        Report report = reading == null ? null : reading.report();
+        Report report = reading == null ? null : reading.reportOnTier().apply(tierKbps);
         if (reading != null && reading.clockId() != 0) {
             message.setClockId(reading.clockId());
-        } else if (reading != null) {
-            report = reading.report().toBuilder()
+        } else if (reading != null && report != null) {
+            report = report.toBuilder()
                     .setMeasuredMs(Math.max(0, nowUs / 1_000 - reading.ageMs()))
                     .build();
         }

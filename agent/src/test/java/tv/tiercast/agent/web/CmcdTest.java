@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.protocol.viewer.Report;
 
 class CmcdTest {
     @ParameterizedTest
@@ -15,22 +18,35 @@ class CmcdTest {
                 "bl=21300,br=3200,bs,mtp=25400,ot=v,su",
                 " mtp=25400 , ot=av,",
                 "mtp=25400,cid=\"a,mtp=1,\\\"ot=a\",com.example-key=7",
-                "mtp=25400|ot=v||sid=\"6e2f\""
+                "mtp=25400|ot=v||sid=\"6e2f\"",
+                "mtp=(600;a 25400;v),v=2",
+                "bl=(21300),br=(4500),bs,d=2000,mtp=(25400),nor=(\"s,2.m4s\";r=\"0-99\" \"b\"),ot=av,sta=p,v=2"
             })
     void readsTheThroughput(String headers) {
-        assertThat(read(headers).reading().report().getBandwidthKbps()).isEqualTo(25_400);
+        assertThat(read(headers).kbps()).isEqualTo(25_400);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "br=3200", "mtp=0", "mtp=300,ot=a", "mtp=300|ot=a", "mtp=300,ot=tt", "MTP=300"})
+    @ValueSource(
+            strings = {
+                "",
+                "br=3200",
+                "mtp=0",
+                "mtp=300,ot=a",
+                "mtp=300|ot=a",
+                "mtp=300,ot=tt",
+                "MTP=300",
+                "mtp=300,ot=m",
+                "mtp=(300),sta=a"
+            })
     void measuresNothingWithoutAThroughputOfVideo(String headers) {
-        assertThat(read(headers)).isEqualTo(Call.PING);
+        assertThat(read(headers)).isNull();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"mtp", "mtp=-5", "mtp=1.5", "mtp=99999999999", "mtp=\"300\"", "mtp=(15000;v 600;a),v=2"})
+    @ValueSource(strings = {"mtp", "mtp=-5", "mtp=1.5", "mtp=99999999999", "mtp=\"300\"", "mtp=(600;a),v=2"})
     void ignoresAThroughputOfTheWrongType(String headers) {
-        assertThat(read(headers)).isEqualTo(Call.PING);
+        assertThat(read(headers)).isNull();
     }
 
     @ParameterizedTest
@@ -39,7 +55,39 @@ class CmcdTest {
         assertThatThrownBy(() -> read(headers)).isInstanceOf(Rejection.class).hasMessageContaining("CMCD");
     }
 
-    private static Call read(String headers) {
-        return Cmcd.read(List.of(headers.split("\\|", -1)));
+    @Test
+    void takesTheNewestThroughputOfABatchOfEventsWithItsAge() {
+        String batch = """
+                e=ps,mtp=(900),sta=s,ts=1799147350000,v=2
+                e=t,bl=(800;v 9000;a),bs=?0,mtp=(25400),sta=p,ts=1799147357000,v=2\r
+                cen="x",e=ce,ts=1799147359500,v=2
+                """;
+
+        assertThat(Cmcd.read(List.of(), batch)).isEqualTo(new Throughput(25_400, 800, false, 2_500));
+    }
+
+    /** The viewer is on a tier of 4,500 kbit/s. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            mtp=4400            | true
+            mtp=4400,bl=21300   | true
+            mtp=4600,bl=2000    | true
+            mtp=300,bl=2000     | true
+            mtp=4400,bs         | false
+            mtp=(4400),sta=r    | false
+            mtp=4400,bl=100     | false
+            mtp=1000            | false
+            mtp=1000,bl=21300   | false
+            mtp=9000,bl=2000    | false
+            """)
+    void aThroughputThatPacingExplainsIsNotTheLinksLimit(String header, boolean paced) {
+        Report report = Cmcd.read(List.of(header), "").reportOn(4_500);
+
+        assertThat(report.hasReceivedKbps()).isEqualTo(paced);
+        assertThat(report.hasBandwidthKbps()).isNotEqualTo(paced);
+    }
+
+    private static Throughput read(String headers) {
+        return Cmcd.read(List.of(headers.split("\\|", -1)), "");
     }
 }

@@ -22,7 +22,7 @@ public final class LinkFilter extends ReportWindow {
     /** The headroom when the window holds only one or two reports. */
     private static final double THIN_HEADROOM = 2;
 
-    /** A report below this share of the window's best is a blip, which a join or channel change overlooks. */
+    /** A report below this share of the window's others is a blip, which a join or channel change overlooks. */
     private static final double BLIP_SHARE = 0.25;
 
     /**
@@ -93,7 +93,11 @@ public final class LinkFilter extends ReportWindow {
         if (bandwidthKbps >= 0) {
             return add(measuredMs, CAPACITY, bandwidthKbps, bandwidthKbps < tierKbps ? 0 : eventsPpm);
         }
-        boolean overflow = receivedKbps < tierKbps && (lossPpm >= OVERFLOW_LOSS_PPM || receivedKbps < tierKbps / 2);
+        if (receivedKbps == 0) {
+            return add(measuredMs, 0, 0, 0); // the stream has stopped, and no tier would mend that
+        }
+        // A low rate without loss is a quiet scene.
+        boolean overflow = receivedKbps < tierKbps && lossPpm >= OVERFLOW_LOSS_PPM;
         return add(measuredMs, overflow ? OVERFLOW : 0, receivedKbps, overflow ? 0 : eventsPpm);
     }
 
@@ -114,7 +118,7 @@ public final class LinkFilter extends ReportWindow {
                 // Slight loss can make a higher tier the cheapest at goal, and comes and goes. No tier has failed.
                 trying = false;
                 dropped(Integer.MAX_VALUE, true, nowMs);
-            } else {
+            } else if (reason != Reason.REQUESTED) {
                 yieldedKbps = Math.max(yieldedKbps, fromKbps);
                 yieldedForBudget |= reason == Reason.BUDGET || reason == Reason.PRIORITY;
             }
@@ -228,7 +232,12 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.of(snap(ladderKbps, tierKbps), 0);
         }
         if (!isEnough(count)) {
-            return held(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, allowedKbps(count, nowMs), 0, count);
+            return held(
+                    ladderKbps,
+                    corroborated(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, count),
+                    allowedKbps(count, nowMs),
+                    0,
+                    count);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
             return LinkState.of(snap(ladderKbps, mostKbps(count)), 0);
@@ -238,7 +247,9 @@ public final class LinkFilter extends ReportWindow {
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
             return LinkState.of(snap(ladderKbps, tierKbps - 1), 0, LinkState.LOSSY);
         }
-        double offerKbps = has(0, CAPACITY) ? sureKbps(count) : trialKbps(ladderKbps, count, nowMs);
+        double offerKbps = has(0, CAPACITY)
+                ? corroborated(ladderKbps, sureKbps(count), count)
+                : trialKbps(ladderKbps, count, nowMs);
         return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), lossPpm, count);
     }
 
@@ -250,9 +261,8 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.NONE;
         }
         int lossPpm = droppedForLoss ? leastLossPpm(count) : 0; // any other loss may be upstream
-        double offerKbps = has(0, CAPACITY)
-                ? leastKbps(count, mostKbps(count) * BLIP_SHARE) / HEADROOM
-                : trialKbps(ladderKbps, count, nowMs);
+        double offerKbps =
+                has(0, CAPACITY) ? leastKbps(count, blipKbps(count)) / HEADROOM : trialKbps(ladderKbps, count, nowMs);
         return held(ladderKbps, offerKbps, allowedOnAnyChannelKbps(nowMs), lossPpm, count);
     }
 
@@ -276,19 +286,38 @@ public final class LinkFilter extends ReportWindow {
                 least / HEADROOM / Math.max(1, swing), Math.min(least / HEADROOM, yieldedForBudget ? yieldedKbps : 0));
     }
 
+    /** A lone report may be inflated, as by a cached segment, so it is good for one step up, and only if no other is to be had. */
+    private double corroborated(int[] ladderKbps, double offerKbps, int count) {
+        if (count > 1) {
+            return offerKbps;
+        }
+        boolean step = isSlow() && measuredMs(0) > raisedMs;
+        return Math.min(offerKbps, Math.max(yieldedKbps, step ? next(ladderKbps) : tierKbps));
+    }
+
+    /** Reports below this are blips. The best may be inflated, unless the others are too low for the tier held. */
+    private double blipKbps(int count) {
+        int secondBest = secondMostKbps(count);
+        return BLIP_SHARE * (2L * secondBest >= tierKbps ? secondBest : mostKbps(count));
+    }
+
+    private int next(int[] ladderKbps) {
+        int next = 0;
+        while (next < ladderKbps.length - 1 && ladderKbps[next] <= tierKbps) {
+            next++;
+        }
+        return ladderKbps[next];
+    }
+
     /** A paced stream cannot show spare capacity, so the viewer is offered a tier to try. */
     private int trialKbps(int[] ladderKbps, int count, long nowMs) {
-        if (showsOverflow(count)) {
+        if (anyHas(count, OVERFLOW | CAPACITY) || (tierKbps > 0 && mostKbps(count) == 0)) {
             return tierKbps;
         }
         if (nowMs - droppedMs > (HOLD_MS << strikes) + CAUTION_MS) {
             return Integer.MAX_VALUE;
         }
-        int next = 0;
-        while (next < ladderKbps.length - 1 && ladderKbps[next] <= tierKbps) {
-            next++;
-        }
-        return Math.max(yieldedKbps, nowMs - raisedMs < HOLD_MS ? tierKbps : ladderKbps[next]);
+        return Math.max(yieldedKbps, nowMs - raisedMs < HOLD_MS ? tierKbps : next(ladderKbps));
     }
 
     /** The most that the hold-downs allow on the viewer's present channel. */

@@ -113,6 +113,17 @@ class ReportWindow {
         return most;
     }
 
+    /** 0 for a lone report. */
+    final int secondMostKbps(int count) {
+        int most = 0;
+        int next = 0;
+        for (int i = 0; i < count; i++) {
+            next = Math.max(next, Math.min(most, kbps(i)));
+            most = Math.max(most, kbps(i));
+        }
+        return next;
+    }
+
     /** The loss that every one of the newest reports shows. */
     final int leastLossPpm(int count) {
         int least = Integer.MAX_VALUE;

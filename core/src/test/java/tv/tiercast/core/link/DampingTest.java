@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
@@ -94,6 +95,22 @@ class DampingTest {
         Tv tv = site.join(1, (second, tier) -> new Reading(LinkFilter.ABSENT, tier * 7 / 10, 0));
 
         site.runUntil(600);
+
+        assertThat(tv.kbps).isEqualTo(GOAL_KBPS);
+        assertThat(tv.moves).isEmpty();
+    }
+
+    /** A quiet scene, and a stream that stops, whether or not the player counts that as loss. */
+    @ParameterizedTest
+    @CsvSource({"200, 0", "0, 0", "0, 1000000"})
+    void aPacedViewerKeepsItsTierWhileLittleIsSent(int receivedKbps, int lossPpm) {
+        Tv tv = site.join(
+                1,
+                (second, tier) -> second >= 30 && second < 150
+                        ? new Reading(LinkFilter.ABSENT, receivedKbps, lossPpm)
+                        : Reading.paced(WIDE_KBPS, tier));
+
+        site.runUntil(200);
 
         assertThat(tv.kbps).isEqualTo(GOAL_KBPS);
         assertThat(tv.moves).isEmpty();

@@ -90,7 +90,28 @@ class LinkFilterTest {
         }
 
         assertThat(LinkState.ceilingKbps(state(filter, 4500, 16_500))).isEqualTo(1500);
-        assertThat(LinkState.ceilingKbps(state(filter, 400, 16_500))).isEqualTo(1500);
+        assertThat(LinkState.ceilingKbps(state(filter, 800, 16_500))).isEqualTo(1500);
+    }
+
+    @Test
+    void oneInflatedReportIsGoodForOneStepUp() {
+        for (long nowMs = 0; nowMs <= 16_000; nowMs += 4000) {
+            filter.report(nowMs, nowMs, nowMs < 16_000 ? 600 : 500_000, ABSENT, 0, 0);
+        }
+        assertThat(LinkState.ceilingKbps(state(filter, 400, 16_100))).isEqualTo(800);
+
+        filter.moved(400, 800, Reason.OWN_LINK, 16_200);
+        assertThat(LinkState.ceilingKbps(state(filter, 800, 19_000))).isEqualTo(800);
+    }
+
+    @Test
+    void oneInflatedReportDoesNotPlaceAChannelChange() {
+        for (long nowMs = 1000; nowMs <= 4000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, nowMs == 3000 ? 500_000 : 1000, ABSENT, 0, 0);
+        }
+
+        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, LADDER, 800, 4100)))
+                .isEqualTo(800);
     }
 
     private void reportAtRandom(LinkFilter viewer, long seed, int tierKbps, long nowMs) {

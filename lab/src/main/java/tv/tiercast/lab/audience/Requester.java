@@ -225,6 +225,7 @@ final class Requester implements SessionHost, Runnable {
     }
 
     private void begin(Wish wish) {
+        viewer.wake();
         open = wish;
         sent = false;
         session.request(wish.channel, viewer.ownClockUs());

@@ -102,7 +102,6 @@ final class SimViewer {
         if (!present || !site.lane.mayAsk(dueUs)) {
             return false;
         }
-        wake();
         present = false;
         site.lane.gauges.viewers--;
         requester.leave(dueUs);
@@ -196,7 +195,7 @@ final class SimViewer {
         return asleepSinceUs != NEVER;
     }
 
-    private void wake() {
+    void wake() {
         if (isAsleep()) {
             sleptUs += site.lane.inbox.clockUs() - asleepSinceUs;
             asleepSinceUs = NEVER;

@@ -1,0 +1,32 @@
+package tv.tiercast.agent.web;
+
+import tv.tiercast.protocol.viewer.Report;
+
+/**
+ * A standard player's estimate of its throughput. Where segments are sent as they are made, it shows the stream's rate
+ * and not the link's, so it can be read only beside the viewer's tier and its buffer.
+ *
+ * @param bufferMs negative if unknown
+ * @param stalled the buffer has run dry since the last report
+ */
+record Throughput(int kbps, long bufferMs, boolean stalled, long ageMs) {
+    /** A throughput within these shares of the tier's rate is what a paced stream shows on any link that carries it. */
+    private static final double LEAST_PACED_SHARE = 0.8;
+
+    private static final double MOST_PACED_SHARE = 1.05;
+
+    /** A buffer in this range is at the live edge, where a narrow link would soon empty it. */
+    private static final long LEAST_EDGE_BUFFER_MS = 500;
+
+    private static final long MOST_EDGE_BUFFER_MS = 5_000;
+
+    /** As a report of what was received if the stream may be paced, and else of what the link could carry. */
+    Report reportOn(int tierKbps) {
+        boolean starved = stalled || (bufferMs >= 0 && bufferMs < LEAST_EDGE_BUFFER_MS);
+        boolean atEdge = bufferMs >= 0 && bufferMs <= MOST_EDGE_BUFFER_MS;
+        boolean paced =
+                !starved && kbps <= tierKbps * MOST_PACED_SHARE && (atEdge || kbps >= tierKbps * LEAST_PACED_SHARE);
+        Report.Builder report = Report.newBuilder();
+        return (paced ? report.setReceivedKbps(kbps) : report.setBandwidthKbps(kbps)).build();
+    }
+}
