@@ -53,7 +53,16 @@ final class EventReader {
         kind("pause", event -> new Action.Pause(node(event), event.bool("clock_stops", false)), "node", "clock_stops");
         kind("isolate", this::isolate, "node", "from", "one_way");
         kind("cut_off", event -> new Action.CutOff(sites(event)), "sites");
-        kind("degrade", this::degrade, "node", "delay_ms", "jitter_ms", "fsync_ms", "clock_offset_s", "clock_rate_ppm");
+        kind(
+                "degrade",
+                this::degrade,
+                "node",
+                "delay_ms",
+                "jitter_ms",
+                "fsync_ms",
+                "clock_offset_s",
+                "clock_rate_ppm",
+                "disk_full");
     }
 
     private void kind(String name, Function<YamlMap, Action> reader, String... ownKeys) {
