@@ -15,7 +15,7 @@ public final class Hearing {
     private long lookedMs;
     private long heardMs;
     private long quietMs;
-    private long servedMs;
+
     private long servedSinceMs;
     private long forwarderSinceMs;
     private long connectedSinceMs;
@@ -31,8 +31,8 @@ public final class Hearing {
         heardMs = newestMs;
         cutOff = shard.cutOff(nowMs);
         connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
-        servedMs = shard.servedMs();
-        if (lookedMs == 0 || nowMs - servedMs >= CONTROLLER_GAP_MS) {
+
+        if (lookedMs == 0 || nowMs - shard.servedMs() >= CONTROLLER_GAP_MS) {
             servedSinceMs = nowMs;
         }
         if (lookedMs == 0 || nowMs - forwarder.heardMs() >= FORWARDER_GAP_MS) {
@@ -55,12 +55,7 @@ public final class Hearing {
         return lookedMs - connectedSinceMs;
     }
 
-    /** When a controller last said that the site's shard is served. */
-    public long servedMs() {
-        return servedMs;
-    }
-
-    /** For how long they have said so without a gap. */
+    /** For how long controllers have said, without a gap, that the site's shard is served. */
     public long servedForMs() {
         return lookedMs - servedSinceMs;
     }

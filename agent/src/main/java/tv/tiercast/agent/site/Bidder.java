@@ -46,12 +46,15 @@ final class Bidder {
         cause = newCause;
         turnCame |= seizing && (cause != null || lane.takeovers().draw(viewers, nowMs));
         if (cause != null) {
-            return nowMs - causeSinceMs < EAGER_FOR_MS ? EAGER_EVERY_MS : CLAIM_EVERY_MS;
+            return nowMs == causeSinceMs ? 1 : nowMs - causeSinceMs < EAGER_FOR_MS ? EAGER_EVERY_MS : CLAIM_EVERY_MS;
         }
         if (turnCame || claim.highestEpoch() == 0) {
             return lane.role() == StartingRole.STANDBY && takeover.connectedForMs() < LEAVE_VACANT_MS
                     ? NEVER
                     : CLAIM_EVERY_MS;
+        }
+        if (takeover.ownerComplains()) {
+            return EAGER_EVERY_MS;
         }
         return takeover.mayDoubtOwner() ? ASK_EVERY_MS : NEVER;
     }

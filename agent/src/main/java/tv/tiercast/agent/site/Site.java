@@ -95,6 +95,7 @@ public final class Site implements Standing {
         receive(message.getRecordsList(), nowMs);
         observe(backlog.owner());
         if (message.hasFencedBy()) {
+            takeover.onAnswer(nowMs);
             observe(message.getFencedBy());
         }
         if (message.getWantFullDigest()) {

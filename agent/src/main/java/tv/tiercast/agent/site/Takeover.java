@@ -24,8 +24,8 @@ final class Takeover implements Whereabouts {
     private static final long NEW_OWNER_MS = 500;
     /** Longer than an owner takes to dial the controllers again once a cut-off of the whole site has ended. */
     private static final long SERVED_MS = 3_000;
-    /** A word from the controllers so soon after the owner's complaint may be reaching the owner too. */
-    private static final long CROSSING_MS = 30;
+    /** Time for the owner to take its complaint back, if the controllers have just found their voice. */
+    private static final long CROSSING_MS = 25;
 
     private static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -46,6 +46,7 @@ final class Takeover implements Whereabouts {
     private boolean ownerSeen;
     private long aliveSinceMs = NEVER;
     private long complaintMs = NEVER;
+    private long answeredMs;
 
     Takeover(int site, Claim claim, LaneServices lane) {
         this.site = site;
@@ -136,9 +137,19 @@ final class Takeover implements Whereabouts {
                     nowMs - epochSinceMs >= NEW_OWNER_MS && lane.forwarder().timeUs(nowMs) >= NEW_FORWARDER_US;
             return ownerSeen || overdue ? "the forwarder no longer hears its agent" : null;
         }
-        return hearing.servedForMs() >= SERVED_MS && hearing.servedMs() > complaintMs + CROSSING_MS
+        return ownerComplains() && answeredMs > complaintMs && nowMs >= complaintMs + CROSSING_MS
                 ? "its agent cannot hear the controllers"
                 : null;
+    }
+
+    /** A controller has answered this agent. */
+    void onAnswer(long nowMs) {
+        answeredMs = nowMs;
+    }
+
+    /** Whether the owner cannot hear the controllers, though we have all along. An answer to us then settles it. */
+    boolean ownerComplains() {
+        return complaintMs != NEVER && hearing.servedForMs() >= SERVED_MS;
     }
 
     /** Whether the controllers' not hearing the owner could be the owner's fault alone. */

@@ -11,7 +11,7 @@ import tv.tiercast.runtime.SiteSet;
  * @param twists what happens that a scenario cannot say
  */
 public record Plot(long seed, String scenario, int shards, List<Twist> twists) {
-    /** Each host is one agent and one forwarder. */
+    /** Each host is a forwarder and its agents. */
     static final int HOSTS = 2;
 
     public Plot {

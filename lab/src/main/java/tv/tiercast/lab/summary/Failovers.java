@@ -6,16 +6,18 @@ import java.util.List;
 import tv.tiercast.checker.history.LeaderChange;
 import tv.tiercast.checker.history.RunEvent;
 
-/** The changes of each site's deciding controller, from the start of measuring. */
+/** The changes of each site's deciding controller, from the start of measuring, and of its agent. */
 final class Failovers {
     /** The lab asks who leads every 50 ms, so it may learn of a change after the viewers that waited for it. */
     private static final long NOTICED_WITHIN_US = 250_000;
 
     private final ListMultimap<Integer, Long> unprovokedUsBySite = ArrayListMultimap.create();
     private long afterFault;
+    private long agentTakeovers;
 
     Failovers(List<RunEvent> events, long startUs, Outages outages) {
         for (RunEvent event : events) {
+            agentTakeovers += Math.max(0, event.getLedger().getOwner().getEpoch() - 1);
             if (!event.hasLeaderChange() || event.getAtUs() < startUs) {
                 continue;
             }
@@ -30,6 +32,10 @@ final class Failovers {
 
     long afterFault() {
         return afterFault;
+    }
+
+    long agentTakeovers() {
+        return agentTakeovers;
     }
 
     long unprovoked() {

@@ -74,7 +74,7 @@ final class Outages {
     boolean deciderFailedAround(int site, long atUs) {
         return outages.stream()
                 .anyMatch(outage -> outage.stopsService()
-                        && outage.hitsController()
+                        && (outage.hitsController() || outage.fault.getTarget() == Fault.Target.AGENT)
                         && outage.sites.get(site)
                         && Math.abs(outage.fromUs - atUs) <= FAILED_WITHIN_US);
     }

@@ -134,7 +134,8 @@ public final class Summary {
         json.put("faults", run.outages().count());
         json.putObject("failovers")
                 .put("after_fault", run.failovers().afterFault())
-                .put("unprovoked", run.failovers().unprovoked());
+                .put("unprovoked", run.failovers().unprovoked())
+                .put("agent_takeovers", run.failovers().agentTakeovers());
         putWaits(json, "tune_unprovoked_ms", figures.tuneUnprovoked, false);
     }
 

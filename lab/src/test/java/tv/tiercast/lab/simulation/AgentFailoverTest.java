@@ -1,0 +1,82 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.lab.summary.Summary;
+
+/** Whole clusters in simulated time, which counts waits and round trips but no CPU. Every viewer is behind a NAT. */
+class AgentFailoverTest {
+    private static final String FLEET = """
+            duration_s: 25
+            round_trip_ms: 10
+            sites: {count: 2, viewers: 200, spread: 0}
+            messages_lost: 0
+            """;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    kill                       | link
+                    kill                       | operator
+                    pause                      | link
+                    kill, silent: true         | operator
+                    isolate, from: controllers | link
+                    """)
+    void aStormIsHeardInTimeThoughTheAgentFailsTwice(String fault, String by) {
+        JsonNode summary = play(FLEET + """
+                zaps_per_hour: 2000
+                events:
+                  - {at_s: 4, do: budget, to_share_of_need: 0.3, by: %2$s, for_s: 3}
+                  - {at_s: 4.002, do: %1$s, node: agent-of-site-0, for_s: 1}
+                  - {at_s: 20, do: budget, to_share_of_need: 0.2, by: %2$s}
+                  - {at_s: 19.995, do: %1$s, node: agent-of-site-0}
+                """.formatted(fault, by));
+
+        assertThat(summary.at("/time_to_fit_failed_ms/n").asInt()).isGreaterThan(100);
+        assertThat(summary.at("/time_to_fit_ms/max").asDouble()).isLessThan(250);
+        assertThat(summary.at("/tune_ms/max").asDouble()).isLessThan(1_000);
+        assertThat(summary.at("/failovers/agent_takeovers").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void faultsOfAnythingButTheActiveAgentChangeNoOwner() {
+        JsonNode summary = play(FLEET + """
+                events:
+                  - {at_s: 4, do: cut_off, for_s: 3.5}
+                  - {at_s: 11, do: pause, node: all-controllers, for_s: 3.5}
+                  - {at_s: 19, do: kill, node: leader-of-site-0, for_s: 1}
+                  - {at_s: 20, do: kill, node: forwarder-of-site-0, for_s: 1}
+                  - {at_s: 20, do: pause, node: standby-of-site-1, for_s: 2}
+                """);
+
+        assertThat(summary.at("/failovers/agent_takeovers").asInt()).isZero();
+    }
+
+    @Test
+    void aTakeoverMovesNobodyAtASettledSite() {
+        String settled = FLEET + """
+                zaps_per_hour: 0
+                turnover_per_hour: 0
+                links: {phone: fiber, tablet: fiber, tv: fiber}
+                events:
+                  - {at_s: 0, do: budget, to_share_of_need: 0.5}
+                """;
+        JsonNode calm = play(settled);
+        JsonNode failed = play(settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
+
+        assertThat(failed.at("/failovers/agent_takeovers").asInt()).isEqualTo(1);
+        assertThat(failed.get("moves_per_viewer_hour")).isEqualTo(calm.get("moves_per_viewer_hour"));
+    }
+
+    private static JsonNode play(String scenario) {
+        HistoryStore store = HistoryStore.inMemory();
+        assertThat(new Simulation(Plot.of(1, scenario), store).run().problems()).isEmpty();
+        return Summary.of(History.open(store), Map.of()).toJson();
+    }
+}
