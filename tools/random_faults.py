@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Prints a scenario with random faults of every kind, for a campaign or a soak on real processes.
 
-Faults on controllers never overlap one another, which keeps within the limit of one bad disk at a
-time. Faults at sites overlap them freely, and budget cuts land a few milliseconds around many.
+Faults on controllers overlap only as one restarts beside another that is down, which keeps within the limit of
+one bad disk at a time. Faults at sites overlap them freely, and budget cuts land a few milliseconds around many.
 """
 
 import argparse
@@ -19,10 +19,22 @@ def controller_fault(draw, sites):
         f"do: isolate, node: {node}",
         f"do: isolate, node: {node}, from: {draw.choice(['controllers', 'sites'])}",
         f"do: isolate, node: {node}, from: {draw.choice(['all', 'controllers', 'sites'])}, one_way: true",
+        f"do: isolate, node: {node}, from: {draw.choice(['all', 'controllers'])}, deaf: true",
         f"do: degrade, node: {node}, {degradation(draw)}",
+        f"do: degrade, node: {node}, {draw.choice(['delay_ms: 15', 'cpu_share: 0.5'])}",
         f"do: degrade, node: all-controllers, fsync_ms: {draw.choice([200, 500])}",
         f"do: {draw.choice(['kill', 'pause'])}, node: all-controllers",
     ])
+
+
+def restart_beside_an_absent_one(draw, at):
+    """Returns the events, and how long they last."""
+    absent, other = draw.sample(range(3), 2)
+    disk = draw.choice(["kept", "old", "empty"])
+    return [
+        (at, f"do: kill, node: controller-{absent}, for_s: 12"),
+        (at + draw.uniform(0.3, 4), f"do: kill, node: controller-{other}, disk: {disk}, for_s: 0.2"),
+    ], 12
 
 
 def site_fault(draw, sites):
@@ -75,7 +87,11 @@ def main():
         at = draw.uniform(3, 8)
         while at < options.seconds - 20:
             lasts = draw.choice([0.2, 1, 2.5, 6])
-            events.append((at, f"{fault(draw, options.sites)}, for_s: {lasts}"))
+            if fault is controller_fault and draw.random() < 0.15:
+                pair, lasts = restart_beside_an_absent_one(draw, at)
+                events.extend(pair)
+            else:
+                events.append((at, f"{fault(draw, options.sites)}, for_s: {lasts}"))
             events.append((at - draw.uniform(-0.02, 0.03), load(draw, options.sites)))
             at += lasts + options.gap * draw.uniform(1, 1.5)
     print(f"name: random-faults-{options.seed}\nseed: {options.seed}\nduration_s: {options.seconds}")

@@ -30,6 +30,7 @@ public final class Child {
     private final Signals signals;
     private final Exits exits;
     private @Nullable Process process;
+    private boolean stoppedByFault;
     private long earlierCpuNanos;
     private long cpuNanos;
     private long lifeStartsAtByte;
@@ -55,6 +56,7 @@ public final class Child {
                 earlierCpuNanos += cpuNanos;
                 cpuNanos = 0;
                 process = started;
+                stoppedByFault = false;
                 lifeStartsAtByte = logBytes;
             }
             started.onExit().thenAccept(this::exited);
@@ -119,7 +121,15 @@ public final class Child {
         return dying;
     }
 
+    /** Stops or continues it for a moment, unless a fault has stopped it for longer. */
+    synchronized void pace(boolean runs) {
+        if (process != null && !stoppedByFault) {
+            signals.send(runs ? "CONT" : "STOP", process.pid());
+        }
+    }
+
     synchronized void signal(String signal) {
+        stoppedByFault = signal.equals("STOP");
         if (process != null) {
             signals.send(signal, process.pid());
         }

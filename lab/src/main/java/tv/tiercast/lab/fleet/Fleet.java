@@ -112,7 +112,7 @@ public final class Fleet {
                             .map(other -> other.peerAddress().toString())
                             .collect(joining(",")));
         }
-        if (controllersImpaired()) {
+        if (controllersImpaired() || scenario.controllerRoundTripMs() > 0) {
             others.forEach(other -> arguments.add("--route=" + other.peerAddress() + "="
                     + wiring.lay(endOf(member), endOf(other), other.peerAddress())));
         }

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,6 +39,7 @@ public final class ProcessStage implements Stage {
     private final ActiveAgents agents;
     private final Multiset<Node> paused = HashMultiset.create();
     private final Multiset<Node> asleep = HashMultiset.create();
+    private final Map<Node, Throttle> throttles = new HashMap<>();
     private final List<Slowed> slowed = new CopyOnWriteArrayList<>();
 
     /**
@@ -177,6 +180,7 @@ public final class ProcessStage implements Stage {
                 .filter(each -> each.nodes().contains(node))
                 .map(Slowed::by)
                 .toList();
+        throttle(node, on.stream().mapToDouble(Action.Degrade::cpuShare).min().orElse(1));
         child(node)
                 .tell(Degradation.order(
                         on.stream().mapToDouble(Action.Degrade::fsyncMs).sum(),
@@ -184,6 +188,16 @@ public final class ProcessStage implements Stage {
                         on.stream().mapToDouble(Action.Degrade::clockRatePpm).reduce(0, (first, last) -> last),
                         asleep.contains(node),
                         on.stream().anyMatch(Action.Degrade::diskFull)));
+    }
+
+    private synchronized void throttle(Node node, double share) {
+        Throttle before = throttles.remove(node);
+        if (before != null) {
+            before.end();
+        }
+        if (share < 1 && child(node).isUp()) {
+            throttles.put(node, Throttle.start(child(node), share, node.index()));
+        }
     }
 
     private Child child(Node node) {

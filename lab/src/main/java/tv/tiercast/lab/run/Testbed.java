@@ -70,7 +70,7 @@ final class Testbed implements AutoCloseable {
         Iterator<RealLoop> wireLoops = Iterators.cycle(IntStream.range(0, spread == null ? 2 : 1)
                 .mapToObj(i -> platform.newLoop("wires"))
                 .toList());
-        Wiring wiring = new Wiring(wireLoops::next, scenario.roundTripMs());
+        Wiring wiring = new Wiring(wireLoops::next, scenario.roundTripMs(), scenario.controllerRoundTripMs());
         children = new Children(folder.resolve("logs"));
         fleet = new Fleet(scenario, layout, plan.sizing(), keys, folder, children, wiring);
         ActiveAgents agents =

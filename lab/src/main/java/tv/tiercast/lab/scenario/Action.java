@@ -119,8 +119,8 @@ public sealed interface Action {
     /** With {@code clockStops}, it is the machine that sleeps. */
     record Pause(NodeName node, boolean clockStops) implements OnNode {}
 
-    /** With {@code oneWay}, only what the node sends is dropped. */
-    record Isolate(NodeName node, From from, boolean oneWay) implements OnNode {
+    /** With {@code oneWay}, only what the node sends is dropped; with {@code deaf}, only what it is sent. */
+    record Isolate(NodeName node, From from, boolean oneWay, boolean deaf) implements OnNode {
         public enum From {
             ALL,
             CONTROLLERS,
@@ -135,6 +135,7 @@ public sealed interface Action {
             double fsyncMs,
             double clockOffsetS,
             double clockRatePpm,
-            boolean diskFull)
+            boolean diskFull,
+            double cpuShare)
             implements OnNode {}
 }

@@ -51,7 +51,7 @@ final class EventReader {
         kind("sleep", event -> new Action.Sleep(sites(event), event.number("share", 1, 0, 1)), "sites", "share");
         kind("kill", this::kill, "node", "disk", "silent");
         kind("pause", event -> new Action.Pause(node(event), event.bool("clock_stops", false)), "node", "clock_stops");
-        kind("isolate", this::isolate, "node", "from", "one_way");
+        kind("isolate", this::isolate, "node", "from", "one_way", "deaf");
         kind("cut_off", event -> new Action.CutOff(sites(event)), "sites");
         kind(
                 "degrade",
@@ -62,6 +62,7 @@ final class EventReader {
                 "fsync_ms",
                 "clock_offset_s",
                 "clock_rate_ppm",
+                "cpu_share",
                 "disk_full");
     }
 
@@ -148,7 +149,12 @@ final class EventReader {
                     .error(
                             "only a controller can be isolated, or an agent with 'from: controllers'; for sites, use cut_off");
         }
-        return new Action.Isolate(node, from, event.bool("one_way", false));
+        boolean oneWay = event.bool("one_way", false);
+        boolean deaf = event.bool("deaf", false);
+        if (oneWay && deaf) {
+            throw event.require("deaf").error("choose 'one_way' or 'deaf'; with neither, both directions are cut");
+        }
+        return new Action.Isolate(node, from, oneWay, deaf);
     }
 
     private Action degrade(YamlMap event) {
@@ -165,7 +171,8 @@ final class EventReader {
                 event.number("fsync_ms", 0, 0, 60_000),
                 event.number("clock_offset_s", 0, -1e9, 1e9),
                 event.number("clock_rate_ppm", 0, -500_000, 500_000),
-                diskFull);
+                diskFull,
+                event.number("cpu_share", 1, 0.05, 1));
     }
 
     private static SiteSet sites(YamlMap event) {

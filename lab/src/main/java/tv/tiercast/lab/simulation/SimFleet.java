@@ -61,7 +61,10 @@ final class SimFleet {
     void start(Settings first) {
         for (int id = 0; id <= scenario.controllers(); id++) {
             controllers.add(controller(id));
-            controllerMachines.add(controllers.get(id).machine());
+            Machine machine = controllers.get(id).machine();
+            Duration roundTrip = Duration.ofNanos(Math.round(scenario.controllerRoundTripMs() * 1e6));
+            controllerMachines.forEach(other -> world.network().setRoundTrip(machine, other, roundTrip));
+            controllerMachines.add(machine);
         }
         for (int index = 0; index < (scenario.agentsPerSite() + 1) * Plot.HOSTS; index++) {
             agents.add(agent(index));

@@ -21,6 +21,9 @@ import tv.tiercast.simulator.World;
 final class SimStage implements Stage {
     private static final Duration USUAL_SYNC = Duration.ofNanos(500_000);
 
+    /** With a whole core. A node that is not held to a share takes no time at all. */
+    private static final double TASK_MS = 0.1;
+
     private final World world;
     private final SimFleet fleet;
     private final ActiveAgents agents;
@@ -89,7 +92,8 @@ final class SimStage implements Stage {
         switch (disk) {
             case OLD -> host.restoreOldDisk();
             case EMPTY -> host.ruinDisk();
-            case KEPT -> {}
+            // A later old disk is then from the midst of the faults.
+            case KEPT -> host.keepCopyOfDisk();
         }
         return restart;
     }
@@ -103,6 +107,9 @@ final class SimStage implements Stage {
             others.addAll(fleet.agentsOf(SiteSet.ALL));
         }
         SimNetwork network = world.network();
+        if (isolate.deaf()) {
+            return network.blockOneWay(others, List.of(controller))::heal;
+        }
         return isolate.oneWay()
                 ? network.blockOneWay(List.of(controller), others)::heal
                 : network.partition(List.of(controller), others)::heal;
@@ -113,6 +120,7 @@ final class SimStage implements Stage {
         machine.disk().setSyncTime(USUAL_SYNC.plus(millis(degrade.fsyncMs())));
         machine.setWallOffset(millis(degrade.clockOffsetS() * 1_000));
         machine.setClockRatePpm(degrade.clockRatePpm());
+        machine.setTaskTime(degrade.cpuShare() < 1 ? millis(TASK_MS / degrade.cpuShare()) : Duration.ZERO);
         if (degrade.diskFull()) {
             machine.disk().fill(0);
         }
@@ -124,6 +132,7 @@ final class SimStage implements Stage {
             machine.disk().setSyncTime(USUAL_SYNC);
             machine.setWallOffset(Duration.ZERO);
             machine.setClockRatePpm(0);
+            machine.setTaskTime(Duration.ZERO);
         };
     }
 

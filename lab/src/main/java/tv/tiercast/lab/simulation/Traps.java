@@ -16,6 +16,7 @@ final class Traps {
         double atS = script.random.nextDouble(0.5, 11);
         script.<Runnable>one(
                         () -> traps.forgetfulVoterMeetsLaggingOne(atS),
+                        () -> traps.restartsBesideAnAbsentOne(atS),
                         () -> traps.crashInsideASlowSync(atS),
                         () -> traps.moveHeldUpUntilStale(atS),
                         () -> traps.siteRestartsWhileCutOff(atS))
@@ -39,6 +40,23 @@ final class Traps {
                 crashS + script.one(0.0, 0.0, script.spread(0.005, 0.5)),
                 script.random.nextDouble(1, 4),
                 out() + knowing);
+    }
+
+    /** One replica is out for long enough to be shut out. The others restart meanwhile, and around its return. */
+    private void restartsBesideAnAbsentOne(double atS) {
+        int absent = script.random.nextInt(3);
+        int forgetful = (absent + script.one(1, 2)) % 3;
+        double absentS = script.random.nextDouble(3, 9);
+        script.add(atS, absentS, script.one(out(), "kill, node: controller-") + absent);
+        script.add(atS + 0.5, "tune, share: 0.8, over_s: " + Script.round(absentS + 2));
+        for (int i = script.random.nextInt(2, 5); i > 0; i--) {
+            double crashS = script.one(script.random.nextDouble(0.3, absentS), absentS + script.spread(0.001, 2));
+            String what = script.one(
+                    "kill, disk: " + script.one("old", "old", "empty") + ", node: controller-" + forgetful,
+                    "kill, node: controller-" + forgetful,
+                    "kill, node: controller-" + (3 - absent - forgetful));
+            script.add(atS + crashS, script.spread(0.005, 1), what);
+        }
     }
 
     private void crashInsideASlowSync(double atS) {

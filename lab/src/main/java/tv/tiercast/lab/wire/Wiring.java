@@ -40,12 +40,14 @@ public final class Wiring {
 
     private final Supplier<RealLoop> loops;
     private final double roundTripMs;
+    private final double controllerRoundTripMs;
     private final List<Laid> wires = new ArrayList<>();
     private final List<Hit> hits = new ArrayList<>();
 
-    public Wiring(Supplier<RealLoop> loops, double roundTripMs) {
+    public Wiring(Supplier<RealLoop> loops, double roundTripMs, double controllerRoundTripMs) {
         this.loops = loops;
         this.roundTripMs = roundTripMs;
+        this.controllerRoundTripMs = controllerRoundTripMs;
     }
 
     /** Lays a wire, and returns the address that the caller must dial in place of {@code target}. */
@@ -76,12 +78,14 @@ public final class Wiring {
     private Passage passage(End from, End to) {
         boolean wide = (from.is(Node.Kind.AGENT) && to.is(Node.Kind.CONTROLLER))
                 || (from.is(Node.Kind.CONTROLLER) && to.is(Node.Kind.AGENT));
-        Passage passage = new Passage(false, wide ? roundTripMs / 2 : 0, 0);
+        boolean betweenControllers = from.is(Node.Kind.CONTROLLER) && to.is(Node.Kind.CONTROLLER);
+        Passage passage =
+                new Passage(false, (wide ? roundTripMs : betweenControllers ? controllerRoundTripMs : 0) / 2, 0);
         for (Hit hit : hits) {
             if (hit.fault() instanceof Action.CutOff cutOff && wide && (within(from, cutOff) || within(to, cutOff))) {
                 passage = passage.plus(Passage.BLOCKED);
             } else if (hit.fault() instanceof Action.Isolate isolate
-                    && ((hit.hits(from) && among(to, isolate.from()))
+                    && ((!isolate.deaf() && hit.hits(from) && among(to, isolate.from()))
                             || (!isolate.oneWay() && hit.hits(to) && among(from, isolate.from())))) {
                 passage = passage.plus(Passage.BLOCKED);
             } else if (hit.fault() instanceof Action.Degrade degrade && hit.hits(from)) {

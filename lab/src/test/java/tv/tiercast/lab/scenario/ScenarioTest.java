@@ -59,7 +59,7 @@ class ScenarioTest {
                   - {at_s: 1, do: pause, node: all-controllers}
                   - {at_s: 1, do: isolate, node: leader-of-site-8, from: sites, one_way: true}
                   - {at_s: 1, do: cut_off, sites: all}
-                  - {at_s: 1, do: degrade, node: agent-of-site-0, clock_offset_s: -30, clock_rate_ppm: -500}
+                  - {at_s: 1, do: degrade, node: agent-of-site-0, clock_offset_s: -30, clock_rate_ppm: -500, cpu_share: 0.5}
                 """);
         SiteSet all = SiteSet.parse("0-8");
 
@@ -75,9 +75,9 @@ class ScenarioTest {
                         new Action.Kill(NodeName.parse("controller-2"), Action.Kill.Disk.OLD, false),
                         new Action.Pause(NodeName.ALL_CONTROLLERS, false),
                         new Action.Isolate(
-                                new NodeName(NodeName.Kind.LEADER_OF_SITE, 8), Action.Isolate.From.SITES, true),
+                                new NodeName(NodeName.Kind.LEADER_OF_SITE, 8), Action.Isolate.From.SITES, true, false),
                         new Action.CutOff(all),
-                        new Action.Degrade(NodeName.parse("agent-of-site-0"), 0, 0, 0, -30, -500, false));
+                        new Action.Degrade(NodeName.parse("agent-of-site-0"), 0, 0, 0, -30, -500, false, 0.5));
     }
 
     @Test

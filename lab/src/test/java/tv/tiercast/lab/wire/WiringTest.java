@@ -26,7 +26,7 @@ class WiringTest {
     private static final int ROUND_TRIP_MS = 40;
 
     private final RealPlatform platform = RealPlatform.withoutLinks();
-    private final Wiring wiring = new Wiring(() -> platform.newLoop("wires"), ROUND_TRIP_MS);
+    private final Wiring wiring = new Wiring(() -> platform.newLoop("wires"), ROUND_TRIP_MS, 0);
     private Socket agent;
     private Socket controller;
 
@@ -94,7 +94,7 @@ class WiringTest {
     @Test
     void aOneWayIsolationHoldsOnlyWhatTheControllerSends() throws IOException {
         wiring.impair(
-                new Action.Isolate(NodeName.parse("controller-0"), Action.Isolate.From.SITES, true),
+                new Action.Isolate(NodeName.parse("controller-0"), Action.Isolate.From.SITES, true, false),
                 List.of(CONTROLLER));
         assertPasses(agent, controller);
         controller.getOutputStream().write(7);
