@@ -46,8 +46,8 @@ class Viewer:
     def __init__(self, ticket, agent, device, bandwidth_kbps, on_assignment, standby=None):
         self.ticket, self.device, self.bandwidth_kbps = ticket, device, bandwidth_kbps
         self.on_assignment = on_assignment
-        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.agent, self.standby = address(agent), standby and address(standby)
+        self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
         self.clock_id = None
         self.welcomed_at = self.welcome_ms = self.nonce = 0
@@ -174,7 +174,7 @@ def address(text):
     host, _, port = text.rpartition(":")
     if not host or not port.isdigit() or int(port) > 65535:
         raise ValueError(f"'{text}' is not host:port")
-    return socket.gethostbyname(host), int(port)
+    return host.strip("[]") if ":" in host else socket.gethostbyname(host), int(port)
 
 
 def show(channel, kbps, group, reason, source):

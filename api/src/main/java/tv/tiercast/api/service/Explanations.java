@@ -58,6 +58,9 @@ final class Explanations {
         if (event.getReason() == Reason.CONSOLIDATION && event.getKbps() > previous.getKbps()) {
             cause = "it shares a group that the site carries for other viewers";
         }
+        if (event.getReason() == Reason.REQUESTED) {
+            cause = "it asked for the same channel, or its priority changed"; // the records are alike
+        }
         return direction + rate + ": " + cause + measurement(event);
     }
 
