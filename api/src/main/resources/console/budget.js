@@ -38,15 +38,20 @@ export function budgetForm(site, changed) {
     const mine = proposal = {madeMs: Date.now(), budgetKbps: summary.budget_kbps};
     const button = (tone, text) => el('button', {type: 'button', id: 'declare', class: tone, click: () => declare(request)}, text);
     say('', 'Working it out…');
-    const {total, failure} = await call('/v1/whatif', {source: request.source, budgets: request.budgets})
-      .catch(error => ({failure: error instanceof Refusal ? error.message : 'the controller did not answer'}));
+    const {total, failure, wrong} = await call('/v1/whatif', {source: request.source, budgets: request.budgets})
+      .catch(error => error instanceof Refusal
+        ? {failure: error.message, wrong: error.status === 400}
+        : {failure: 'the controller did not answer'});
     if (proposal !== mine) {
       return;
     }
-    if (failure) {
+    if (wrong) {
+      say('critical', failure);
+    } else if (failure) {
       say('critical', `No preview: ${failure}.`, button('danger', `${verb} without a preview`));
-    } else if (harm(total)) {
-      say(...foreseen(total, kbps), button(total.parked ? 'danger' : 'primary', `${verb}, and ${harm(total)}`));
+    } else if (total.budget_kbps < mine.budgetKbps && harm(total)) {
+      // A fresh plan moves a few viewers under any budget, but only a smaller one forces anybody down.
+      say(...foreseen(total, kbps), button(total.parked ? 'danger' : 'primary', `${verb}: ${harm(total)}`));
     } else if (withdraw) {
       await declare(request);
     } else {

@@ -41,7 +41,7 @@ function controllerTable(status) {
 }
 
 function shardTable(status) {
-  return table(['>Shard', 'State', '>Leader', 'Replicas', ''], status.shards, shard => [
+  return table(['>Shard', 'State', '>Leader', 'Replicas', 'Waits for'], status.shards, shard => [
     shard.shard,
     !shard.served ? badge('critical', 'No quorum') : shard.moving ? badge('warning', 'Moving') : badge('ok', 'Served'),
     shard.leader ?? '',

@@ -102,6 +102,7 @@ class ApiServerTest {
             400 | POST | /v1/budgets | {'source': 'a b', 'dry_run': true}                | 'source' must be
             400 | POST | /v1/budgets?dry_run=true | {}                                   | in the body, not in the URL
             404 | POST | /v1/budgets | {'budgets': [{'sites': '0-4', 'kbps': 5}]}        | there is no site 4
+            400 | PUT  | /v1/config  | {'config': {'channels': [{'tiers': [{'address': '224.0.0.1:5004'}]}]}} | is in 224.0.0.0/24
             404 | POST | /v1/budgets | {'budgets': [{'region': 'west', 'kbps': 5}]}      | regions include north, south
             400 | POST | /v1/link-readings | {'readings': [{'uplink_kbps': 5}]}          | needs site and uplink_kbps
             400 | POST | /v1/tickets | {'viewer': 0, 'site': 0}                          | a viewer from 1 to

@@ -30,6 +30,7 @@ class ConsoleIT {
                 previewsComeFirst(browser, cluster);
                 cutAndWithdraw(browser);
                 crowd.assertPromisesKept();
+                declareWithoutTheAgent(browser, cluster);
                 loseControllers(browser, cluster);
             }
         }
@@ -58,7 +59,7 @@ class ConsoleIT {
         browser.shows("h1", "airport");
         browser.find("#mbps").sendKeys("0\n\n");
         browser.shows("#outcome", "Nothing has changed yet. It would lower 0 and park 12 of 12");
-        browser.shows("#declare", "Declare 0 Mbit/s, and park 12 viewers");
+        browser.shows("#declare", "Declare 0 Mbit/s: park 12 viewers");
 
         browser.find("#mbps").sendKeys("4000");
         assertThat(browser.script("return document.querySelectorAll('#declare, #outcome:not(:empty)').length"))
@@ -94,6 +95,16 @@ class ConsoleIT {
         browser.shows("#outcome", "Withdrawn: .* of 800 Mbit/s");
         browser.click("a[href='#/audit']");
         browser.shows("main", "3.5 Mbit/s at sites 1");
+    }
+
+    private static void declareWithoutTheAgent(Browser browser, LocalCluster cluster) throws Exception {
+        cluster.killAgent();
+        browser.click("nav a");
+        browser.click("a[href='#/site/3']");
+        browser.shows("main", "(?s)Cut off.*number 3");
+        browser.find("#mbps").sendKeys("50\n");
+        browser.click("#declare");
+        browser.shows("#outcome", "Pending: the controllers have saved the budget, but the site is out of touch");
     }
 
     private static void loseControllers(Browser browser, LocalCluster cluster) throws Exception {

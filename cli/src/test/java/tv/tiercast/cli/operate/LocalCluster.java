@@ -42,6 +42,8 @@ final class LocalCluster implements AutoCloseable {
     private final List<Member> founders = new ArrayList<>();
     private final Map<Integer, Distribution.Command> controllers = new HashMap<>();
 
+    private Distribution.Command agentProcess;
+
     LocalCluster(Path home) {
         this.home = home;
         tiercast = new Distribution(home);
@@ -78,7 +80,7 @@ final class LocalCluster implements AutoCloseable {
                 forwarder,
                 "--data",
                 home.resolve("tables"));
-        tiercast.start(
+        agentProcess = tiercast.start(
                 "agent",
                 "--keys",
                 keys.resolve("agent"),
@@ -121,6 +123,10 @@ final class LocalCluster implements AutoCloseable {
         Arrays.stream(ids)
                 .forEach(id ->
                         controllers.get(id).process().destroyForcibly().onExit().join());
+    }
+
+    void killAgent() {
+        agentProcess.process().destroyForcibly().onExit().join();
     }
 
     Path keysOf(int id) {
