@@ -21,7 +21,7 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link) {
             return parked();
         }
         double minScore = lineup.minScore(ledger.rank(slot));
-        String below = "It is below its goal, which needs " + fit.goalKbps() + " kbit/s";
+        String below = "It is below its goal";
         String unmeasured =
                 "It has no measurement from the last 5 s, so it stays where it is unless the budget forces it down.";
         String present = switch (fit.obstacle()) {
@@ -34,7 +34,7 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link) {
                         : "Its picture is " + (fit.score() < POOR_SCORE ? "poor" : "below the minimum") + " ("
                                 + score(fit.score()) + " against " + score(minScore) + "), " + limit(fit, minScore)
                                 + " More budget would not help.";
-            case BUDGET -> below + ", for lack of budget. " + budget() + ".";
+            case BUDGET -> below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. " + budget() + ".";
             case GROUP_LIMIT ->
                 below + ": its channel already has the " + lineup.maxGroups() + " groups that max_groups allows.";
             case DELAY ->

@@ -102,6 +102,7 @@ public final class StatusCalls {
             NodeVitals heard = vitals.getOrDefault(member.id(), NodeVitals.getDefaultInstance());
             ControllerStatus.Builder row = status.addControllersBuilder()
                     .setVersion(heard.getVersion())
+                    .setSharePercent(directory.sharePercent(member.id()))
                     .setId(member.id())
                     .setAddresses(Members.toMessage(member))
                     .setReachable(replication.reachable().contains(member.id()))

@@ -67,6 +67,11 @@ public final class StatusCommand extends ClientCommand {
                         + Screen.mbps(totals.getBudgetKbps()) + " Mbit/s committed" + part);
     }
 
+    /** 0.1.0 gives no share. */
+    private static String share(int percent) {
+        return percent == 0 || percent == 100 ? "" : ", slow: " + percent + "% share";
+    }
+
     private static String version(String reported) {
         return reported.isEmpty() ? "not reported" : reported;
     }
@@ -78,7 +83,8 @@ public final class StatusCommand extends ClientCommand {
                 controller -> List.of(
                         controller.getId(),
                         (controller.getReachable() ? "up" : controller.getGone() ? "GONE" : "UNREACHABLE")
-                                + (controller.getDraining() ? ", draining" : ""),
+                                + (controller.getDraining() ? ", draining" : "")
+                                + share(controller.getSharePercent()),
                         version(controller.getVersion()),
                         controller.getAddresses().getApi(),
                         controller.getShardsHeld(),
