@@ -46,7 +46,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
 
     Lane(Platform platform, Loop loop, Loop pulses, LaneSettings settings, AgentSettings agent) {
         this.loop = loop;
-        clock = new SiteClock(loop);
+        clock = new SiteClock(platform, loop);
         controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
         forwarder = new ForwarderLink(clock, this);
         door = new DatagramDoor(platform.network(), settings.listen(), this);

@@ -6,9 +6,12 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 class GateTest {
@@ -52,6 +55,18 @@ class GateTest {
         rig.forwarder.resume();
         rig.run(200);
         assertThat(rig.controllers.mends).hasSize(1);
+        assertNeverMovedAndUpToDate();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMoveThatExpiresWhileEitherMachineSleepsIsNeverDelivered(boolean agent) {
+        Machine machine = agent ? rig.agent : rig.forwarder;
+        machine.sleep();
+        rig.controllers.move(1, 4_500, 4_000);
+        rig.run(1_200);
+        machine.wake();
+        rig.run(2_000);
         assertNeverMovedAndUpToDate();
     }
 

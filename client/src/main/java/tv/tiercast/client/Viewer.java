@@ -21,12 +21,12 @@ import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SleepWatch;
 
 /** A viewer with its own UDP port. Any thread may call it. It reports until its platform is closed. */
 public final class Viewer {
     private static final int MAX_CHANNEL = 65_535;
     private static final int MAX_DEVICE_CHARS = 64;
-    private static final long LEAST_SLEEP_MS = 200;
     private static final Answer SUPERSEDED = Answer.newBuilder()
             .setOutcome(Answer.Outcome.REFUSED)
             .setReason(Reason.SUPERSEDED)
@@ -35,6 +35,7 @@ public final class Viewer {
     private final Platform platform;
     private final Loop loop;
     private final ViewerListener listener;
+    private final SleepWatch sleepWatch;
     private final ViewerSession session;
     private final DatagramPort port;
     private final byte[] buffer = new byte[Datagrams.MAX_BYTES];
@@ -42,7 +43,6 @@ public final class Viewer {
     private final List<Wish> wishes = new ArrayList<>();
 
     private AgentPair agents;
-    private long wallAheadMs;
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
 
@@ -72,7 +72,7 @@ public final class Viewer {
         this.platform = platform;
         this.listener = listener;
         this.loop = platform.newLoop("viewer");
-        this.wallAheadMs = platform.wallMs() - loop.nowMs();
+        this.sleepWatch = new SleepWatch(platform, loop);
         this.session = new ViewerSession(ticket, device, new Host());
         this.port = platform.network()
                 .bind(localAddressFor(first), loop, (from, data, length) -> session.onDatagram(data, length, nowUs()));
@@ -125,13 +125,10 @@ public final class Viewer {
         }
     }
 
-    /** The wall clock runs on through a sleep. If it has merely been set, that costs one Hello. */
     private void noticeSleep() {
-        long aheadMs = platform.wallMs() - loop.nowMs();
-        if (aheadMs - wallAheadMs > LEAST_SLEEP_MS) {
+        if (sleepWatch.hasJustWoken()) {
             session.onWake(nowUs());
         }
-        wallAheadMs = aheadMs;
     }
 
     private void report() {

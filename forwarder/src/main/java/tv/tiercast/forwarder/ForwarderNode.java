@@ -17,6 +17,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SleepWatch;
 
 /**
  * The stand-in for an access node. It holds the forwarding tables of one or many sites, saves each
@@ -53,7 +54,7 @@ public final class ForwarderNode {
             List<SavedTable> share = tables.values().stream()
                     .filter(table -> Reception.laneOf(table.ledger().site(), loops.size()) == lanes.size())
                     .toList();
-            lanes.add(new Lane(loop, folder, pulses, vitals, clockUs, share));
+            lanes.add(new Lane(loop, folder, pulses, vitals, clockUs, new SleepWatch(platform, loop), share));
         }
         first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> folder.tend(lanes));
         AtomicInteger links = new AtomicInteger();

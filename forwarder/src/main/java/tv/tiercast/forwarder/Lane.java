@@ -17,6 +17,7 @@ import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.SleepWatch;
 
 /** One loop and the sites that it owns. Answers that depend on the table wait their turn behind the disk. */
 final class Lane {
@@ -25,10 +26,14 @@ final class Lane {
     private static final int CHECKPOINT_BYTES_PER_TURN = 64 << 10;
     private static final long CHECKPOINT_PAUSE_MS = 2;
 
+    /** Agents take this long to learn that our clock has stood still, and their deadlines are too late until then. */
+    private static final long DEADLINES_VOID_AFTER_SLEEP_MS = 1_500;
+
     private final Loop loop;
     private final TableFolder folder;
     private final Pulses pulses;
     private final LongSupplier clockUs;
+    private final SleepWatch sleepWatch;
     private final Outbox outbox;
     private final Int2ObjectOpenHashMap<Site> byId = new Int2ObjectOpenHashMap<>();
     private final List<Site> sites = new ArrayList<>();
@@ -47,6 +52,7 @@ final class Lane {
             Pulses pulses,
             Supplier<NodeVitals> ownVitals,
             LongSupplier clockUs,
+            SleepWatch sleepWatch,
             List<SavedTable> saved) {
         this.loop = loop;
         this.folder = folder;
@@ -55,6 +61,7 @@ final class Lane {
         this.ownVitals = ownVitals;
         this.vitals = ownVitals.get();
         this.clockUs = clockUs;
+        this.sleepWatch = sleepWatch;
         this.outbox = new Outbox(clockUs);
         saved.forEach(table -> wholeInLog.add(add(table).id()));
         loop.every(TICK_MS, MILLISECONDS, this::onTick);
@@ -127,7 +134,8 @@ final class Lane {
         long acceptedUs = clockUs.getAsLong();
         Install install = call.getInstall();
 
-        Intake.Outcome outcome = site.intake().offer(install, acceptedUs);
+        boolean deadlinesHold = !sleepWatch.hasSleptWithin(DEADLINES_VOID_AFTER_SLEEP_MS);
+        Intake.Outcome outcome = site.intake().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE);
         if (outcome instanceof Intake.Accepted accepted) {
             // A site's first entry is whole, so that reading the log can always start from a snapshot.
             entries.add(TableLog.entry(
@@ -162,6 +170,7 @@ final class Lane {
     }
 
     private void onTick() {
+        sleepWatch.hasJustWoken();
         long nowUs = clockUs.getAsLong();
         tick = (tick + 1) % TICKS_PER_COUNTERS;
         if (tick == 0) {

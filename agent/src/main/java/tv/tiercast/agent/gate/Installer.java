@@ -35,6 +35,9 @@ public final class Installer {
 
         /** A time on the forwarder's clock that is no later than this site time. */
         long timeUs(long siteMs);
+
+        /** As {@link #timeUs}, for when a measurement expires. It is long past if our clock has stood still since. */
+        long deadlineUs(long siteMs);
     }
 
     /** Hears of what the forwarder has saved and now delivers. */
@@ -225,7 +228,7 @@ public final class Installer {
         }
         long deadlineMs = Step.deadlineMs(release);
         if (deadlineMs != Step.NEVER) {
-            install.setDeadlineUs(forwarder.timeUs(deadlineMs));
+            install.setDeadlineUs(forwarder.deadlineUs(deadlineMs));
         }
         return install;
     }

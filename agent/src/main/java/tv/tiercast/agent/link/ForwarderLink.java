@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.List;
 import tv.tiercast.agent.gate.Installer;
+import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
@@ -19,6 +20,9 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
 
     /** The clocks may drift apart by one part in this many. */
     private static final long DRIFT = 1_000;
+
+    /** The best estimate of the offset is kept no longer, since either clock may be slewed or may have slept. */
+    private static final long OFFSET_LIFE_US = 1_000_000;
 
     /** Hears the forwarder. */
     public interface Listener {
@@ -51,6 +55,11 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
     }
 
     @Override
+    public long deadlineUs(long siteMs) {
+        return clock.hasSleptSince(siteMs - Measurements.MAX_AGE_MS) ? 0 : timeUs(siteMs);
+    }
+
+    @Override
     MessageLite frameOf(List<ForwarderCall> calls) {
         return ToForwarder.newBuilder().addAllCalls(calls).build();
     }
@@ -67,7 +76,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
         FromForwarder events = FromForwarder.parseFrom(frame);
         onRevocations(events.getRevocationsList());
         long boundUs = events.getNowUs() - nowUs;
-        if (!clockKnown || boundUs > offsetAt(nowUs)) {
+        if (!clockKnown || boundUs > offsetAt(nowUs) || nowUs - offsetAtUs > OFFSET_LIFE_US) {
             clockKnown = true;
             offsetUs = boundUs;
             offsetAtUs = nowUs;

@@ -1,6 +1,8 @@
 package tv.tiercast.agent.link;
 
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SleepWatch;
 
 /** A lane's site time, which also knows whether the lane has just come out of a pause. */
 public final class SiteClock {
@@ -11,11 +13,13 @@ public final class SiteClock {
     private static final long CATCH_UP_MS = 150;
 
     private final Loop loop;
+    private final SleepWatch sleepWatch;
     private final long offsetUs;
     private long tickedMs = ORIGIN_MS;
     private long wokeMs;
 
-    public SiteClock(Loop loop) {
+    public SiteClock(Platform platform, Loop loop) {
+        this.sleepWatch = new SleepWatch(platform, loop);
         this.loop = loop;
         this.offsetUs = ORIGIN_MS * 1_000 - Math.floorDiv(loop.nowNanos(), 1_000);
     }
@@ -31,11 +35,17 @@ public final class SiteClock {
     /** Call far more often than a stall lasts. */
     public long tick() {
         long nowMs = nowMs();
+        sleepWatch.hasJustWoken();
         if (nowMs - tickedMs > STALL_MS) {
             wokeMs = nowMs;
         }
         tickedMs = nowMs;
         return nowMs;
+    }
+
+    /** If so, more time has passed since then than site time shows. */
+    public boolean hasSleptSince(long siteMs) {
+        return sleepWatch.hasSleptWithin(nowMs() - siteMs);
     }
 
     /** After a pause, the others' silence says nothing until we have read what waits in our sockets. */

@@ -77,7 +77,21 @@ public final class Plotter {
         if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
             twists.removeIf(twist -> NOT_WITH_A_RESTORE.contains(twist.kind()));
         }
-        return new Plot(seed, fleet(seed) + script.toYaml(), random.nextInt(1, 4), twists);
+        String fleet = fleet(seed);
+        int shards = random.nextInt(1, 4);
+        while (random.nextInt(5) == 0) {
+            script.add(script.moment(), script.length(), clockFault());
+        }
+        return new Plot(seed, fleet + script.toYaml(), shards, twists);
+    }
+
+    /** Never a forwarder's: the checker dates deliveries by that clock. */
+    private String clockFault() {
+        String node = script.one("agent-of-site-" + script.site(), script.controller());
+        return script.one(
+                "degrade, node: " + node + ", clock_rate_ppm: " + script.one(-83_333, -5_000, 5_000, 83_333),
+                "pause, node: " + node + ", clock_stops: true",
+                "sleep, sites: " + script.someSites() + ", share: 0.5");
     }
 
     private String fleet(long seed) {
