@@ -3,7 +3,7 @@ package tv.tiercast.api.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.net.InetAddress;
+import com.google.common.net.InetAddresses;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +16,8 @@ import tv.tiercast.api.wire.Endpoints;
 class Ipv6ClusterTest {
     @Test
     void aClusterOfIpv6LiteralsIsOperatedEvenWithAProfileThatLacksBrackets(@TempDir Path folder) throws Exception {
-        assumeTrue(NetworkInterface.getByInetAddress(InetAddress.getByName("::1")) != null, "this machine has no ::1");
+        assumeTrue(
+                NetworkInterface.getByInetAddress(InetAddresses.forString("::1")) != null, "this machine has no ::1");
         try (ThreeControllers cluster = new ThreeControllers(folder, "::1")) {
             Path old = Files.writeString(
                     folder.resolve("old.json"),
