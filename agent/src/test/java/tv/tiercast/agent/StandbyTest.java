@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tv.tiercast.agent.viewer.TakeoverWarmUp;
+import tv.tiercast.core.ledger.LedgerWarmUp;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
@@ -210,6 +212,11 @@ class StandbyTest {
         rig.run(20_000);
         assertThat(rig.holdings).containsOnlyKeys(1L, 2L);
         assertThat(concerns()).containsExactly("mass_expiry");
+    }
+
+    @Test
+    void theWarmUpGetsAsFarAsTellingViewers() {
+        assertThat(TakeoverWarmUp.run(2)).isEqualTo(LedgerWarmUp.run(0).size());
     }
 
     private List<String> concerns() {

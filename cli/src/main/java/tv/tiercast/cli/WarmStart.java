@@ -28,6 +28,11 @@ public final class WarmStart {
 
     /** Loads the modules of these classes, the protocols and the ledger. A small machine has no core to spare for it. */
     public static void begin(Class<?>... modules) {
+        begin(() -> {}, modules);
+    }
+
+    /** The same, and then a warm-up of the node's own. */
+    public static void begin(Runnable ownWarmUp, Class<?>... modules) {
         if (Runtime.getRuntime().availableProcessors() < LEAST_CORES) {
             return;
         }
@@ -36,6 +41,7 @@ public final class WarmStart {
                     List.of(SiteRecord.class, Ledger.class).forEach(WarmStart::loadModuleOf);
                     List.of(modules).forEach(WarmStart::loadModuleOf);
                     LedgerWarmUp.run(CUTS);
+                    ownWarmUp.run();
                 },
                 "warm-start");
         thread.setDaemon(true);

@@ -33,6 +33,11 @@ public final class Distribution implements AutoCloseable {
         for (Object argument : arguments) {
             words.add(argument.toString());
         }
+        return startProgram(words);
+    }
+
+    /** Starts any program in the home folder. */
+    public Command startProgram(List<String> words) throws IOException {
         Path out = Files.createTempFile(home, "out", ".txt");
         Path err = Files.createTempFile(home, "err", ".txt");
         ProcessBuilder builder = new ProcessBuilder(words)

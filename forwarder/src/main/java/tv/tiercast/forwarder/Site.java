@@ -16,6 +16,7 @@ import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
 
@@ -83,12 +84,20 @@ final class Site {
         if (!agents.contains(agent)) {
             agents.add(agent);
         }
+        Ledger table = fanout.ledger();
+        SiteSnapshot snapshot = table.version() > 0 && table.version() == open.getHaveVersion()
+                ? SiteSnapshot.newBuilder()
+                        .setSite(id)
+                        .setVersion(table.version())
+                        .setOwner(table.owner())
+                        .build()
+                : table.snapshot();
         outbox.add(
                 agent,
                 event().setTable(Table.newBuilder()
                         .setEpoch(epoch)
                         .setNote(note)
-                        .setSnapshot(fanout.ledger().snapshot())
+                        .setSnapshot(snapshot)
                         .setCapacity(Readouts.capacity(fanout))));
     }
 

@@ -89,7 +89,9 @@ public final class Installer {
         }
         forwarder.send(ForwarderCall.newBuilder()
                 .setSite(site)
-                .setOpen(Open.newBuilder().setFollow(true))
+                .setOpen(Open.newBuilder()
+                        .setFollow(true)
+                        .setHaveVersion(backlog.installed().version()))
                 .build());
         tablesAwaited++;
         retryAtMs = NEVER;

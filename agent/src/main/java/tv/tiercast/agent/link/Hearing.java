@@ -35,7 +35,7 @@ public final class Hearing {
         if (lookedMs == 0 || nowMs - shard.servedMs() >= CONTROLLER_GAP_MS) {
             servedSinceMs = nowMs;
         }
-        if (lookedMs == 0 || nowMs - forwarder.heardMs() >= FORWARDER_GAP_MS) {
+        if (nowMs - Math.min(lookedMs, forwarder.heardMs()) >= FORWARDER_GAP_MS) {
             forwarderSinceMs = nowMs;
         }
         lookedMs = nowMs;

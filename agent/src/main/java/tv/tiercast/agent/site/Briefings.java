@@ -14,6 +14,8 @@ import tv.tiercast.protocol.standby.ViewerBrief;
  */
 final class Briefings {
     private static final long PERIOD_MS = 2_000;
+    /** Two clocks may drift apart by one part in this many. */
+    private static final long DRIFT = 1_000;
 
     private final int site;
     private final ViewerBriefs viewers;
@@ -21,6 +23,9 @@ final class Briefings {
     private final ForwarderLink forwarder;
     private long listeners;
     private long dueMs;
+    private long ownerClockId;
+    private long ownerMs;
+    private long aheadOfOwnerMs;
 
     Briefings(int site, ViewerBriefs viewers, Backlog backlog, ForwarderLink forwarder) {
         this.site = site;
@@ -44,16 +49,29 @@ final class Briefings {
                     .setBrief(Briefing.newBuilder()
                             .setClockId(clockId)
                             .setNowMs(nowMs)
-                            .setForwarderUs(forwarder.timeUs(nowMs))
+                            .setForwarderUs(forwarder.deadlineUs(nowMs))
                             .addAllViewers(briefs))
                     .build());
         }
     }
 
     void take(Briefing briefing, long nowMs) {
-        // The forwarder enforces deadlines on its own clock, so this is the inverse of our own conversion to that.
-        long sentMs = nowMs + Math.floorDiv(briefing.getForwarderUs() - forwarder.timeUs(nowMs), 1_000);
-        backlog.notePredecessor(briefing.getClockId(), briefing.getNowMs(), Math.min(sentMs, nowMs));
         briefing.getViewersList().forEach(brief -> viewers.take(brief, nowMs));
+        if (briefing.getForwarderUs() != 0) {
+            readClock(briefing, nowMs);
+        }
+    }
+
+    /** A briefing that was held up would make measurements look young, so the most cautious reading stands. */
+    private void readClock(Briefing briefing, long nowMs) {
+        long sentMs = nowMs + Math.min(0, Math.floorDiv(briefing.getForwarderUs() - forwarder.timeUs(nowMs), 1_000));
+        long aheadMs = sentMs - briefing.getNowMs();
+        if (briefing.getClockId() == ownerClockId) {
+            aheadMs = Math.min(aheadMs, aheadOfOwnerMs + briefing.getNowMs() / DRIFT - ownerMs / DRIFT);
+        }
+        ownerClockId = briefing.getClockId();
+        ownerMs = briefing.getNowMs();
+        aheadOfOwnerMs = aheadMs;
+        backlog.notePredecessor(ownerClockId, ownerMs, ownerMs + aheadMs);
     }
 }

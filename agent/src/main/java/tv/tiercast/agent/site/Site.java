@@ -304,7 +304,7 @@ public final class Site implements Standing {
         if (turn == Claim.Turn.GAINED) {
             installer.readTable(claim.epoch());
             audience.onGained(before.getViewerAddress(), nowMs);
-            concerns.onGained(nowMs);
+            concerns.onGained(!owner.getReplaced().isEmpty(), nowMs);
             String cause = bidder.onGained();
             if (!owner.getReplaced().isEmpty()) {
                 lane.log().warn(id, "taken over from " + owner.getReplaced() + ", because " + cause);

@@ -9,8 +9,10 @@ import tv.tiercast.runtime.SiteLogLines;
 
 /** The alarms that a site's owner raises about its standby and its viewers. Each is logged when it begins. */
 final class SiteConcerns {
-    /** Time for a standby to start, or to restart. */
+    /** Time for a standby to restart. */
     private static final long NO_STANDBY_MS = 10_000;
+    /** Time for an operator to start a site's first. */
+    private static final long FIRST_STANDBY_MS = 60_000;
 
     private static final long EXPIRY_SHOWN_MS = 600_000;
     private static final int FEWEST_VIEWERS = 5;
@@ -23,7 +25,7 @@ final class SiteConcerns {
     private @Nullable Concern expiry;
     private int mostExpired;
     private long expiryUntilMs;
-    private long standbyMs;
+    private long standbyDueMs;
 
     SiteConcerns(int site, SilenceWatch silence, SiteLogLines log) {
         this.site = site;
@@ -31,14 +33,14 @@ final class SiteConcerns {
         this.log = log;
     }
 
-    void onGained(long nowMs) {
-        standbyMs = nowMs;
+    void onGained(boolean tookOver, long nowMs) {
+        standbyDueMs = nowMs + (tookOver ? NO_STANDBY_MS : FIRST_STANDBY_MS);
     }
 
     List<Concern> review(boolean hasStandby, long nowMs) {
         List<Concern> concerns = new ArrayList<>();
-        standbyMs = hasStandby ? nowMs : standbyMs;
-        if (nowMs - standbyMs >= NO_STANDBY_MS) {
+        standbyDueMs = hasStandby ? nowMs + NO_STANDBY_MS : standbyDueMs;
+        if (nowMs >= standbyDueMs) {
             concerns.add(concern("no_standby", false, "no standby is ready to take over from it"));
         }
         if (isMany(silence.silent(), silence.members())) {

@@ -14,7 +14,7 @@ import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Network;
 
 /** A lane's UDP port. It lets in only datagrams that a ticket's holder sealed, and says what is wrong with the rest. */
-public final class DatagramDoor {
+public final class DatagramDoor implements ViewerLane.Door {
     private static final Logger LOG = LoggerFactory.getLogger(DatagramDoor.class);
 
     private static final long WARN_EVERY_MS = 60_000;
@@ -44,7 +44,8 @@ public final class DatagramDoor {
         open = true;
     }
 
-    Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket) {
+    @Override
+    public Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket) {
         return new Sender(address, site, viewer, ticket);
     }
 

@@ -1,18 +1,25 @@
 package tv.tiercast.agent.viewer;
 
+import java.net.InetSocketAddress;
+
 /**
  * What the audiences of one lane share.
  *
  * @param notices viewers that may be told, unasked, where an agent is
  * @param briefs viewers that may be described to the standbys
  */
-public record ViewerLane(Ladders ladders, DatagramDoor door, Allowance notices, Allowance briefs) {
+public record ViewerLane(Ladders ladders, Door door, Allowance notices, Allowance briefs) {
     private static final long NOTICES_PER_S = 20_000;
     private static final long BRIEFS_PER_S = 50_000;
     /** Two of the lane's ticks. */
     private static final long BURST_MS = 20;
 
-    public ViewerLane(Ladders ladders, DatagramDoor door) {
+    /** The lane's port, as a way to viewers that have not written to it. */
+    public interface Door {
+        Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket);
+    }
+
+    public ViewerLane(Ladders ladders, Door door) {
         this(ladders, door, new Allowance(NOTICES_PER_S, BURST_MS), new Allowance(BRIEFS_PER_S, BURST_MS));
     }
 }

@@ -14,6 +14,7 @@ import tv.tiercast.agent.AgentNode;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
 import tv.tiercast.agent.StartingRole;
+import tv.tiercast.agent.viewer.TakeoverWarmUp;
 import tv.tiercast.agent.web.WebGateway;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.cli.Main;
@@ -33,6 +34,8 @@ import tv.tiercast.runtime.real.RealPlatform;
             "Start two for the same sites: one stands by, and takes over if the other fails."
         })
 public final class AgentCommand implements Runnable {
+    private static final int WARM_UP_TAKEOVERS = 300;
+
     @ParentCommand
     private Main main;
 
@@ -92,7 +95,7 @@ public final class AgentCommand implements Runnable {
         AgentFile file = config != null ? AgentFile.read(config) : fromFlags();
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
-        WarmStart.begin(AgentNode.class);
+        WarmStart.begin(() -> TakeoverWarmUp.run(WARM_UP_TAKEOVERS), AgentNode.class);
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             AgentNode agent = new AgentNode(main.adapt(platform), file.settings());
             WebSettings web = file.web();

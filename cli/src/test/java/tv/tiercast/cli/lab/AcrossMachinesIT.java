@@ -28,6 +28,8 @@ class AcrossMachinesIT {
                   - {at_s: 3, do: budget, to_share_of_need: 0.3}
                   - {at_s: 3.005, do: pause, node: controller-0, for_s: 1}
                   - {at_s: 7, do: pause, node: all-controllers, for_s: 1}
+                  - {at_s: 4.5, do: kill, silent: true, node: agent-of-site-0, for_s: 0.5}
+                  - {at_s: 9, do: pause, node: agent-of-site-0, for_s: 0.5}
                 """);
         try (Ports ports = Ports.claim();
                 Distribution tiercast = new Distribution(home)) {
@@ -43,7 +45,8 @@ class AcrossMachinesIT {
 
             JsonNode summary = start(tiercast, SITES, port).ends(0).json();
 
-            assertThat(summary.get("faults").asInt()).isEqualTo(2);
+            assertThat(summary.get("faults").asInt()).isEqualTo(4);
+            assertThat(summary.at("/failovers/agent_takeovers").asInt()).isGreaterThanOrEqualTo(3);
             assertThat(summary.at("/time_to_fit_ms/n").asInt()).isGreaterThan(100);
             assertThat(summary.get("violations")).allMatch(count -> count.asLong() == 0);
         }

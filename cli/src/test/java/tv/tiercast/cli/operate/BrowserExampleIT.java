@@ -11,10 +11,12 @@ import tv.tiercast.cli.Distribution;
 @Tag("browser")
 class BrowserExampleIT {
     @Test
-    void aBrowserWatchesChangesChannelIsMovedByItsLinkAndByABudgetAndLeaves(@TempDir Path home) throws Exception {
+    void aBrowserWatchesChangesChannelIsMovedByItsLinkAndByABudgetThroughTheStandbyAndLeaves(@TempDir Path home)
+            throws Exception {
         try (LocalCluster cluster = new LocalCluster(home);
                 Browser browser = new Browser()) {
             cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+            cluster.awaitStandby();
             String ticket = cluster.tiercast
                     .run("ticket", 1, "--site", 0)
                     .says("tc1\\.[\\w.-]+")
@@ -37,6 +39,7 @@ class BrowserExampleIT {
 
             type(browser, "#bandwidth", "3000");
             browser.shows("#log", "Channel 3 at 2400 .*own_link");
+            cluster.killAgent();
             cluster.tiercast.run("budget", 0, 0.5);
             browser.shows("#screen", "back shortly");
             browser.click("#leave");

@@ -98,7 +98,7 @@ class ConsoleIT {
     }
 
     private static void declareWithoutTheAgent(Browser browser, LocalCluster cluster) throws Exception {
-        cluster.killAgent();
+        cluster.killBothAgents();
         browser.click("nav a");
         browser.click("a[href='#/site/3']");
         browser.shows("main", "(?s)Cut off.*number 3");

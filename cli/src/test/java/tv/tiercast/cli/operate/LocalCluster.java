@@ -1,8 +1,10 @@
 package tv.tiercast.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.Message;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,7 @@ import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.model.Status;
+import tv.tiercast.api.model.TicketRequest;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.Members;
@@ -27,7 +30,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.SiteSet;
 
-/** Three controllers, a forwarder and an agent, set up with the commands that an operator would type. */
+/** Three controllers, a forwarder, an agent and its standby, set up with the commands that an operator would type. */
 final class LocalCluster implements AutoCloseable {
     static final Path EXAMPLE = Distribution.ROOT.resolve("examples/network");
     static final SiteSet SITES = SiteSet.parse("0-3");
@@ -36,6 +39,7 @@ final class LocalCluster implements AutoCloseable {
     final Path keys;
     final Address forwarder;
     final Address agent;
+    final Address standby;
 
     private final Path home;
     private final Ports ports = Ports.claim();
@@ -43,6 +47,7 @@ final class LocalCluster implements AutoCloseable {
     private final Map<Integer, Distribution.Command> controllers = new HashMap<>();
 
     private Distribution.Command agentProcess;
+    private Distribution.Command standbyProcess;
 
     LocalCluster(Path home) {
         this.home = home;
@@ -50,6 +55,7 @@ final class LocalCluster implements AutoCloseable {
         keys = home.resolve("keys");
         forwarder = ports.take();
         agent = ports.take();
+        standby = ports.take();
     }
 
     void start(Path network) throws Exception {
@@ -69,6 +75,7 @@ final class LocalCluster implements AutoCloseable {
         for (String role : List.of("agent", "forwarder", "monitor")) {
             steps.add(tiercast.start("keys", "enrol", keys, role, role, "--sites", SITES));
         }
+        steps.add(tiercast.start("keys", "enrol", keys, "agent", "standby", "--sites", SITES));
         for (Distribution.Command step : steps) {
             step.ends(0);
         }
@@ -80,21 +87,55 @@ final class LocalCluster implements AutoCloseable {
                 forwarder,
                 "--data",
                 home.resolve("tables"));
-        agentProcess = tiercast.start(
+        agentProcess = startAgent("agent", agent, "any");
+        standbyProcess = startAgent("standby", standby, "standby");
+        startControllers(0, 1, 2);
+        awaitStatus(status -> status.getServing() && status.getTotals().getSitesConnected() == SITES.size());
+    }
+
+    private Distribution.Command startAgent(String name, Address listen, String role) throws Exception {
+        return tiercast.start(
                 "agent",
                 "--keys",
-                keys.resolve("agent"),
+                keys.resolve(name),
                 "--controller",
                 join(Member::siteAddress),
                 "--sites",
                 SITES,
                 "--listen",
-                agent,
+                listen,
                 "--http",
+                "--role",
+                role,
                 "--forwarder",
                 forwarder);
-        startControllers(0, 1, 2);
-        awaitStatus(status -> status.getServing() && status.getTotals().getSitesConnected() == SITES.size());
+    }
+
+    /** Waits until tickets name the standby. */
+    void awaitStandby() throws InterruptedException {
+        TicketRequest request =
+                TicketRequest.newBuilder().setViewer(1).setSite("0").build();
+        eventually(
+                () -> assertThat(call(Endpoints.TICKET, request).getStandby()).isEqualTo(standby.toString()));
+    }
+
+    String ticket(int viewer, int site) throws Exception {
+        return tiercast.run("ticket", viewer, "--site", site, "--json")
+                .json()
+                .get("ticket")
+                .asText();
+    }
+
+    /** Starts the Python example at the first agent's address. */
+    Distribution.Command python(String ticket, String... flags) {
+        String script = Distribution.ROOT.resolve("examples/python/viewer.py").toString();
+        List<String> words = new ArrayList<>(List.of("python3", "-B", script, agent.toString(), ticket));
+        words.addAll(List.of(flags));
+        try {
+            return tiercast.startProgram(words);
+        } catch (IOException e) {
+            return abort("this machine has no python3");
+        }
     }
 
     String freeAddresses() {
@@ -123,6 +164,11 @@ final class LocalCluster implements AutoCloseable {
         Arrays.stream(ids)
                 .forEach(id ->
                         controllers.get(id).process().destroyForcibly().onExit().join());
+    }
+
+    void killBothAgents() {
+        standbyProcess.process().destroyForcibly().onExit().join();
+        killAgent();
     }
 
     void killAgent() {

@@ -1,11 +1,8 @@
 package tv.tiercast.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,7 +47,7 @@ class ViewersIT {
     void watchNeedsOnlyATicketAndAnAgent() throws Exception {
         JsonNode seen = tiercast.run(
                         "watch",
-                        "--ticket=" + ticket(7, 1),
+                        "--ticket=" + cluster.ticket(7, 1),
                         "--agent=" + cluster.agent,
                         "--channel=3",
                         "--bandwidth-kbps=1500",
@@ -72,7 +69,7 @@ class ViewersIT {
 
     @Test
     void thePythonViewerJoinsIsMovedAndLeaves() throws Exception {
-        Distribution.Command first = python(cluster.agent.toString(), ticket(8, 2), "--channel=3");
+        Distribution.Command first = cluster.python(cluster.ticket(8, 2), "--channel=3");
         try {
             first.says("channel 3 at 4000 kbit/s in 239.20.3.3:5004 \\(requested\\)");
             tiercast.run("budget", 2, 1);
@@ -81,30 +78,7 @@ class ViewersIT {
             first.process().destroy();
         }
 
-        assertThat(python(cluster.agent.toString(), ticket(9, 3), "--seconds=0")
-                        .ends(0)
-                        .all())
+        assertThat(cluster.python(cluster.ticket(9, 3), "--seconds=0").ends(0).all())
                 .contains("session ended (left)");
-    }
-
-    private static String ticket(int viewer, int site) throws Exception {
-        return tiercast.run("ticket", viewer, "--site", site, "--json")
-                .json()
-                .get("ticket")
-                .asText();
-    }
-
-    private static Distribution.Command python(String agent, String ticket, String flag) throws IOException {
-        Path out = Files.createTempFile(home, "out", ".txt");
-        Path err = Files.createTempFile(home, "err", ".txt");
-        String script = Distribution.ROOT.resolve("examples/python/viewer.py").toString();
-        ProcessBuilder builder = new ProcessBuilder("python3", "-B", script, agent, ticket, flag)
-                .redirectOutput(out.toFile())
-                .redirectError(err.toFile());
-        try {
-            return new Distribution.Command(builder.start(), out, err);
-        } catch (IOException e) {
-            return abort("this machine has no python3");
-        }
     }
 }

@@ -30,7 +30,8 @@ public final class LedgerWarmUp {
         return ledger;
     }
 
-    private static SiteRecord next(Ledger ledger, boolean cut) {
+    /** The record that cuts a scratch ledger, or lets it recover. */
+    public static SiteRecord next(Ledger ledger, boolean cut) {
         Declaration.Builder declaration = Declaration.newBuilder()
                 .setSource("warm-up")
                 .setSequence(ledger.version() + 1)

@@ -48,7 +48,9 @@ public final class Plotter {
                         () -> "kill, node: " + script.controller() + ", disk: "
                                 + script.one("kept", "kept", "old", "empty"),
                         () -> "kill, node: " + script.controller(),
-                        () -> "kill, node: agent-of-site-" + script.site(),
+                        () -> "kill, node: " + script.agent() + ", silent: " + random.nextBoolean(),
+                        () -> script.one("pause", "isolate, from: controllers, one_way: " + random.nextBoolean())
+                                + ", node: " + script.agent(),
                         () -> "kill, node: forwarder-of-site-" + script.site() + ", disk: "
                                 + script.one("kept", "kept", "old", "empty"),
                         () -> script.one("kill", "kill", "pause") + ", node: all-controllers",
@@ -107,6 +109,7 @@ public final class Plotter {
                 seed: %d
                 duration_s: %d
                 controllers: %d
+                agents_per_site: %d
                 round_trip_ms: %d
                 sites: {count: %d, viewers: %d, uplink_mbps: %d}
                 channels: {count: %d}
@@ -122,6 +125,7 @@ public final class Plotter {
                 seed,
                 DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0),
                 script.controllers,
+                script.agentsPerSite,
                 script.one(0, 10, 10, 60),
                 script.sites,
                 viewers,

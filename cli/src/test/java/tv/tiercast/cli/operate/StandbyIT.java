@@ -1,0 +1,60 @@
+package tv.tiercast.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.cli.Distribution;
+import tv.tiercast.runtime.Address;
+
+/** Every kind of client follows a takeover between real processes, and the operator is told of it. */
+class StandbyIT {
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @Test
+    void clientsFollowTheStandbyWhenTheAgentIsKilled(@TempDir Path home) throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+            cluster.awaitStandby();
+            Distribution.Command watch = cluster.tiercast.start("watch", "--site", "harbour");
+            Distribution.Command python = cluster.python(cluster.ticket(8, 0), "--channel=3");
+            String web = cluster.ticket(9, 0);
+            assertThat(call(cluster.agent, web, "tune", "{\"channel\": 3, \"device\": \"tv\"}")
+                            .join())
+                    .contains("admitted", "\"standby\":\"" + cluster.standby);
+            watch.says("at 4000 kbit/s");
+            python.says("at 4000 kbit/s");
+            CompletableFuture<String> checkIn = call(cluster.standby, web, "check_in", "");
+
+            cluster.killAgent();
+            cluster.tiercast.run("budget", 0, 1).says("in force");
+
+            watch.says("down to 900 kbit/s");
+            python.says("channel 3 at 900 kbit/s");
+            assertThat(checkIn.join()).contains("\"agent\":\"" + cluster.standby);
+            assertThat(call(cluster.standby, web, "report", "{}").join()).contains("\"kbps\":900");
+            assertThat(cluster.tiercast.run("status").all())
+                    .containsPattern(
+                            "agent_takeover.* by agent standby \\(certificate .* from agent agent \\(certificate ");
+            String late = cluster.ticket(10, 1);
+            cluster.tiercast.run(
+                    "watch", "--ticket", late, "--agent", cluster.agent, "--standby", cluster.standby, "--for=0");
+            cluster.python(late, "--standby=" + cluster.standby, "--seconds=0").ends(0);
+        }
+    }
+
+    private CompletableFuture<String> call(Address agent, String ticket, String path, String body) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + agent + "/v1/" + path))
+                .header("Authorization", "Bearer " + ticket)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenApply(HttpResponse::body);
+    }
+}
