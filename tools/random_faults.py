@@ -16,6 +16,7 @@ def controller_fault(draw, sites):
         f"do: kill, node: {node}, disk: old",
         f"do: kill, node: {node}, disk: empty",
         f"do: pause, node: {node}",
+        f"do: {clock_fault(draw, node)}",
         f"do: isolate, node: {node}",
         f"do: isolate, node: {node}, from: {draw.choice(['controllers', 'sites'])}",
         f"do: isolate, node: {node}, from: {draw.choice(['all', 'controllers', 'sites'])}, one_way: true",
@@ -43,6 +44,7 @@ def site_fault(draw, sites):
     return draw.choice([
         f"do: kill, node: agent-of-site-{site}",
         f"do: pause, node: agent-of-site-{site}",
+        f"do: {clock_fault(draw, f'agent-of-site-{site}')}",
         f"do: kill, node: agent-of-site-{site}, silent: true",
         f"do: isolate, node: agent-of-site-{site}, from: controllers, one_way: {draw.choice(['true', 'false'])}",
         f"do: {draw.choice(['kill', 'pause'])}, node: standby-of-site-{site}",
@@ -52,6 +54,11 @@ def site_fault(draw, sites):
         f"do: degrade, node: {draw.choice(['agent', 'forwarder'])}-of-site-{site}, {degradation(draw)}",
         f"do: cut_off, sites: {first}-{first + max(1, sites // 10) - 1}",
     ])
+
+
+def clock_fault(draw, node):
+    rate_ppm = draw.choice([-83333, -5000, 83333])
+    return draw.choice([f"degrade, node: {node}, clock_rate_ppm: {rate_ppm}", f"pause, node: {node}, clock_stops: true"])
 
 
 def degradation(draw):
@@ -70,6 +77,7 @@ def load(draw, sites):
         f"do: budget, sites: {where}, to_share_of_need: {draw.choice([0.05, 0.3, 0.6])}, by: link, for_s: 12",
         f"do: tune, sites: {where}, share: 0.2, channel: any, over_s: 2",
         f"do: delay_reports, sites: {where}, by_s: 7, for_s: 10",
+        f"do: sleep, sites: {where}, share: 0.1, for_s: {draw.choice([2, 40])}",
         f"do: last_mile, sites: {where}, scale: 0.1, for_s: 10",
     ])
 

@@ -30,14 +30,14 @@ public final class Children implements AutoCloseable {
     /**
      * Starts one {@code tiercast} command, with its output in {@code NAME.log}.
      *
-     * @param cpus a list for {@code taskset}; empty for any
+     * @param launcher the command that runs it, such as {@code taskset}; empty for none
      */
-    public Child start(String name, String cpus, List<String> arguments, String... javaOptions) {
+    public Child start(String name, List<String> launcher, List<String> arguments, String... javaOptions) {
         String home = System.getProperty("tiercast.home");
         if (home == null) {
             throw new OperationFailedException("start the lab through bin/tiercast, which it uses to start nodes");
         }
-        List<String> command = new ArrayList<>(cpus.isEmpty() ? List.of() : List.of("taskset", "-c", cpus));
+        List<String> command = new ArrayList<>(launcher);
         command.add(Path.of(home, "bin", "tiercast").toString());
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command);

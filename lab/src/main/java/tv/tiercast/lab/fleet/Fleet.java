@@ -185,12 +185,12 @@ public final class Fleet {
 
     private void launch(Node node, List<String> arguments) {
         String[] javaOptions = sizing.javaOptions(node.kind(), isOneMachine());
-        nodes.put(node, children.start(node.toString(), sizing.cpusOf(node), arguments, javaOptions));
+        nodes.put(node, children.start(node.toString(), sizing.launcherOf(node), arguments, javaOptions));
     }
 
     /** Starts a process of simulated viewers, on the cores that controllers leave. */
     public Child launchViewers(String name, List<String> arguments) {
-        return children.start(name, sizing.otherCpus(), arguments, sizing.viewersOptions(isOneMachine()));
+        return children.start(name, sizing.viewersLauncher(), arguments, sizing.viewersOptions(isOneMachine()));
     }
 
     private boolean isOneMachine() {

@@ -19,6 +19,7 @@ public record Sizing(
         int hosts, int lanes, int shards, int controllers, int controllerCores, boolean spread, long viewers) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int SMALL_MACHINE_CORES = 4;
+    private static final long CROWDED_VIEWERS_PER_CORE = 10_000;
     private static final long LARGE_FLEET = 200_000;
     private static final double VIEWERS_PER_LANE = 125_000;
 
@@ -42,8 +43,28 @@ public record Sizing(
         return viewers > LARGE_FLEET;
     }
 
+    /**
+     * On too few cores the nodes give way to the lab. Real viewers have processors of their own, and simulated ones that
+     * are starved would hear late what the nodes sent in time.
+     */
+    List<String> launcherOf(Node node) {
+        List<String> launcher = new ArrayList<>(pinnedTo(cpusOf(node)));
+        if (!spread && CORES <= SMALL_MACHINE_CORES && viewers > CORES * CROWDED_VIEWERS_PER_CORE) {
+            launcher.addAll(List.of("nice", "-n", "7"));
+        }
+        return launcher;
+    }
+
+    List<String> viewersLauncher() {
+        return pinnedTo(otherCpus());
+    }
+
+    private static List<String> pinnedTo(String cpus) {
+        return cpus.isEmpty() ? List.of() : List.of("taskset", "-c", cpus);
+    }
+
     /** For {@code taskset}: controllers take the first cores. Empty for no limit. */
-    String cpusOf(Node node) {
+    private String cpusOf(Node node) {
         if (controllerCores == 0 || node.kind() != Node.Kind.CONTROLLER) {
             return otherCpus();
         }
@@ -51,7 +72,7 @@ public record Sizing(
         return first + "-" + (first + controllerCores - 1);
     }
 
-    String otherCpus() {
+    private String otherCpus() {
         return controllerCores == 0 || spread ? "" : controllers * controllerCores + "-" + (CORES - 1);
     }
 
