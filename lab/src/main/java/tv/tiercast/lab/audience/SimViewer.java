@@ -165,12 +165,13 @@ final class SimViewer {
         }
     }
 
-    /** Returns false if it is asleep already, or waits for an answer. Its client is never told of the sleep. */
+    /** Returns false if it is asleep already, or waits for an answer. It is left to the agent to mend its clock. */
     boolean fallAsleep() {
         if (isAsleep() || session.busy()) {
             return false;
         }
         asleepSinceUs = site.lane.inbox.clockUs();
+        session.forgetMeasurement();
         return true;
     }
 
