@@ -53,6 +53,24 @@ class OfflineCommandsTest {
     }
 
     @Test
+    void scoreCountsTheFieldsOfAnInterlacedPicture() {
+        assertThat(run((SCORE + "25 --source-fps 50 --interlaced --width 1920").split(" ")))
+                .isZero();
+        assertThat(out.toString().strip()).isEqualTo("4.192");
+    }
+
+    @Test
+    void aWarningGoesToStandardErrorAndLeavesTheJsonWhole() throws IOException {
+        Files.writeString(folder.resolve("sites.csv"), "site,uplink_mbps,owner\n0,100,us\n");
+        Path network = Files.writeString(folder.resolve("network.yaml"), "sites: sites.csv\ncatalog: built-in");
+
+        assertThat(run("config", "validate", network.toString(), "--json")).isZero();
+
+        assertThat(new ObjectMapper().readTree(out.toString()).get("sites")).hasSize(1);
+        assertThat(err.toString()).contains("warning: ", "sites.csv:1: ignored columns: 'owner'");
+    }
+
+    @Test
     void thePlansTableAlignsLongNames() throws IOException {
         Path viewers = Files.writeString(folder.resolve("viewers.csv"), """
                 viewer,channel,device,priority,bandwidth_kbps,loss_percent
