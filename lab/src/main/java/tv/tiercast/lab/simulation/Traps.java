@@ -18,6 +18,8 @@ final class Traps {
                         () -> traps.forgetfulVoterMeetsLaggingOne(atS),
                         () -> traps.restartsBesideAnAbsentOne(atS),
                         () -> traps.crashInsideASlowSync(atS),
+                        () -> traps.leaderFailsWithRecordsInFlight(atS),
+                        () -> traps.siteLosesItsTableAndItsAgent(atS),
                         () -> traps.moveHeldUpUntilStale(atS),
                         () -> traps.siteRestartsWhileCutOff(atS))
                 .run();
@@ -67,6 +69,25 @@ final class Traps {
                 atS + script.random.nextDouble(1, 2),
                 script.spread(0.005, 2),
                 "kill, node: " + script.one(node, node, "all-controllers"));
+    }
+
+    /** Behind slow commits a leader plans on top of its uncommitted records, and then loses some of them. */
+    private void leaderFailsWithRecordsInFlight(double atS) {
+        script.add(atS, 7, "degrade, node: all-controllers, fsync_ms: " + script.one(30, 200, 500));
+        script.add(atS + 1, "tune, share: 0.8, over_s: 3");
+        script.add(atS + 2, script.length(), "budget, to_share_of_need: 0.3, by: " + script.one("operator", "link"));
+        script.add(atS + 2 + script.spread(0.005, 1), script.spread(0.05, 3), out() + script.random.nextInt(3));
+    }
+
+    /** The forwarder returns with tiers that links no longer carry, to an agent that has no measurements yet. */
+    private void siteLosesItsTableAndItsAgent(double atS) {
+        int site = script.site();
+        script.add(atS, 8, "last_mile, scale: 0.01");
+        script.add(atS + 5, script.spread(0.005, 1), "kill, node: agent-of-site-" + site);
+        script.add(
+                atS + 5,
+                script.spread(0.005, 1),
+                "kill, node: forwarder-of-site-" + site + ", disk: " + script.one("old", "empty"));
     }
 
     /** Links fail, and the moves for that are held up somewhere until the links have long recovered. */
