@@ -17,8 +17,10 @@ public final class Shard {
     /** A controller speaks every 100 ms. Silence is measured against the others, so our own pause blames nobody. */
     private static final long UNHEARD_AFTER_MS = 250;
 
-    /** Reports are young enough for a commit of up to this long. */
-    private static final long ALLOWED_COMMIT_MS = 350;
+    /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
+    private static final long SPARE_MS = 450;
+    /** Surveyed further ahead, a viewer seldom has the three reports that a move needs. */
+    private static final long HARMLESS_AHEAD_MS = 1_400;
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final long FIRST_HEDGE_MS = 50;
@@ -83,7 +85,9 @@ public final class Shard {
      */
     public long surveyAheadMs() {
         long commitMs = route == null ? 0 : route.link().presence(number).getCommitMs();
-        return Math.max(0, commitMs - ALLOWED_COMMIT_MS);
+        // A record that the gate holds for a link's refit must outlast that commit too.
+        long wantedMs = Math.min(HARMLESS_AHEAD_MS, 2 * commitMs - SPARE_MS);
+        return Math.max(0, Math.max(wantedMs, commitMs - SPARE_MS));
     }
 
     public void answeredAfter(long waitMs) {
