@@ -57,7 +57,8 @@ public final class Plotter {
                         () -> "pause, node: " + script.controller(),
                         () -> "pause, node: " + script.siteNode(),
                         () -> "isolate, node: " + script.controller() + ", from: "
-                                + script.one("all", "controllers", "sites") + ", one_way: " + random.nextBoolean(),
+                                + script.one("all", "controllers", "sites") + ", "
+                                + script.one("one_way: false", "one_way: false", "one_way: true", "deaf: true"),
                         () -> "cut_off, sites: " + (random.nextInt(3) == 0 ? "all" : script.neighbours(script.site())),
                         this::degrade));
         if (longOutage) {
@@ -111,6 +112,7 @@ public final class Plotter {
                 controllers: %d
                 agents_per_site: %d
                 round_trip_ms: %d
+                controller_round_trip_ms: %d
                 sites: {count: %d, viewers: %d, uplink_mbps: %d}
                 channels: {count: %d}
                 priorities: {critical: 1, premium: 2, standard: 3, basic: 3}
@@ -127,6 +129,7 @@ public final class Plotter {
                 script.controllers,
                 script.agentsPerSite,
                 script.one(0, 10, 10, 60),
+                script.one(0, 0, 0, 8, 20),
                 script.sites,
                 viewers,
                 uplinkMbps,
@@ -185,6 +188,8 @@ public final class Plotter {
         return "degrade, node: " + script.one(script.controller(), script.controller(), script.siteNode()) + ", "
                 + script.one(
                         "delay_ms: " + script.one(5, 40, 300) + ", jitter_ms: " + script.one(0, 30, 200),
+                        "delay_ms: " + script.one(10, 20),
+                        "cpu_share: " + script.one(0.1, 0.5),
                         "fsync_ms: " + script.one(10, 80, 600),
                         "clock_offset_s: " + script.one(-86_400, -7, 7, 86_400));
     }
