@@ -105,6 +105,23 @@ class SlowControllerTest {
         }
     }
 
+    /** Its tasks take no longer than the others', since it is stopped between them. */
+    @Test
+    void aControllerThatIsGivenACoreHalfOfTheTimeShedsShards() {
+        TestCluster cluster = TestCluster.started(5, 6, 12);
+        cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
+
+        for (int ms = 0; ms < 10_000; ms += 11) {
+            cluster.machine(1).pause();
+            cluster.run(7);
+            cluster.machine(1).resume();
+            cluster.run(4);
+        }
+
+        assertThat(cluster.node(0).directory.reducedShares()).containsOnlyKeys(1);
+        assertThat(leads(cluster, 1)).isLessThan(2);
+    }
+
     private static void delay(TestCluster cluster, int ms) {
         cluster.machine(0).setSendDelay(Duration.ofMillis(ms), Duration.ZERO);
     }

@@ -23,7 +23,7 @@ import tv.tiercast.replication.wire.Load;
  */
 public final class ShareTuner {
     private static final Logger LOG = LoggerFactory.getLogger(ShareTuner.class);
-    private static final double LEAST_BUSY = 0.05;
+    private static final double LEAST_EXCESS = 0.1;
     private static final double BUSIER = 1.3;
     private static final double STEP = 1.5;
     private static final int AS_GOOD_AS_FULL = 80;
@@ -83,7 +83,7 @@ public final class ShareTuner {
         }
         double usualBusy = median(others.values(), Load::getBusy);
         int bySpeed = percent(cost(own) == 0 ? 1 : median(others.values(), ShareTuner::cost) / cost(own));
-        if (STEP * bySpeed <= now && own.getBusy() >= Math.max(LEAST_BUSY, BUSIER * usualBusy)) {
+        if (STEP * bySpeed <= now && own.getBusy() >= Math.max(usualBusy + LEAST_EXCESS, BUSIER * usualBusy)) {
             return bySpeed;
         }
         // With few shards less is done in each batch, so a controller looks slower than it is. Its idle time tells

@@ -22,6 +22,7 @@ import tv.tiercast.runtime.Loop;
 final class Inbox implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
     private static final long NOTICE_MS = 250;
+    private static final long TIMER_SLACK_NANOS = 1_500_000;
 
     private final Loop loop;
     private final IntFunction<Loop> lanes;
@@ -31,6 +32,8 @@ final class Inbox implements LinkHandler {
     private final FailureDetector detector = new FailureDetector(this::publishPeers);
     private final Map<Link, Hello> callers = new LinkedHashMap<>();
     private final AtomicBoolean urgencyDue = new AtomicBoolean();
+    private long tickedNanos;
+    private long stalledNanos;
 
     Inbox(Loop loop, IntFunction<Loop> lanes, Hello self, MeshHandler handler, Prober prober) {
         this.loop = loop;
@@ -39,7 +42,8 @@ final class Inbox implements LinkHandler {
         this.handler = handler;
         this.prober = prober;
         loop.every(Prober.PERIOD_MS, MILLISECONDS, this::probe);
-        loop.every(FailureDetector.TICK_MS, MILLISECONDS, detector::tick);
+        loop.every(FailureDetector.TICK_MS, MILLISECONDS, this::tick);
+        tickedNanos = loop.nowNanos();
         loop.every(NOTICE_MS, MILLISECONDS, this::announce);
     }
 
@@ -195,8 +199,20 @@ final class Inbox implements LinkHandler {
         }
     }
 
+    /** This loop has next to no work, so a late tick is time in which the process was given no core. */
+    private void tick() {
+        long lateNanos = loop.nowNanos() - tickedNanos - MILLISECONDS.toNanos(FailureDetector.TICK_MS);
+        stalledNanos += lateNanos > TIMER_SLACK_NANOS ? lateNanos : 0;
+        tickedNanos = loop.nowNanos();
+        detector.tick();
+    }
+
     private void probe() {
-        prober.tick(detector.linked(), detector.up(), handler.measureLoad(loop.nowNanos()), loop.nowNanos() / 1_000);
+        prober.tick(
+                detector.linked(),
+                detector.up(),
+                handler.measureLoad(loop.nowNanos(), stalledNanos),
+                loop.nowNanos() / 1_000);
     }
 
     private void publishPeers() {

@@ -20,8 +20,8 @@ public interface MeshHandler {
     /** On the control loop. A fetch may be sent on the link. */
     void onNotice(Link link, Notice notice);
 
-    /** Asked for every 100 ms, always on the same loop. Empty if it would mislead. */
-    Optional<Load> measureLoad(long nowNanos);
+    /** Asked for every 100 ms, on one loop, with the time so far that the process has stood still. Empty if it would mislead. */
+    Optional<Load> measureLoad(long nowNanos, long stalledNanos);
 
     /** What to tell those who dial this node. */
     Notice notice(boolean withDirectory);

@@ -319,8 +319,8 @@ public final class ClusterNode implements Cluster {
         }
 
         @Override
-        public Optional<Load> measureLoad(long nowNanos) {
-            return shards.measureLoad(nowNanos);
+        public Optional<Load> measureLoad(long nowNanos, long stalledNanos) {
+            return shards.measureLoad(nowNanos, stalledNanos);
         }
 
         @Override

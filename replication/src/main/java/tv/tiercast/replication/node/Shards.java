@@ -80,10 +80,10 @@ final class Shards implements Host {
     }
 
     /** Only one loop may call it. The directory's loop does other work, and is left out. */
-    Optional<Load> measureLoad(long nowNanos) {
+    Optional<Load> measureLoad(long nowNanos, long stalledNanos) {
         Map<Loop, ShardLoop> ofShards = new LinkedHashMap<>(loops);
         ofShards.remove(mesh.loopOf(Cluster.NO_SHARD));
-        return meter.measure(List.copyOf(ofShards.values()), nowNanos);
+        return meter.measure(List.copyOf(ofShards.values()), nowNanos, stalledNanos);
     }
 
     @Override
