@@ -25,6 +25,11 @@ final class ReportTrail {
                 | Math.min(FIELD, delayMs + 1L);
     }
 
+    /** Nothing was measured in that second, which says nothing against the link. */
+    static void skip(long[] trail, long dueUs) {
+        trail[slot(dueUs)] = 0;
+    }
+
     /** A request carries the measurement too, so it has been sent by now, whatever became of its own datagram. */
     static void markSent(long[] trail, long measuredUs, long nowUs) {
         long entry = trail[slot(measuredUs)];

@@ -140,7 +140,7 @@ final class SimViewer {
         if (present && dueUs > measuredUs && isAsleep()) {
             measuredUs = dueUs;
             measurementWithheld = true;
-            ReportTrail.put(trail, dueUs, 0, 0, AgentPort.LOST);
+            ReportTrail.skip(trail, dueUs);
             recordBounds();
         } else if (present && dueUs > measuredUs) {
             measure(dueUs, second, true);
@@ -282,7 +282,9 @@ final class SimViewer {
             }
         }
         ReportTrail.put(trail, atUs, paced ? Math.min(heldKbps, bandwidthKbps) : bandwidthKbps, lossPpm, delayMs);
-        recordBounds();
+        if (watched) {
+            recordBounds();
+        }
         // Or a request would carry a fresh measurement past the delay.
         measurementWithheld = events.reportDelayMs() > 0;
         if (measurementWithheld) {

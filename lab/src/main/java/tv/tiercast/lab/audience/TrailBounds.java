@@ -17,10 +17,14 @@ final class TrailBounds {
     private static final int ON_TIME_MS = 100;
     private static final int FRESH_MS = 5_000;
     private static final int LEAST_LOSS_PPM = 16;
-    private static final int MOST_MISSED = 3;
+    private static final int HEAVY_LOSS_PPM = 4_096;
+    private static final int ALL_MISSED = 3;
 
     /** Rates from here up are not told apart. */
-    private static final int AMPLE_KBPS = 1 << 16;
+    private static final int AMPLE_KBPS = 24_576;
+
+    /** A link that has reached this is not what keeps a viewer low. */
+    private static final int STRONG_KBPS = 6_144;
 
     private static final int BITS = 20;
     private static final int FIELD = (1 << BITS) - 1;
@@ -34,11 +38,11 @@ final class TrailBounds {
         int loss = 0;
         int missed = 0;
         int slot = ReportTrail.slot(newestUs);
-        for (int age = 0, inARow = 0; age < REPORTS; age++) {
+        for (int age = 0, lateBits = 0; age < REPORTS; age++) {
             long entry = ReportTrail.before(trail, slot, age);
             int delayMs = ReportTrail.delayMs(entry);
-            inARow = delayMs >= 0 && delayMs <= ON_TIME_MS ? 0 : inARow + 1;
-            missed = Math.max(missed, inARow);
+            lateBits = (lateBits << 1) | (delayMs >= 0 && delayMs <= ON_TIME_MS ? 0 : 1);
+            missed = Math.max(missed, Integer.bitCount(lateBits & 0b111));
             least = entry == 0 ? least : Math.min(least, ReportTrail.kbps(entry));
             loss = Math.max(loss, ReportTrail.lossPpm(entry));
             if (delayMs >= 0 && delayMs <= FRESH_MS) {
@@ -46,26 +50,39 @@ final class TrailBounds {
             }
         }
         least = paced ? least : roundDown(least);
-        most = most == 0 ? 0 : Math.min(AMPLE_KBPS, roundDown(most) * 3 / 2 + 1);
-        loss = loss == 0 ? 0 : Math.min(FIELD, Math.max(LEAST_LOSS_PPM, Integer.highestOneBit(loss) * 2));
-        missed = missed == 0 ? 0 : missed < MOST_MISSED ? MOST_MISSED - 1 : REPORTS;
-        if (recorded == NONE || heldKbps == SHORT || most == 0) {
+        most = most == 0 ? 0 : most >= STRONG_KBPS ? AMPLE_KBPS : roundDown(most) * 3 / 2 + 1;
+        loss = loss == 0
+                ? 0
+                : Math.min(
+                        FIELD,
+                        Math.max(LEAST_LOSS_PPM, loss < HEAVY_LOSS_PPM ? Integer.highestOneBit(loss) * 2 : FIELD));
+        missed = missed <= 1 ? missed : ALL_MISSED;
+        missed = least == AMPLE_KBPS && !paced ? Math.max(missed, 1) : missed;
+        if (recorded == NONE || most == 0 || (paced && heldKbps == SHORT)) {
             return pack(least, most, loss, missed);
+        }
+        loss = loss == 0 ? 0 : Math.max(loss, loss(recorded));
+        if (heldKbps == SHORT) {
+            return pack(
+                    least >= 2 * least(recorded) || least == AMPLE_KBPS ? least : Math.min(least, least(recorded)),
+                    2 * most <= most(recorded) ? most : Math.max(most, most(recorded)),
+                    loss,
+                    missed);
         }
         // Of a viewer that has enough, the checker asks only whether it could have kept its tier.
         boolean troubleIsOver = least(recorded) < heldKbps && least >= heldKbps;
         return pack(
                 troubleIsOver ? least : Math.min(least, least(recorded)),
                 least >= heldKbps ? AMPLE_KBPS : Math.max(most, most(recorded)),
-                loss == 0 ? 0 : Math.max(loss, loss(recorded)),
-                REPORTS);
+                loss,
+                ALL_MISSED);
     }
 
     static ReportBounds.Builder describe(long bounds, boolean paced) {
         ReportBounds.Builder described = ReportBounds.newBuilder()
                 .setLeastKbps(least(bounds))
                 .setLossPpm(loss(bounds))
-                .setMissed((int) (bounds >>> 3 * BITS))
+                .setMissed((int) (bounds >>> (3 * BITS)))
                 .setPaced(paced);
         return most(bounds) == AMPLE_KBPS ? described : described.setMostKbps(most(bounds));
     }
@@ -73,11 +90,11 @@ final class TrailBounds {
     /** To 2 or 3 times a power of two. */
     private static int roundDown(int kbps) {
         int top = Integer.highestOneBit(kbps);
-        return kbps & (top | top >> 1);
+        return kbps & (top | (top >> 1));
     }
 
     private static long pack(long least, long most, long loss, long missed) {
-        return least | most << BITS | loss << 2 * BITS | missed << 3 * BITS;
+        return least | (most << BITS) | (loss << (2 * BITS)) | (missed << (3 * BITS));
     }
 
     private static int least(long bounds) {
@@ -89,6 +106,6 @@ final class TrailBounds {
     }
 
     private static int loss(long bounds) {
-        return (int) (bounds >>> 2 * BITS) & FIELD;
+        return (int) (bounds >>> (2 * BITS)) & FIELD;
     }
 }
