@@ -13,7 +13,7 @@ clock, and expected to drive it with a sped-up clock and executor.
 | A rejected append steps back one entry per round trip, and never below the match index | A follower 15,000 entries behind takes as many round trips; one with an old disk never recovers | The rejection carries a hint, and the leader resets both indexes (`Followers.onReject`) |
 | Snapshots are taken in one call, every N entries, and kept in the heap | 7 MB encoded at once on a loop that budget cuts wait for | MicroRaft sees only an empty mark. Real snapshots are drawn 64 KiB at a time, by size |
 | Its own snapshot sets the log's head to `index - N/10` even if the head is already past that | After a restart or an early snapshot the log claims entries that are null | We place our mark first at each multiple of N, so that its own is skipped |
-| With four voters it commits on two | See below | The leader leaves itself out of the count, so three hold each entry |
+| With four voters it commits on two | See below | Three must hold each entry on disk (`CommitCount`) |
 | Appends are bounded by count only | 1,000 entries of 256 KiB make one frame | Cut to 512 KiB when encoded |
 | Exceptions from the state machine are logged and swallowed | A replica would go on from a wrong state | Entries are applied after MicroRaft's call returns, where a throw stops the node |
 | A founding member cannot be added again as a learner | Shards move back | The initial member list is a dummy; the real one comes from a snapshot at index 1 |
@@ -27,10 +27,28 @@ elected by X and B, and the entry is gone. Every shard move passes through four 
 be fixed from outside. (2) MicroRaft's implementation classes behind one package, `replication.raft`. (3) A Raft of our
 own, which would also allow several appends in flight.
 
-We chose (2). The rules whose mistakes lose data stay the library's, and nothing outside that package names a MicroRaft type.
-The price is a dependence on classes under `io.microraft.impl`, so an upgrade means reading the table above against the new
-source, and one append in flight per follower. The latter has not shown in commit latency on a local network; over a long
-round trip between controllers it would double it.
+We chose (2). Nothing outside that package names a MicroRaft type.
+
+## What is really ours
+
+This page once said that the rules whose mistakes lose data stay the library's. That was false. We set its votes, roles, match
+indexes and flushed index, so the order of syncs, who may vote and what counts towards a commit are ours;
+[the manual](../docs/replication.md#what-is-microrafts-and-what-is-ours) has the list. What is left to the library is log matching, the
+comparison of logs in a vote, and the bookkeeping of members. That is still worth keeping: it has had no fault in any campaign, and a
+rewrite would start those campaigns from nothing.
+
+A version that changed the meaning of one of those fields would compile, and might pass most tests. So the version is checked whenever a replica is
+built. A rule in the build alone would not notice a jar swapped in `lib/`.
+
+**Our four-voter guard was wrong twice.** It left the leader's copy out whenever the library's commit quorum was smaller than a majority.
+
+- While a promotion is uncommitted the library does use a majority, so the guard let the leader's copy count. That index cannot be lowered. Once
+  the promotion committed, an entry behind it needed one follower only. Found by review; `RaftCoreTest` fails on the old code.
+- With the leader left out, two followers commit. The comment called that three copies, but the leader's might not be synced. Found while mending the first.
+
+Leaving the leader out while the promotion is pending too would have been one line, and would have needed all three followers, so a dead replica could
+never be replaced. Now a follower's acknowledgement waits for the leader's sync, and the leader's copy counts only up to what two followers have. For
+the 0.1 s or so that a move has four voters, a slow disk at the leader is not hidden.
 
 ## The directory
 

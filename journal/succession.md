@@ -68,9 +68,24 @@ reports a vacancy again at once, and the usual rule picks one of the two.
 Never watching a survivor closely would have removed this cause and left others, such as an append that arrives after its receiver's
 report. The earlier simulations missed it because their survivors were never late.
 
+## A leader that cannot hear
+
+Its pulses kept it in office until it resigned. Resigning sooner is the obvious cure, and [lost](#tried-and-dropped). Now each pulse says for how long its sender
+has not heard the receiver, and the receiver counts that as silence. One rule then covers both directions, with the same patience and the same close watch.
+The simulated gap fell from about 1,000 ms to within the 50 that the test allows any other failure.
+
+A pulse reports raw hearing only. If it reported the verdict, two peers that had once doubted each other would never recover. A report never moves the
+last contact back either, for a node that wakes from a pause reads a queue of stale ones. That makes deafness about 10 ms slower to notice than silence.
+
+## Slow disks
+
+With 200 ms syncs one shard had no leader for 33 s, and reached term 58. A candidate waited 100 ms after its own sync, where a voter can need two syncs.
+The waits now grow with the last sync, and a request for votes goes out before the candidate's own. That removed an accident: a restarted replica with a
+slow disk used to lose its race, and now won. A replica that has known no leader since it started therefore loses ties.
+
 ## Tried and dropped
 
-A leader that can send but not hear takes 1 s to resign. At 200 ms, a stall of the whole network cost 412 ms where the test allows 380, since
+A leader that can send but not hear takes 1 s to resign, and that was once the only way to replace it. At 200 ms, a stall of the whole network cost 412 ms where the test allows 380, since
 every leader had resigned by the time that it healed. It stayed at 1 s. The trial did expose [a deadlock](replication-bugs.md#others).
 
 When the whole network stalls, every node reports a vacancy, and on healing those stale reports can arrive before the leader's pulse
