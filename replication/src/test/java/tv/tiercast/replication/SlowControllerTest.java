@@ -107,19 +107,22 @@ class SlowControllerTest {
 
     /** Its tasks take no longer than the others', since it is stopped between them. */
     @Test
-    void aControllerThatIsGivenACoreHalfOfTheTimeShedsShards() {
+    void aControllerThatIsOftenGivenNoCoreShedsShardsForAsLong() {
         TestCluster cluster = TestCluster.started(5, 6, 12);
         cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
 
-        for (int ms = 0; ms < 10_000; ms += 11) {
+        for (int ms = 0; ms < 10_000; ms += 12) {
             cluster.machine(1).pause();
-            cluster.run(7);
+            cluster.run(9);
             cluster.machine(1).resume();
-            cluster.run(4);
+            cluster.run(3);
         }
 
         assertThat(cluster.node(0).directory.reducedShares()).containsOnlyKeys(1);
         assertThat(leads(cluster, 1)).isLessThan(2);
+        cluster.loaded = false;
+        cluster.run(35_000);
+        assertThat(cluster.node(0).directory.reducedShares()).isEmpty();
     }
 
     private static void delay(TestCluster cluster, int ms) {

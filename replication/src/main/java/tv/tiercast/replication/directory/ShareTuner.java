@@ -17,16 +17,17 @@ import tv.tiercast.replication.Member;
 import tv.tiercast.replication.wire.Load;
 
 /**
- * Sets each controller's share of the shards by its measured speed: the work that it does in a busy second, against the
- * other controllers'. A share falls only if the controller is both slower and busier than they are, so a large shard is
- * not chased from one machine to the next. It rises much later than it falls.
+ * Sets each controller's share of the shards by its speed against the others': how much of the time it has a core, and how
+ * much work it does in a busy second. The second counts only if it is also busier than they are, and goes by the size of its
+ * shards, so a large shard is not chased from one machine to the next. Once a controller
+ * has looked better for a long while, it is tried with a full share again.
  */
 public final class ShareTuner {
     private static final Logger LOG = LoggerFactory.getLogger(ShareTuner.class);
     private static final double LEAST_EXCESS = 0.1;
     private static final double BUSIER = 1.3;
-    private static final double STEP = 1.5;
-    private static final int AS_GOOD_AS_FULL = 80;
+    private static final double FALL_TO = 0.72;
+    private static final int AS_GOOD_AS_FULL = 85;
     private static final int LEAST_SHARE = 20;
     private static final long FALL_AFTER_MS = 4_000;
     private static final long RISE_AFTER_MS = 30_000;
@@ -82,15 +83,20 @@ public final class ShareTuner {
             return now;
         }
         double usualBusy = median(others.values(), Load::getBusy);
-        int bySpeed = percent(cost(own) == 0 ? 1 : median(others.values(), ShareTuner::cost) / cost(own));
-        if (STEP * bySpeed <= now && own.getBusy() >= Math.max(usualBusy + LEAST_EXCESS, BUSIER * usualBusy)) {
-            return bySpeed;
+        double running =
+                Math.min(1, (1 - own.getStalled()) / Math.max(0.01, 1 - median(others.values(), Load::getStalled)));
+        double speed = cost(own) == 0 ? 1 : Math.min(1, median(others.values(), ShareTuner::cost) / cost(own));
+        boolean overworked = own.getBusy() >= Math.max(usualBusy + LEAST_EXCESS, BUSIER * usualBusy);
+        int bearable = percent(running * (overworked ? speed : 1));
+        if (bearable <= FALL_TO * now) {
+            return bearable;
         }
         // With few shards less is done in each batch, so a controller looks slower than it is. Its idle time tells
         // better.
-        boolean idle = BUSIER * own.getBusy() < usualBusy;
-        int deserved = Math.max(bySpeed, idle ? percent(now * usualBusy / own.getBusy() / FULL_SHARE) : 0);
-        return deserved == FULL_SHARE || deserved >= BUSIER * now ? deserved : now;
+        double spare = BUSIER * own.getBusy() < usualBusy ? now * usualBusy / own.getBusy() / FULL_SHARE : 0;
+        boolean nearlyIdle = own.getBusy() < LEAST_EXCESS / 2;
+        int deserved = percent(running * (nearlyIdle ? 1 : Math.min(1, Math.max(speed, spare))));
+        return deserved >= Math.min(FULL_SHARE, BUSIER * now) ? FULL_SHARE : now;
     }
 
     private static int percent(double share) {
