@@ -93,3 +93,29 @@ about 0.2 core for the fleet.
 
 Office Wi-Fi alone, with TVs on it, has 15.9 moves. On the 3G and Puffer traces there are over 60. Under a lasting shortage
 there are 18.6, most of them for budget and priority.
+
+## Blaming the link for what it did not do
+
+Three kinds of evidence were laid at the viewer's link wrongly.
+
+**Other moves.** The rule for slight loss above took *any* consolidation after a move up for a failed try, also one for
+`max_groups`. It now needs the loss to have eased since the move up. Holds were also kept as "the present tier", which on another
+ladder meant a lower one at each channel change. We first let every tier given up for another cause skip the allowance for
+swings, as one given up for budget does: 4.1 moves an hour for 4.0. Lifting the 12 s hold at a channel change gave 0.059
+reversals for 0.054. Neither was kept.
+
+**The uplink.** An overfull uplink drops the lowest precedences only, so three viewers in four never shared its loss. After a
+cut-off under a cut, 13,845 of 20,000 viewers were lowered for their own loss. The agent knows its load and its link reading,
+so it now says when the uplink is in doubt, and 35 are. A census by group was the alternative, but TVs on bad Wi-Fi share groups too.
+
+**Pacing.** A paced stream's throughput is the tier's rate, so each move down justified the next. Such an `mtp` now counts as
+a rate received, and a low rate without loss lowers nobody. With half the viewers paced, moves fell from 4.67 to 4.32 an hour,
+as outages no longer lower them. One inflated report used to place a channel change, since the true ones counted as blips
+beside it. Always going by the second best cost 0.025 moves an hour; disbelieving only a best of eight times the others costs nothing.
+
+| `evening.yaml`, seeds 7101 to 7103, one planner | Mbit/s | At goal | Moves | Reversals |
+|---|---|---|---|---|
+| Before | 853.84 | 97.163% | 3.973 | 0.046 |
+| After | 853.85 | 97.164% | 3.969 | 0.047 |
+
+In `half-need.yaml` the same seeds differed by +0.40, -0.21 and +0.07 moves in 19.3, which is within what a seed changes.

@@ -22,8 +22,11 @@ public final class LinkFilter extends ReportWindow {
     /** The headroom when the window holds only one or two reports. */
     private static final double THIN_HEADROOM = 2;
 
-    /** A report below this share of the window's others is a blip, which a join or channel change overlooks. */
+    /** A report below this share of the window's best is a blip, which a join or channel change overlooks. */
     private static final double BLIP_SHARE = 0.25;
+
+    /** A report that is this many times every other is not believed. */
+    private static final long INFLATED_TIMES = 8;
 
     /**
      * An outage lowers a viewer only in one second out of so many. Short ones are then mostly sat out, and long ones
@@ -297,8 +300,10 @@ public final class LinkFilter extends ReportWindow {
 
     /** Reports below this are blips. The best may be inflated, unless the others are too low for the tier held. */
     private double blipKbps(int count) {
-        int secondBest = secondMostKbps(count);
-        return BLIP_SHARE * (2L * secondBest >= tierKbps ? secondBest : mostKbps(count));
+        int best = mostKbps(count);
+        int second = secondMostKbps(count);
+        boolean inflated = best > INFLATED_TIMES * second && 2L * second >= tierKbps;
+        return BLIP_SHARE * (inflated ? second : best);
     }
 
     private int next(int[] ladderKbps) {

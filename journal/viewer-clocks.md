@@ -1,0 +1,54 @@
+# Slewed and sleeping clocks
+
+## The problem
+
+Viewers date their messages in the agent's *site time*, which they learn from a Welcome. We had assumed that monotonic
+clocks differ by parts per million. They do not: chrony slews one by up to 8.3%, and a device's stands still while it sleeps.
+The client of 0.1.0 kept "the later of two estimates", so once it was ahead it stayed ahead. With that client's jar against
+a real agent, and its clock shifted by hand:
+
+| | Agent of 0.1.0 | Now |
+|---|---|---|
+| 300 ms ahead: datagrams in 4 s | 63,503 | 6 |
+| First channel change after 40 s of sleep | refused, `TOO_OLD` | admitted in 24 ms |
+
+## What we chose
+
+Clients in the field cannot be changed, and they start afresh only when the `clock_id` changes. So ten low bits of that id
+now count one viewer's *readings* of the clock (`ClockSync`). A viewer that is ahead is asked for a Hello and welcomed under
+the next reading. A request under an earlier reading is refused as `AGENT_CHANGED`, which every client answers by asking again.
+
+We thought through three other ways, and built none:
+
+- **A per-viewer offset in the agent.** A stamp that is ahead gives only a lower bound on the lead, and `fresh` needs an upper one.
+- **Site time follows the viewers.** One ticket could then age everybody's measurements.
+- **A gate at 4.55 s**, to allow for the agent's own slow clock always. Every slow commit would pay with a mend. Instead a
+  viewer that was lately seen ahead has its reports dated 417 ms earlier; a slow agent makes all its viewers look ahead.
+
+A lead can hide behind a delay, so a report is also dated earlier by a twelfth of the time since its viewer was last seen in step.
+
+## A wrong guess: a new reading for every late viewer
+
+At first (1679d86) a report over a second late also led to a new reading, and every report drew an Identify until the viewer
+had taken it. But congestion makes reports late too. In an overloaded run on two cores, each request then needed three round
+trips of several seconds, and was often overtaken by the next reading. Backing off the recalls (10c8ef8) was not enough. Now
+(b6db833) a late viewer is only asked for a Hello, since any client sets its estimate *forward*. It gets a new reading once,
+when it looks prompt again after ten seconds or more, because that is also what a lead catching up with a delay looks like.
+
+## The same fault elsewhere
+
+Controllers kept the highest offset that they had seen to a site's clock, and let it decay by 0.1%. After a slew of a second
+they would have taken every digest for stale for a quarter of an hour. Agents did the same with the forwarder's clock.
+
+With an agent's sleep added to 119 seeds, six broke `fresh`: a record had waited in the socket, and was within its deadline
+on a clock that had stood still. Agents and forwarders now compare the wall clock with the monotonic one, and void deadlines
+when it has run ahead (`SleepWatch`); 299 seeds then passed. Adding the gap to site time would have been neater, but a wall
+clock that is merely set forward would then send a whole lane's viewers to say Hello.
+
+## Still open
+
+- A client that is not told of a sleep, and meets a *new* agent within a second of waking, dates its last measurement anew.
+  The agent cannot tell that from a join. `Viewer` and the examples notice sleeps; the client of 0.1.0 does not.
+- A slew can hide as much age as a viewer's steady delay, up to a second.
+- A sleep that stops the wall clock too, as a paused virtual machine's may, is not noticed for records already in a socket.
+- The checker dates deliveries by the forwarder's clock, so no seed slews or stops that one.
