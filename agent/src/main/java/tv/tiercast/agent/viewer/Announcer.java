@@ -37,9 +37,6 @@ final class Announcer {
     private long lastOrder;
     private @Nullable Redirect summons;
     private long behindMs;
-    // When the last confirmation came, and when the latest telling that has been confirmed was sent.
-    private long confirmedAtMs;
-    private long confirmedThroughMs;
 
     Announcer(Runnable wake) {
         this.wake = wake;
@@ -63,14 +60,6 @@ final class Announcer {
     /** Confirmations may be waiting in the lane's socket, and a repeat would only draw another. */
     void onBehind(long nowMs) {
         behindMs = nowMs;
-    }
-
-    /** Call it before the viewer's held number is raised. */
-    void onConfirm(Session session, long heldNumber, long nowMs) {
-        if (session.tellings == 1 && session.heldNumber < session.number && heldNumber >= session.number) {
-            confirmedAtMs = nowMs;
-            confirmedThroughMs = Math.max(confirmedThroughMs, session.toldMs);
-        }
     }
 
     /** Sends a message with the present assignment on it. */
@@ -124,13 +113,7 @@ final class Announcer {
         return message.hasAnswer() && message.getAnswer().getOutcome() == Answer.Outcome.ADMITTED;
     }
 
-    /** While the confirmations of earlier tellings are still streaming in, this one's is probably queued behind them. */
     private long dueMs(Session session) {
-        boolean inLine = session.tellings > 0 && session.toldMs >= confirmedThroughMs;
-        return Math.max(inLine ? confirmedAtMs + FIRST_REPEAT_MS : 0, usualDueMs(session));
-    }
-
-    private long usualDueMs(Session session) {
         if (session.tellings > 0 && behindMs > session.toldMs) {
             return session.toldMs
                     + (FIRST_REPEAT_MS << Math.min(session.tellings + DOUBLINGS_BEHIND, LONGEST_DOUBLING));

@@ -132,7 +132,6 @@ public final class Reception {
         if (!session.clock.admits(site.clockId(), message.getClockId(), stampMs, nowMs)) {
             return false;
         }
-        announcer.onConfirm(session, message.getHeldNumber(), nowMs);
         noteHeld(session, message.getHeldNumber());
         if (message.hasRequest()) {
             onRequest(session, ticket, message, from, nowMs);

@@ -74,21 +74,6 @@ class AnnouncerTest {
     }
 
     @Test
-    void aViewerIsToldAgainOnlyOnceTheConfirmationsHavePassedItOrStopped() {
-        for (int i = 0; i < 4; i++) {
-            move(sessions.get(i));
-            announcer.tell(1000 + i);
-        }
-        told.clear();
-
-        confirm(sessions.get(1), 1040);
-        announcer.tell(1089);
-        assertThat(told).containsExactly(0L);
-        announcer.tell(1090);
-        assertThat(told).containsExactly(0L, 2L, 3L);
-    }
-
-    @Test
     void aSiteThatIsLostBetweenTurnsTellsNobodyMore() {
         sessions.forEach(this::move);
         announcer.tell(1000);
@@ -102,11 +87,6 @@ class AnnouncerTest {
             woken = false;
             announcer.tell(nowMs);
         }
-    }
-
-    private void confirm(Session session, long nowMs) {
-        announcer.onConfirm(session, session.number, nowMs);
-        session.heldNumber = session.number;
     }
 
     private void move(Session session) {
