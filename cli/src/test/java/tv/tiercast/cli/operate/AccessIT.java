@@ -30,6 +30,9 @@ class AccessIT {
                 eventually(() -> assertThat(priorityOfViewerOne(cluster)).isEqualTo(Priority.BASIC));
 
                 tiercast.run("access", "revoke-certificate", "agent", "--keys", cluster.keys);
+                cluster.awaitStatus(status -> status.getAlarmsList().stream()
+                        .anyMatch(alarm -> alarm.getDetail().contains("taken over by agent standby (certificate ")));
+                tiercast.run("access", "revoke-certificate", "standby", "--keys", cluster.keys);
                 cluster.awaitStatus(status -> status.getTotals().getSitesConnected() == 0);
                 eventually(() -> assertThat(home.resolve("tables/revocations")).exists());
 
