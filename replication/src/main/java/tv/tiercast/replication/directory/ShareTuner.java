@@ -86,16 +86,13 @@ public final class ShareTuner {
         double running =
                 Math.min(1, (1 - own.getStalled()) / Math.max(0.01, 1 - median(others.values(), Load::getStalled)));
         double speed = cost(own) == 0 ? 1 : Math.min(1, median(others.values(), ShareTuner::cost) / cost(own));
-        boolean overworked = own.getBusy() >= Math.max(usualBusy + LEAST_EXCESS, BUSIER * usualBusy);
-        int bearable = percent(running * (overworked ? speed : 1));
+        double tooBusy = Math.max(usualBusy + LEAST_EXCESS, BUSIER * usualBusy);
+        int bearable = percent(running * (own.getBusy() >= tooBusy ? speed : 1));
         if (bearable <= FALL_TO * now) {
             return bearable;
         }
-        // With few shards less is done in each batch, so a controller looks slower than it is. Its idle time tells
-        // better.
-        double spare = BUSIER * own.getBusy() < usualBusy ? now * usualBusy / own.getBusy() / FULL_SHARE : 0;
-        boolean nearlyIdle = own.getBusy() < LEAST_EXCESS / 2;
-        int deserved = percent(running * (nearlyIdle ? 1 : Math.min(1, Math.max(speed, spare))));
+        // With few shards fixed costs weigh more, so a controller looks slower than it is. Its idle time tells better.
+        int deserved = percent(running * (own.getBusy() * FULL_SHARE / now >= tooBusy ? speed : 1));
         return deserved >= Math.min(FULL_SHARE, BUSIER * now) ? FULL_SHARE : now;
     }
 
