@@ -15,7 +15,7 @@ record Shortage(int lowered, boolean binding) {
 
     /** Tells in constant time whether it is worth looking at every viewer. */
     static boolean isPossible(Ledger ledger, int highestTierKbps) {
-        return ledger.lowered() > 0 || ViewerFit.roomKbps(ledger) < highestTierKbps;
+        return ledger.rationed() > 0 || ViewerFit.roomKbps(ledger) < highestTierKbps;
     }
 
     /** The last links heard of count however old they are: this decides nothing, and a cut-off site stays as it was. */

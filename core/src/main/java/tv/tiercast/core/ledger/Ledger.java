@@ -1,5 +1,7 @@
 package tv.tiercast.core.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.protocol.ledger.Budget;
@@ -22,6 +24,9 @@ public final class Ledger {
 
     public static final int MAX_CHANNEL = 65_535;
 
+    /** The planner refuses joins past this many viewers. */
+    public static final int MAX_VIEWERS = 100_000;
+
     private final int site;
     private final Groups groups;
     private final Members members;
@@ -32,6 +37,7 @@ public final class Ledger {
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
     private long configVersion;
+    private SavedHolds holds = new SavedHolds();
     private int unusedSum;
 
     /** An empty ledger at version 0, with a budget of nothing. */
@@ -52,6 +58,7 @@ public final class Ledger {
         owner = original.owner;
         throughSeq = original.throughSeq;
         configVersion = original.configVersion;
+        holds = new SavedHolds(original.holds.toMessage());
     }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
@@ -64,6 +71,8 @@ public final class Ledger {
         ledger.throughSeq = snapshot.getThroughSeq();
         ledger.configVersion = snapshot.getConfigVersion();
         ledger.deviceNames.addAll(snapshot.getDeviceNamesList());
+        ledger.holds = new SavedHolds(snapshot.getHolds());
+        IntSet rationed = new IntOpenHashSet(snapshot.getRationedList());
         for (int i = 0; i < snapshot.getViewerCount(); i++) {
             if (ledger.contains(snapshot.getViewer(i))) {
                 throw RecordCheck.malformed(ledger.site, "viewer " + snapshot.getViewer(i) + " appears twice");
@@ -74,7 +83,11 @@ public final class Ledger {
                     snapshot.getKbps(i),
                     snapshot.getAddress(i),
                     snapshot.getSourceCount() == 0 ? 0 : snapshot.getSource(i),
-                    Members.traits(snapshot.getPriority(i) - 1, snapshot.getReason(i), snapshot.getDevice(i)),
+                    Members.traits(
+                            snapshot.getPriority(i) - 1,
+                            snapshot.getReason(i),
+                            rationed.contains(i),
+                            snapshot.getDevice(i)),
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
         }
@@ -126,6 +139,9 @@ public final class Ledger {
                 .setThroughSeq(throughSeq)
                 .setConfigVersion(configVersion)
                 .addAllDeviceNames(deviceNames);
+        if (holds.saved().hasUplink()) {
+            header.setHolds(holds.toMessage());
+        }
         return new LedgerImage(header.build(), members, groups);
     }
 
@@ -186,9 +202,18 @@ public final class Ledger {
         return members.parked();
     }
 
-    /** Viewers that have a picture, and whose last move was down for lack of budget. */
-    public int lowered() {
-        return members.lowered();
+    /** Viewers that have a picture, and are {@link #isRationed rationed}. */
+    public int rationed() {
+        return members.rationed();
+    }
+
+    /** Whether the viewer's last assignment left it below its goal while the site was short of uplink. */
+    public boolean isRationed(int slot) {
+        return Members.isRationed(members.intAt(slot, Members.TRAITS));
+    }
+
+    public SavedHolds holds() {
+        return holds;
     }
 
     public boolean contains(long viewer) {
@@ -285,6 +310,7 @@ public final class Ledger {
 
     private void applyChecked(SiteRecord record) {
         version = record.getVersion();
+        holds.apply(record);
         if (record.hasBudget()) {
             setBudget(record.getBudget());
         }
@@ -321,7 +347,7 @@ public final class Ledger {
                 change.getKbps(),
                 change.getAddress(),
                 change.getSource(),
-                Members.traits(rank, change.getReasonValue(), device),
+                Members.traits(rank, change.getReasonValue(), change.getRationed(), device),
                 version,
                 requestKey);
     }

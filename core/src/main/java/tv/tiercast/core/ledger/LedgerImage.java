@@ -40,6 +40,9 @@ public final class LedgerImage {
                     .addPriority(Members.rankOf(traits) + 1)
                     .addDevice(Members.deviceOf(traits))
                     .addReason(Members.reasonOf(traits));
+            if (Members.isRationed(traits)) {
+                snapshot.addRationed(slot);
+            }
             if (anySource) {
                 snapshot.addSource(groupSources[group]);
             }

@@ -24,7 +24,7 @@ final class Members {
     private long[] longs = new long[8 * LONGS];
     private int[] ints = new int[8 * INTS];
     private int parked;
-    private int lowered;
+    private int rationed;
 
     Members(Groups groups) {
         this.groups = groups;
@@ -39,11 +39,16 @@ final class Members {
         longs = original.longs.clone();
         ints = original.ints.clone();
         parked = original.parked;
-        lowered = original.lowered;
+        rationed = original.rationed;
     }
 
-    static int traits(int rank, int reason, int device) {
-        return device << 10 | (reason & 0xff) << 2 | rank;
+    static int traits(int rank, int reason, boolean rationed, int device) {
+        boolean lowered = reason == Reason.BUDGET_VALUE || reason == Reason.PRIORITY_VALUE;
+        return device << 11 | (rationed || lowered ? 1 << 10 : 0) | (reason & 0xff) << 2 | rank;
+    }
+
+    static boolean isRationed(int traits) {
+        return (traits >>> 10 & 1) != 0;
     }
 
     static int rankOf(int traits) {
@@ -55,7 +60,7 @@ final class Members {
     }
 
     static int deviceOf(int traits) {
-        return traits >>> 10;
+        return traits >>> 11;
     }
 
     int size() {
@@ -66,8 +71,8 @@ final class Members {
         return parked;
     }
 
-    int lowered() {
-        return lowered;
+    int rationed() {
+        return rationed;
     }
 
     int slotOf(long viewer) {
@@ -149,11 +154,10 @@ final class Members {
     }
 
     private void count(int slot, int step) {
-        int reason = reasonOf(intAt(slot, TRAITS));
         if (groups.kbps(intAt(slot, GROUP)) == 0) {
             parked += step;
-        } else if (reason == Reason.BUDGET_VALUE || reason == Reason.PRIORITY_VALUE) {
-            lowered += step;
+        } else if (isRationed(intAt(slot, TRAITS))) {
+            rationed += step;
         }
     }
 

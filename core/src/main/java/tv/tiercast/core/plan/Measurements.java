@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.protocol.site.Digest;
 
 /** A replica's picture of one site's links, built from digests. Never logged, never persisted. */
@@ -102,9 +103,29 @@ public final class Measurements {
         return oldestMs;
     }
 
-    /** Brings the links into the processor's cache, for a look at many of them. */
-    void prefetch() {
-        unusedSum += links.prefetch();
+    /** What a record planned at this site time may use. */
+    LinkSource asSource(boolean fresh, long siteNowMs) {
+        return new LinkSource() {
+            @Override
+            public int linkOf(long viewer, long number, int heldKbps) {
+                return fresh ? asOf(viewer, number, heldKbps) : LinkState.NONE;
+            }
+
+            @Override
+            public boolean isUsable(long measuredMs) {
+                return Measurements.isUsable(measuredMs, siteNowMs);
+            }
+
+            @Override
+            public long oldestMs() {
+                return fresh ? oldestMs : Long.MAX_VALUE;
+            }
+
+            @Override
+            public void prefetch() {
+                unusedSum += links.prefetch();
+            }
+        };
     }
 
     /** Whether a digest came since changes were last taken. */

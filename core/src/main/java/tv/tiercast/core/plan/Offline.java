@@ -1,15 +1,23 @@
 package tv.tiercast.core.plan;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.solve.Census;
+import tv.tiercast.core.plan.solve.Knapsack;
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.Menu;
+import tv.tiercast.core.plan.solve.MenuCache;
+import tv.tiercast.core.plan.solve.MenuSearch;
+import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Priority;
 
 /** Plans an audience from nothing, with the live planner's menus and knapsack but no admission and no damping. */
@@ -43,49 +51,56 @@ public final class Offline {
         }
     }
 
+    /** One viewer of a channel: its place in the audience, and the tier that it holds, or -1. */
+    private record Member(int index, Preference preference, int heldTier) {}
+
     private final int size;
-    private final List<Roster> rosters = new ArrayList<>();
+    private final List<Map.Entry<Ladder, List<Member>>> channels;
     private final Menu[] menus;
 
-    private Offline(Lineup lineup, List<Seat> seats) {
-        size = seats.size();
-        Int2ObjectMap<List<Seat>> byChannel = new Int2ObjectLinkedOpenHashMap<>();
-        for (Seat seat : seats) {
-            byChannel
-                    .computeIfAbsent(seat.channel, channel -> new ArrayList<>())
-                    .add(seat);
-        }
-        for (List<Seat> watching : byChannel.values()) {
-            Ladder ladder = lineup.ladder(watching.get(0).channel);
+    private Offline(Lineup lineup, List<Viewer> audience, IntUnaryOperator heldKbps) {
+        MenuCache cache = MenuCache.of(lineup);
+        Map<Ladder, List<Member>> byChannel = new LinkedHashMap<>();
+        size = audience.size();
+        for (int i = 0; i < size; i++) {
+            Viewer viewer = audience.get(i);
+            Ladder ladder = lineup.ladder(viewer.channel());
             if (ladder != null) {
-                rosters.add(new Roster(Precedents.of(lineup), ladder, watching));
+                int lossPpm = Math.min(viewer.lossPpm(), 1_000_000);
+                int rank = Priorities.rank(viewer.priority());
+                Preference preference = cache.preference(ladder, viewer.device(), viewer.ceilingKbps(), lossPpm, rank);
+                byChannel
+                        .computeIfAbsent(ladder, watched -> new ArrayList<>())
+                        .add(new Member(i, preference, ladder.tierOf(heldKbps.applyAsInt(i))));
             }
         }
+        channels = List.copyOf(byChannel.entrySet());
+        menus = new Menu[channels.size()];
         MenuSearch search = new MenuSearch();
-        menus = rosters.stream().map(roster -> roster.menu(search)).toArray(Menu[]::new);
+        for (int c = 0; c < menus.length; c++) {
+            Census census = new Census(channels.get(c).getValue().size());
+            channels.get(c).getValue().forEach(member -> census.add(member.preference));
+            menus[c] = cache.menu(channels.get(c).getKey(), census, search);
+        }
     }
 
     public static Offline of(Lineup lineup, List<Viewer> audience) {
-        List<Seat> seats = new ArrayList<>(audience.size());
-        for (Viewer viewer : audience) {
-            int rank = Priorities.rank(viewer.priority());
-            int link = LinkState.of(viewer.ceilingKbps(), 0);
-            Seat seat = new Seat(seats.size(), viewer.channel(), rank, viewer.device(), link, Seat.ARRIVING, null);
-            seat.lossPpm = Math.min(viewer.lossPpm(), 1_000_000);
-            seats.add(seat);
-        }
-        return new Offline(lineup, seats);
+        return new Offline(lineup, audience, viewer -> 0);
     }
 
     /** A ledger's viewers, in the order of their slots, with a packed link state for each. */
     public static Offline of(Lineup lineup, Ledger ledger, int[] links) {
-        List<Seat> seats = new ArrayList<>(ledger.size());
+        List<Viewer> audience = new ArrayList<>(ledger.size());
         for (int slot = 0; slot < ledger.size(); slot++) {
-            int device = lineup.device(ledger.device(slot));
-            seats.add(new Seat(
-                    slot, ledger.channel(slot), ledger.rank(slot), device, links[slot], ledger.kbps(slot), null));
+            int link = links[slot];
+            audience.add(new Viewer(
+                    ledger.channel(slot),
+                    lineup.device(ledger.device(slot)),
+                    ledger.priority(slot),
+                    LinkState.isFresh(link) ? LinkState.ceilingKbps(link) : ledger.kbps(slot),
+                    LinkState.lossPpm(link)));
         }
-        return new Offline(lineup, seats);
+        return new Offline(lineup, audience, ledger::kbps);
     }
 
     /** The least uplink that puts everyone at goal, or as near as max_groups lets them be. */
@@ -111,16 +126,17 @@ public final class Offline {
     }
 
     Knapsack knapsack() {
-        return new Knapsack(menus, Arrays.stream(menus).mapToInt(Menu::last).toArray());
+        return Knapsack.of(menus);
     }
 
     Plan planOf(int[] items) {
         int[] kbps = new int[size];
         long loadKbps = 0;
         for (int c = 0; c < menus.length; c++) {
-            Roster roster = rosters.get(c);
-            for (Seat seat : roster.seats) {
-                kbps[(int) seat.viewer] = roster.kbps(seat.bestOf(menus[c].tiers(items[c])));
+            for (Member member : channels.get(c).getValue()) {
+                int tier = member.preference.bestOf(menus[c].tiers(items[c]), member.heldTier);
+                kbps[member.index] =
+                        tier == Preference.PARKED ? 0 : channels.get(c).getKey().kbps(tier);
             }
             loadKbps += menus[c].kbps(items[c]);
         }

@@ -1,29 +1,54 @@
 package tv.tiercast.core.plan;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.LinkSource;
+import tv.tiercast.core.plan.draft.MoveReasons;
+import tv.tiercast.core.plan.draft.RecordWriter;
+import tv.tiercast.core.plan.draft.Upheavals;
+import tv.tiercast.core.plan.hold.SiteHolds;
+import tv.tiercast.core.plan.ration.AmplePlan;
+import tv.tiercast.core.plan.ration.Rationing;
+import tv.tiercast.core.plan.ration.SiteSurvey;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * Makes one site's records, as docs/planner.md describes. It never changes the ledger. Its own state is only a cache
- * and the memory behind its hold-downs: a new planner can take over at any record, and one whose record was lost notices.
+ * and its timers: a new planner can take over at any record, and one whose record was lost notices.
  */
 public final class SitePlanner {
     /** Joins past this many viewers are refused. */
-    public static final int MAX_VIEWERS = 100_000;
+    public static final int MAX_VIEWERS = Ledger.MAX_VIEWERS;
 
     /** Enough of a ledger, and of what it is planned with, to tell whether it is the one that was expected. */
-    private record Basis(long version, long loadKbps, int size, long budgetKbps, long lineupVersion, boolean fresh) {}
+    private record Basis(long version, long loadKbps, int size, long budgetKbps, long lineupVersion) {}
 
-    private final SurveyCache surveys = new SurveyCache();
+    /** Tests set this, to hold the short cuts against a planner that takes none. */
+    private final boolean exhaustive;
+
     private @Nullable Basis expected;
-    private long clockId;
-    private UplinkDamper damper = new UplinkDamper(0);
-    private @Nullable ReviewClock reviews;
+    private @Nullable SiteHolds holds;
+    private @Nullable SiteSurvey survey;
+    private boolean wasFresh;
+
+    /** Some are parked, and the last record may have changed who should be. */
+    private boolean mayResume;
+
+    public SitePlanner() {
+        this(false);
+    }
+
+    SitePlanner(boolean exhaustive) {
+        this.exhaustive = exhaustive;
+    }
 
     /**
      * The ledger's next record, or null if there is nothing to say. The caller adds {@code wall_ms}. Any work gives a
@@ -32,48 +57,78 @@ public final class SitePlanner {
     public SiteRecord.@Nullable Builder plan(
             Ledger ledger, Lineup lineup, Measurements measurements, Work offered, long siteNowMs) {
         Work work = offered.forOneRecord();
-        ReviewClock clock = clockFor(ledger, siteNowMs);
         long budgetKbps = work.budget() == null ? ledger.budgetKbps() : Budgets.effectiveKbps(work.budget());
-        boolean fresh = measurements.isFresh(clockId, siteNowMs);
-        boolean scarce = surveys.isScarce();
         boolean cut = ledger.loadKbps() > budgetKbps;
         boolean newLineup = ledger.configVersion() != lineup.version();
         boolean upheaval = newLineup || work.mend() != null;
-        boolean wave = damper.observe(budgetKbps, ledger.loadKbps(), scarce, siteNowMs);
-        boolean review = !cut && (wave || siteNowMs >= clock.dueMs(ledger.version()));
-        LongList changed = takeChanges(ledger, lineup, measurements, fresh, clock);
+        boolean fresh = measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
+        LinkSource links = measurements.asSource(fresh, siteNowMs);
 
-        Draft draft = new Draft(ledger, lineup, fresh ? measurements : null, siteNowMs, cut);
-        boolean routine = !(scarce || cut || upheaval);
-        if (routine && !Routine.plan(draft, changed, work.requests(), damper.placingCapKbps(Levels.LAST))) {
-            routine = false;
-            draft = new Draft(ledger, lineup, fresh ? measurements : null, siteNowMs, false);
+        boolean asExpected = basisOf(ledger, lineup).equals(expected);
+        SiteHolds holds = holdsFor(ledger, asExpected, siteNowMs);
+        holds.observe(ledger, budgetKbps, siteNowMs);
+        LongList listed = measurements.takeChanges();
+        LongList changed = asExpected && fresh == wasFresh ? listed : null;
+        noteChanges(ledger, holds, fresh ? measurements : null, upheaval ? null : changed);
+        boolean scarce = holds.wasScarce();
+        boolean review = fresh && !cut && holds.isReviewDue(ledger);
+        boolean recovering = holds.isWave();
+
+        Draft draft = new Draft(ledger, lineup, links, cut);
+        boolean ample = !(scarce || cut || upheaval || ledger.parked() > 0);
+        if (ample && !AmplePlan.plan(draft, changed, work.requests(), holds.placingCapKbps(Priorities.COUNT - 1))) {
+            ample = false;
+            draft = new Draft(ledger, lineup, links, false);
         }
-        Reasons reasons = Reasons.ROUTINE;
-        if (!routine || review) {
-            Refit refit = surveys.startRefit(draft, upheaval || review ? null : changed, work.mend(), damper);
-            refit.settle(cut);
-            if (!routine && refit.parksAnyone()) {
-                // Requests would change who should have been parked. They wait for the next record.
+        survey = ample ? null : survey;
+        int favouredRank = Priorities.COUNT;
+        if (!ample || review || exhaustive) {
+            if (work.mend() != null) {
+                Upheavals.mend(draft, work.mend());
+            }
+            if (newLineup) {
+                Upheavals.followLineup(draft);
+            }
+            survey = survey == null ? new SiteSurvey() : survey;
+            Rationing rationing = new Rationing(draft, survey, holds);
+            rationing.settle(cut);
+            if (!ample && rationing.changesPictures()) {
+                // Requests would change who should have a picture. They wait for the next record.
                 work = new Work(List.of(), work.budget(), work.mend());
-            } else if (!routine && !work.requests().isEmpty()) {
-                refit.admit(work.requests());
-                refit.settle(false);
             }
-            if (review || newLineup || !(scarce || cut)) {
-                refit.recover();
+            rationing.receive(ample ? List.of() : work.requests());
+            if (review || newLineup || (!ample && !scarce && !cut && changed == null)) {
+                rationing.review();
+            } else if (!ample && !scarce && !cut && changed != null) {
+                rationing.raiseChanged(new LongLinkedOpenHashSet(changed));
             }
+            boolean wasteLeft = review && rationing.consolidate();
+            rationing.admit();
+            rationing.finish();
+            favouredRank = cut ? Priorities.COUNT : rationing.favouredRank();
             if (review) {
-                refit.consolidate(clock.settledVersion());
-                clock.reviewed(ledger.version(), siteNowMs);
+                holds.reviewed(ledger, rationing.denied(), wasteLeft);
+            } else if (rationing.denied()) {
+                holds.noteShortage();
             }
-            reasons = refit.finish(cut, newLineup, scarce);
-            surveys.keepIfScarce(draft, damper.capKbps(Levels.LAST));
         }
+        survey = (holds.wasScarce() || !ample) && !exhaustive ? survey : null;
 
-        SiteRecord.Builder record = RecordWriter.write(draft, work, reasons);
-        long version = ledger.version() + (record == null ? 0 : 1);
-        expected = new Basis(version, draft.loadKbps(), draft.size(), budgetKbps, lineup.version(), fresh);
+        SiteRecord.Builder record =
+                RecordWriter.write(draft, new MoveReasons(newLineup, favouredRank, recovering), holds.wasScarce());
+        boolean silent = record.getChangesCount() == 0 && work.isEmpty() && !newLineup && !holds.mustSave(ledger);
+        expected = new Basis(
+                ledger.version() + (silent ? 0 : 1), draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
+        wasFresh = fresh;
+        mayResume = !silent;
+        if (silent) {
+            return null;
+        }
+        work.describeIn(record);
+        if (newLineup) {
+            record.setConfigVersion(lineup.version());
+        }
+        holds.save(ledger, record);
         return record;
     }
 
@@ -82,44 +137,51 @@ public final class SitePlanner {
      * Takes constant time; ask again after each digest, record and change of lineup.
      */
     public long dueAtMs(Ledger ledger, Lineup lineup, Measurements measurements) {
-        if (ledger.size() == 0) {
+        if (ledger.size() == 0 && ledger.holds().nextLapseMs(0) == Long.MAX_VALUE) {
             return Long.MAX_VALUE;
         }
-        if (reviews == null
-                || expected == null
-                || clockId != ledger.owner().getClockId()
+        if (holds == null
+                || !holds.isFor(ledger)
                 || ledger.configVersion() != lineup.version()
                 || measurements.hasChanges()
-                || surveys.mayResumeMore()
-                || (!expected.fresh() && measurements.hasNews())) {
+                || (mayResume && ledger.parked() > 0)
+                || (!wasFresh && measurements.hasNews())) {
             return 0;
         }
-        return Math.min(damper.nextWaveMs(), reviews.dueMs(ledger.version()));
+        return holds.dueAtMs(ledger, wasFresh);
     }
 
-    /** Site time starts anew with each agent, and so does all that is kept in it. */
-    private ReviewClock clockFor(Ledger ledger, long siteNowMs) {
-        if (reviews == null || clockId != ledger.owner().getClockId()) {
-            // From 0 to 1, and far apart for neighbouring sites.
-            double phase = ((ledger.site() * 0x9E3779B9) >>> 8) / (double) (1 << 24);
-            clockId = ledger.owner().getClockId();
-            damper = new UplinkDamper(phase);
-            reviews = new ReviewClock(phase, siteNowMs);
-            expected = null;
+    private SiteHolds holdsFor(Ledger ledger, boolean asExpected, long siteNowMs) {
+        if (holds == null || !holds.isFor(ledger)) {
+            holds = new SiteHolds(ledger, siteNowMs);
+        } else if (!asExpected) {
+            holds.reload(ledger);
         }
-        return reviews;
+        return holds;
     }
 
-    /** The viewers to look at again; null for all. */
-    private @Nullable LongList takeChanges(
-            Ledger ledger, Lineup lineup, Measurements measurements, boolean fresh, ReviewClock clock) {
-        Basis basis = new Basis(
-                ledger.version(), ledger.loadKbps(), ledger.size(), ledger.budgetKbps(), lineup.version(), fresh);
-        LongList listed = measurements.takeChanges();
-        LongList changed = basis.equals(expected) ? listed : null;
+    /** {@code changed} is null if anything may have changed, and {@code measurements} unless they are fresh. */
+    private void noteChanges(
+            Ledger ledger, SiteHolds holds, @Nullable Measurements measurements, @Nullable LongList changed) {
         if (changed == null || !changed.isEmpty()) {
-            clock.noteLinkChanges();
+            holds.noteLinkChanges();
         }
-        return changed;
+        SiteSurvey kept = changed == null ? null : survey;
+        survey = kept;
+        if (kept != null && changed != null) {
+            changed.forEach((long viewer) -> kept.noteChange(ledger, viewer));
+        }
+        if (holds.wasScarce()) {
+            holds.lookForSilence(
+                    ledger, viewer -> measurements != null && LinkState.isFresh(measurements.link(viewer)), viewer -> {
+                        if (kept != null) {
+                            kept.noteChange(ledger, viewer);
+                        }
+                    });
+        }
+    }
+
+    private static Basis basisOf(Ledger ledger, Lineup lineup) {
+        return new Basis(ledger.version(), ledger.loadKbps(), ledger.size(), ledger.budgetKbps(), lineup.version());
     }
 }

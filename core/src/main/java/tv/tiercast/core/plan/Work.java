@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -13,7 +14,7 @@ import tv.tiercast.protocol.site.SiteRequest;
  *
  * @param requests in order, from the ledger's {@code throughSeq + 1}. The record's {@code through_seq}
  *     says how many it settled: it stops before a viewer's second request, and a record that parks
- *     anyone settles none.
+ *     or resumes anyone settles none.
  * @param budget the budget that replaces the ledger's
  * @param mend what viewers really hold, if the agent holds records back
  */
@@ -33,6 +34,19 @@ public record Work(
 
     boolean isEmpty() {
         return requests.isEmpty() && budget == null && mend == null;
+    }
+
+    /** Says in a record that it deals with this work. */
+    void describeIn(SiteRecord.Builder record) {
+        if (budget != null) {
+            record.setBudget(budget);
+        }
+        if (mend != null) {
+            record.setMendId(mend.getId());
+        }
+        if (!requests.isEmpty()) {
+            record.setThroughSeq(requests.get(requests.size() - 1).getSeq());
+        }
     }
 
     /** A record places a viewer at most once. */

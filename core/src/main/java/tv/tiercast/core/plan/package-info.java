@@ -1,2 +1,5 @@
-/** The planner of docs/planner.md: {@code SitePlanner} for a live site, and {@code Offline} for an audience alone. */
+/**
+ * The planner of docs/planner.md. Start at {@code SitePlanner}, which plans a live site; {@code Offline} plans an
+ * audience alone.
+ */
 package tv.tiercast.core.plan;

@@ -85,18 +85,22 @@ class AdmissionTest {
     }
 
     @Test
-    void whileAHigherPriorityIsShortOnlyRequestsThatNeedNoUplinkGetIn() {
+    void aRequestIsRefusedForAHigherPriorityOnlyIfThatCouldUseTheUplink() {
         TestSite site = new TestSite(LINEUP, 4000);
         site.tune(1, 1, "tv", PREMIUM);
-        assertThat(site.kbps(1)).isEqualTo(2500);
+        site.tune(2, 4, "tv", BASIC);
+        assertThat(List.of(site.kbps(1), site.kbps(2)))
+                .as("4,500 cannot fit anyway")
+                .containsExactly(2500, 1500);
+        site.leave(2);
 
-        assertThat(site.tune(2, 4, "tv", BASIC).getRefusals(0).getReason()).isEqualTo(Reason.PRIORITY);
+        site.budget(4600);
+        SiteRecord refused = site.tune(2, 4, "tv", BASIC);
+        assertThat(refused.getRefusals(0).getReason()).isEqualTo(Reason.PRIORITY);
+        assertThat(refused.getChangesList()).isEmpty();
         site.tune(2, 1, "tv", BASIC);
-        assertThat(site.kbps(2)).isEqualTo(2500);
+        assertThat(site.kbps(2)).as("a request that needs no uplink").isEqualTo(2500);
 
-        assertThat(site.tune(2, 4, "tv", BASIC).getChangesList())
-                .as("a refused change has no effect")
-                .isEmpty();
         assertThat(site.tune(3, 4, "tv", PREMIUM).getRefusalsList()).isEmpty();
     }
 
@@ -113,13 +117,16 @@ class AdmissionTest {
                 .as("no join to the slate")
                 .hasSize(1);
 
+        site.run(10_000);
         site.budget(800);
         assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(0, 400, 400);
         assertThat(site.tune(4, 7, "tv", CRITICAL).getRefusalsList())
                 .as("nobody is parked for a join")
                 .hasSize(1);
 
+        site.run(10_000);
         site.leave(3);
+        site.run(1);
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 400);
     }
 

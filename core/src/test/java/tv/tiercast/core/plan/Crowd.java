@@ -15,7 +15,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** Seeded audiences with the default mixes, and seeded catalogs. */
-final class Crowd {
+public final class Crowd {
     private static final int[] CEILINGS = {400, 800, 1500, 2500, 2500, 4500, 4500, 4500, 9000, 9000, 9000, 18_000};
 
     final Random random;
@@ -34,7 +34,7 @@ final class Crowd {
     }
 
     /** Odd rates, up to nine tiers, some measured scores that need not rise, and 1 to 4 groups a channel. */
-    static Lineup oddLineup(long seed, int channels) {
+    public static Lineup oddLineup(long seed, int channels) {
         Random random = new Random(seed);
         NetworkConfig.Builder network = BuiltIn.network(0).toBuilder();
         network.getPolicyBuilder()

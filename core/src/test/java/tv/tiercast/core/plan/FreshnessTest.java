@@ -78,14 +78,14 @@ class FreshnessTest {
     }
 
     @Test
-    void unmeasuredViewersKeepTheirGroupsWhenAWeakLinkWantsAnother() {
+    void unmeasuredViewersGiveUpAGroupWhenAWeakLinkNeedsOne() {
         fillAChannelWithUnmeasured(STANDARD);
 
         SiteRecord record = site.submit(List.of(site.request(9, 1, "tv", STANDARD, LinkState.of(400, 0))));
 
         assertThat(record.getChangesList())
-                .extracting(Change::getViewer, Change::getKbps)
-                .containsExactly(tuple(9L, 800));
+                .extracting(Change::getViewer, Change::getKbps, Change::getReason)
+                .containsExactly(tuple(9L, 400, Reason.REQUESTED), tuple(1L, 2500, Reason.CONSOLIDATION));
     }
 
     /** The lowest tier alone would serve the weak link better, which must not keep it off the menu. */
@@ -164,7 +164,7 @@ class FreshnessTest {
     }
 
     @Test
-    void aMendTakesBackExpiredMovesButKeepsAdmissions() {
+    void aMendWithoutMeasurementsPutsNobodyAboveItsLastAssignment() {
         site.tune(1, 1, "tv", STANDARD);
         site.report(1, LinkState.of(800, 0));
         site.submit(List.of(site.request(2, 4, "tv", STANDARD, LinkState.of(800, 0))));
@@ -181,7 +181,28 @@ class FreshnessTest {
 
         assertThat(record.getMendId()).isEqualTo(3);
         assertThat(record.hasOldestMeasurementMs()).isFalse();
-        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(4500, 4500);
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(800, 800);
+    }
+
+    @Test
+    void aMendWithoutMeasurementsTakesBackAMoveUp() {
+        site.submit(List.of(site.request(1, 1, "tv", STANDARD, LinkState.of(400, 0))));
+        site.report(1, TestSite.FAST);
+        site.run(500);
+        assertThat(site.kbps(1)).isEqualTo(4500);
+        site.nowMs += 10_000;
+
+        site.commit(new Work(
+                List.of(),
+                null,
+                Mend.newBuilder()
+                        .setId(1)
+                        .addViewer(1)
+                        .addChannel(1)
+                        .addKbps(400)
+                        .build()));
+
+        assertThat(site.kbps(1)).isEqualTo(400);
     }
 
     @Test

@@ -2,7 +2,6 @@ package tv.tiercast.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,24 +12,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** Random budgets, requests, links, lost records and new leaders; every record is held against the promises. */
+/** Sites too large for the fuzzer to play by the million. Each record is judged, and each site must recover in full. */
 class LivePromisesTest {
-    private final Map<Long, Integer> kbpsBefore = new HashMap<>();
+    private final PriorityOracle oracle = new PriorityOracle();
     private final Map<Long, SiteRequest> asked = new HashMap<>();
     private TestSite site;
-    private long floorBeforeKbps;
+    private SiteState before;
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 60));
@@ -82,7 +76,7 @@ class LivePromisesTest {
         site = crowd.site(0, 20 + random.nextInt(100));
         long needKbps = site.needKbps();
         long nextViewer = 1000;
-        remember();
+        before = site.state();
         site.afterRecord = this::check;
         for (int step = 0; step < 300; step++) {
             int slot = random.nextInt(site.ledger.size());
@@ -129,100 +123,12 @@ class LivePromisesTest {
     }
 
     private void check(SiteRecord record) {
-        Ledger ledger = site.ledger;
-        Judge judge = new Judge(site.lineup, site.audience());
-        for (int slot = 0; slot < ledger.size(); slot++) {
-            assertThat(ledger.kbps(slot) == 0
-                            || judge.isOption(slot, judge.ladder(slot).tierOf(ledger.kbps(slot))))
-                    .as("viewer %d is on an option", ledger.viewer(slot))
-                    .isTrue();
-        }
-        assertThat(judge.groups(ledger::kbps).values())
-                .allMatch(tiers -> Integer.bitCount(tiers) <= site.lineup.maxGroups());
-        if (judge.loadWithLowerStripped(slot -> 1, -1) <= ledger.budgetKbps()) {
-            assertThat(ledger.parked()).as("parked while the lowest tiers fit").isZero();
-        }
-        for (Change change : record.getChangesList()) {
-            if (!change.getGone()) {
-                checkChange(judge, change);
-            }
-        }
-        if (record.getChangesCount() == 0) {
-            record.getRefusalsList().forEach(refusal -> checkRefusal(judge, refusal));
-        }
-        remember();
-    }
+        SiteState after = site.state();
+        List<SiteRequest> requests = List.copyOf(asked.values());
+        oracle.tick(site.nowMs);
+        oracle.judge(before.withLinksOf(after), before.withLinksOf(after), after, record, requests);
 
-    private void checkChange(Judge judge, Change change) {
-        Ledger ledger = site.ledger;
-        int slot = ledger.slotOf(change.getViewer());
-        assertThat(change.getReason()).isNotEqualTo(Reason.REASON_UNSPECIFIED);
-        if (change.getReason() == Reason.REQUESTED) {
-            assertThat(change.getKbps()).as("admitted to the slate").isPositive();
-            return;
-        }
-        if (change.getKbps() == 0 && floorBeforeKbps <= ledger.budgetKbps()) {
-            assertThat(kbpsBefore).as("parked, though not to resume another").containsValue(0);
-        }
-        if (change.getKbps() == 0) {
-            assertThat(judge.loadWithLowerStripped(other -> judge.rank(other) <= judge.rank(slot) ? 1 : 0, -1))
-                    .as("parked, though its priority and those above it fit")
-                    .isGreaterThan(ledger.budgetKbps());
-        }
-        int tierBefore = judge.ladder(slot).tierOf(kbpsBefore.get(change.getViewer()));
-        int tier = judge.ladder(slot).tierOf(change.getKbps());
-        if (judge.isOption(slot, tierBefore) && judge.shortfall(slot, tier) > judge.shortfall(slot, tierBefore)) {
-            assertThat(judge.couldHave(slot, tierBefore, ledger::kbps, ledger.budgetKbps()))
-                    .as(() -> "lowered although lower priorities could make room: " + describe(slot))
-                    .isFalse();
-            if (change.getReason() == Reason.CONSOLIDATION) {
-                assertThat(Integer.bitCount(judge.groups(ledger::kbps).get(ledger.channel(slot))))
-                        .as(() -> "blamed on max_groups with a group to spare: " + describe(slot))
-                        .isEqualTo(site.lineup.maxGroups());
-            }
-        }
-    }
-
-    /** With the higher priorities at goal and all others at their lowest, the request must not have fitted. */
-    private void checkRefusal(Judge judge, Refusal refusal) {
-        Ledger ledger = site.ledger;
-        SiteRequest request = asked.get(refusal.getViewer());
-        int rank = Priorities.rank(request.getPriority());
-        List<Offline.Viewer> wanted = new ArrayList<>();
-        for (int slot = 0; slot < ledger.size(); slot++) {
-            if (ledger.viewer(slot) != request.getViewer()) {
-                wanted.add(judge.audience().get(slot));
-            }
-        }
-        int device = site.lineup.device(request.getDevice());
-        wanted.add(new Offline.Viewer(
-                request.getChannel(), device, request.getPriority(), LinkState.ceilingKbps(request.getLink()), 0));
-        Offline.Plan ample = Offline.of(site.lineup, wanted).optimum(Integer.MAX_VALUE);
-        assertThat(new Judge(site.lineup, wanted).loadWithLowerStripped(ample::kbps, rank - 1))
-                .as("refused although there was room: %s", refusal)
-                .isGreaterThan(ledger.budgetKbps());
-    }
-
-    private String describe(int slot) {
-        Ledger ledger = site.ledger;
-        StringBuilder text = new StringBuilder("viewer " + ledger.viewer(slot) + ", load " + ledger.loadKbps() + " of "
-                + ledger.budgetKbps() + ", max_groups " + site.lineup.maxGroups());
-        for (int other = 0; other < ledger.size(); other++) {
-            if (ledger.channel(other) == ledger.channel(slot)) {
-                long viewer = ledger.viewer(other);
-                text.append("\n> " + viewer + " " + ledger.priority(other) + " " + ledger.device(other) + " "
-                        + LinkState.describe(site.links.get(viewer)) + ": " + kbpsBefore.get(viewer) + " to "
-                        + ledger.kbps(other));
-            }
-        }
-        return text.toString();
-    }
-
-    private void remember() {
-        kbpsBefore.clear();
-        for (int slot = 0; slot < site.ledger.size(); slot++) {
-            kbpsBefore.put(site.ledger.viewer(slot), site.ledger.kbps(slot));
-        }
-        floorBeforeKbps = new Judge(site.lineup, site.audience()).loadWithLowerStripped(site.ledger::kbps, -1);
+        asked.clear();
+        before = after;
     }
 }

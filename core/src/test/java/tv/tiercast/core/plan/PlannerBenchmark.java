@@ -12,6 +12,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.solve.Knapsack;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -77,7 +78,7 @@ class PlannerBenchmark {
                 long budgetKbps = (long) (site.needKbps() * (0.05 + 0.9 * crowd.random.nextDouble()));
                 List<Function<Knapsack, int[]>> planners = List.of(
                         knapsack -> knapsack.fill(budgetKbps),
-                        knapsack -> knapsack.solve(budgetKbps, budgetKbps / 100, Rationing.MAX_SEARCH_STEPS),
+                        knapsack -> knapsack.solve(budgetKbps, budgetKbps / 100, 4000),
                         knapsack -> knapsack.solve(budgetKbps, 0, Long.MAX_VALUE));
                 double[] bar = judge.penalty(site.optimum(budgetKbps - budgetKbps / 100)::kbps);
                 for (int planner = 0; planner < planners.size(); planner++) {

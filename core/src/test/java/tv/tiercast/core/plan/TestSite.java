@@ -9,7 +9,9 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.SiteState.Watcher;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
@@ -19,7 +21,7 @@ import tv.tiercast.protocol.site.SiteRequest;
 final class TestSite {
     static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
 
-    final Ledger ledger;
+    Ledger ledger;
     final Measurements measurements = new Measurements();
     final List<SiteRecord> records = new ArrayList<>();
     final Map<Long, Integer> links = new LinkedHashMap<>();
@@ -32,6 +34,7 @@ final class TestSite {
     private final Map<Long, Integer> unsentLinks = new LinkedHashMap<>();
     private long requestSeq;
     private long digestSeq;
+    private long wallOffsetMs;
 
     TestSite(Lineup lineup, long budgetKbps) {
         this(0, lineup, budgetKbps);
@@ -100,6 +103,32 @@ final class TestSite {
         }
     }
 
+    /** The time of day, which goes on when site time starts anew. */
+    long wallMs() {
+        return nowMs + wallOffsetMs;
+    }
+
+    /** A controller that has only a snapshot takes over, and perhaps a new agent too. */
+    void takeOver(boolean newAgent) {
+        ledger = Ledger.fromSnapshot(ledger.snapshot());
+        planner = new SitePlanner();
+        if (newAgent) {
+            Owner.Builder owner =
+                    Owner.newBuilder().setEpoch(ledger.owner().getEpoch() + 1).setClockId(ledger.version());
+            ledger.apply(SiteRecord.newBuilder()
+                    .setSite(ledger.site())
+                    .setVersion(ledger.version() + 1)
+                    .setOwner(owner)
+                    .setWallMs(wallMs())
+                    .build());
+            wallOffsetMs = wallMs() - 5_000;
+            nowMs = 5_000;
+            digestSeq = 0;
+            unsentLinks.putAll(links);
+            sendDigest();
+        }
+    }
+
     SiteRecord.Builder plan(Work work) {
         return planner.plan(ledger, lineup, measurements, work, nowMs);
     }
@@ -110,7 +139,7 @@ final class TestSite {
         if (planned == null) {
             return null;
         }
-        SiteRecord record = planned.build();
+        SiteRecord record = planned.setWallMs(wallMs()).build();
         ledger.apply(record);
         records.add(record);
         afterRecord.accept(record);
@@ -142,13 +171,28 @@ final class TestSite {
         return audience;
     }
 
+    SiteState state() {
+        List<Watcher> viewers = new ArrayList<>(ledger.size());
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            long id = ledger.viewer(slot);
+            viewers.add(new Watcher(
+                    id,
+                    ledger.channel(slot),
+                    lineup.device(ledger.device(slot)),
+                    ledger.rank(slot),
+                    measurements.link(id),
+                    ledger.kbps(slot)));
+        }
+        return new SiteState(lineup, viewers, ledger.budgetKbps());
+    }
+
     long needKbps() {
         return Offline.of(lineup, audience()).needKbps();
     }
 
     void sendDigest() {
         if (reporting) {
-            measurements.accept(0, nextDigest());
+            measurements.accept(ledger.owner().getClockId(), nextDigest());
         }
     }
 

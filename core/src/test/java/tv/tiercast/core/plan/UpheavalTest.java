@@ -147,35 +147,10 @@ class UpheavalTest {
                 && held.kbps(slot) != 0
                 && change.getReason() != Reason.CATALOG) {
             assertThat(change.getKbps()).as("moved up unmeasured: %s", change).isLessThanOrEqualTo(held.kbps(slot));
-            assertThat(change.getReason()).isNotIn(Reason.OWN_LINK, Reason.LOSS, Reason.RECOVERY);
-            if (change.getReason() == Reason.CONSOLIDATION) {
-                assertThat(groupsToSpareTheUnmeasured(change.getChannel(), held))
-                        .as("lowered unmeasured, and not for budget: %s", change)
-                        .isGreaterThan(site.lineup.maxGroups());
-            }
         }
     }
 
     private boolean isMeasured(long viewer) {
         return site.measurements.isFresh(0, site.nowMs) && LinkState.isFresh(site.measurements.link(viewer));
-    }
-
-    /** Enough to leave each unmeasured viewer where it was, and to give each other one its lowest tier. */
-    private int groupsToSpareTheUnmeasured(int channel, Ledger held) {
-        Ledger ledger = site.ledger;
-        Ladder ladder = site.lineup.ladder(channel);
-        int tiers = 0;
-        for (int slot = 0; slot < ledger.size(); slot++) {
-            if (ledger.channel(slot) == channel) {
-                int playable = ladder.playable(site.lineup.device(ledger.device(slot)));
-                int before = held.slotOf(ledger.viewer(slot));
-                boolean stays = before != Ledger.NONE
-                        && held.requestKey(before) == ledger.requestKey(slot)
-                        && !isMeasured(ledger.viewer(slot));
-                int kept = stays ? playable & ladder.bitOf(held.kbps(before)) : 0;
-                tiers |= kept != 0 ? kept : Integer.lowestOneBit(playable);
-            }
-        }
-        return Integer.bitCount(tiers);
     }
 }

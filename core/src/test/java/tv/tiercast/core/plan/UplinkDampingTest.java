@@ -15,6 +15,7 @@ import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -147,7 +148,7 @@ class UplinkDampingTest {
     }
 
     @Test
-    void aViewerWhoseRecoveryWaitsForAFreeGroupRisesAsSoonAsThereIsOne() {
+    void aViewerWhoseRecoveryWaitsForAFreeGroupRisesWithinTheHoldOnceThereIsOne() {
         TestSite site = new TestSite(LINEUP, 5_300);
         int[] slowKbps = {400, 800, 1500, 2500};
         site.tune(9, 1, "tv", Priority.STANDARD);
@@ -161,6 +162,7 @@ class UplinkDampingTest {
         assertThat(site.kbps(9)).as("four groups are all that it may have").isEqualTo(2500);
 
         site.leave(1);
+        site.run(5_000);
 
         assertThat(site.kbps(9)).isGreaterThan(2500);
     }

@@ -1,0 +1,113 @@
+package tv.tiercast.core.ledger;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Holds;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.Reservation;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * What a ledger remembers for its planner: the uplink's hold, and the recent refusals for budget. Each of those reserves
+ * room for its priority until it lapses, or its viewer is admitted or leaves. Times are on the clock of {@link Holds}.
+ */
+public final class SavedHolds {
+    public static final long LIFE_MS = 10_000;
+
+    /** Far more groups than any uplink could free in that time. */
+    private static final int MAX_SIZE = 4096;
+
+    private final Long2ObjectLinkedOpenHashMap<Reservation> byViewer = new Long2ObjectLinkedOpenHashMap<>(0);
+
+    private Holds saved = Holds.getDefaultInstance();
+
+    SavedHolds() {}
+
+    SavedHolds(Holds message) {
+        saved = message.toBuilder().clearReservations().build();
+        message.getReservationsList().forEach(this::add);
+    }
+
+    /** Without the reservations. It has no uplink hold until a planner has saved one. */
+    public Holds saved() {
+        return saved;
+    }
+
+    /** The lowest priority has nobody to keep room from. */
+    public static Optional<Reservation> reservationFor(Refusal refusal, long atMs) {
+        boolean forBudget = refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY;
+        if (!forBudget || !Priorities.isValid(refusal.getPriority()) || refusal.getPriority() == Priority.BASIC) {
+            return Optional.empty();
+        }
+        return Optional.of(Reservation.newBuilder()
+                .setViewer(refusal.getViewer())
+                .setChannel(refusal.getChannel())
+                .setPriority(refusal.getPriority())
+                .setKbps(refusal.getNeededKbps())
+                .setAtMs(atMs)
+                .build());
+    }
+
+    public Collection<Reservation> reservationsAt(long nowMs) {
+        return byViewer.isEmpty()
+                ? List.of()
+                : byViewer.values().stream()
+                        .filter(reservation -> nowMs < reservation.getAtMs() + LIFE_MS)
+                        .toList();
+    }
+
+    /** {@link Long#MAX_VALUE} if none is live. */
+    public long nextLapseMs(long nowMs) {
+        for (Reservation reservation : byViewer.values()) {
+            if (nowMs < reservation.getAtMs() + LIFE_MS) {
+                return reservation.getAtMs() + LIFE_MS;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    Holds toMessage() {
+        return saved.toBuilder().addAllReservations(byViewer.values()).build();
+    }
+
+    private void add(Reservation reservation) {
+        if (Priorities.isValid(reservation.getPriority())) {
+            byViewer.putAndMoveToLast(reservation.getViewer(), reservation);
+        }
+    }
+
+    void apply(SiteRecord record) {
+        for (int i = 0; i < record.getChangesCount() && !byViewer.isEmpty(); i++) {
+            Change change = record.getChanges(i);
+            if (change.getGone() || Priorities.isValid(change.getPriority())) {
+                byViewer.remove(change.getViewer());
+            }
+        }
+        if (record.hasOwner() && saved.hasUplink()) {
+            saved = saved.toBuilder()
+                    .setNowMs(saved.getNowMs() + Math.max(0, record.getWallMs() - saved.getWallMs()))
+                    .setWallMs(record.getWallMs())
+                    .clearSiteMs()
+                    .build();
+        }
+        if (record.hasHolds()) {
+            saved = record.getHolds().toBuilder()
+                    .setWallMs(record.getWallMs())
+                    .clearReservations()
+                    .build();
+            long nowMs = record.getHolds().getNowMs();
+            record.getRefusalsList()
+                    .forEach(refusal -> reservationFor(refusal, nowMs).ifPresent(this::add));
+            while (!byViewer.isEmpty()
+                    && (byViewer.size() > MAX_SIZE
+                            || byViewer.get(byViewer.firstLongKey()).getAtMs() + LIFE_MS <= nowMs)) {
+                byViewer.removeFirst();
+            }
+        }
+    }
+}

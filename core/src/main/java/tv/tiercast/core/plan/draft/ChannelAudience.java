@@ -1,0 +1,121 @@
+package tv.tiercast.core.plan.draft;
+
+import java.util.List;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.solve.Census;
+import tv.tiercast.core.plan.solve.Preference;
+
+/** One channel's seats in a draft, with the census of their preferences. */
+public final class ChannelAudience {
+    public final Ladder ladder;
+    public final List<Seat> seats;
+    public final Census census;
+    private final Draft draft;
+    private int moves;
+    private boolean strandedAny;
+
+    /** Whoever has a picture on a tier that is no longer an option is given one that is. */
+    public ChannelAudience(Draft draft, Ladder ladder) {
+        this.draft = draft;
+        this.ladder = ladder;
+        this.seats = draft.seats(ladder.number());
+        this.census = new Census(seats.size());
+        for (int i = 0; i < seats.size(); i++) {
+            count(seats.get(i));
+        }
+    }
+
+    public void add(Seat seat) {
+        seats.add(seat);
+        count(seat);
+    }
+
+    public void remove(long viewer) {
+        int index = seats.size() - 1;
+        while (seats.get(index).viewer != viewer) {
+            index--;
+        }
+        census.remove(seats.remove(index).preference());
+    }
+
+    /** How many moves {@link #arrange} has made. */
+    public int moves() {
+        return moves;
+    }
+
+    /** Whether {@link #arrange} has parked a seat that could have ridden up into a group instead. */
+    public boolean strandedAny() {
+        return strandedAny;
+    }
+
+    /** -1 on the slate. */
+    public int tierOf(Seat seat) {
+        return seat.kbps == seat.heldKbps ? seat.heldTier() : ladder.tierOf(seat.kbps);
+    }
+
+    /** Moves a seat up from its lowest tier into one of these, for others' sake. */
+    public void ride(Seat seat, int tiers) {
+        census.remove(seat.preference());
+        draft.move(seat, ladder.kbps(seat.ridingPreference().bestOf(tiers, seat.heldTier())));
+        seat.cause = Seat.Cause.GROUPS;
+        census.add(draft.classify(seat, ladder));
+    }
+
+    /** Gives a seat the right to a tier, and puts it there or in an open group that is as good. */
+    public void grant(Seat seat, int tier) {
+        census.remove(seat.preference());
+        draft.grant(seat, ladder, tier);
+        census.add(seat.preference());
+    }
+
+    /**
+     * Moves everyone who has a picture to its best of these tiers, or to the slate if none is an option.
+     *
+     * @param ampleTiers those that the channel would carry if the budget did not bind
+     * @return whether that parked anyone, which changes the census
+     */
+    public boolean arrange(int tiers, int ampleTiers) {
+        GroupSizes sizes = null;
+        boolean parked = false;
+        for (int i = 0; i < seats.size(); i++) {
+            Seat seat = seats.get(i);
+            Preference preference = seat.preference();
+            int tier = seat.bestOf(tiers);
+            int kbps = tier == Preference.PARKED ? 0 : ladder.kbps(tier);
+            if (kbps != seat.kbps && (kbps == seat.heldKbps || !isAsGood(seat, tiers, tier))) {
+                sizes = sizes == null ? draft.sizes(seat.channel) : sizes;
+                draft.move(sizes, seat, kbps);
+                moves++;
+                if (tiers != ampleTiers && preference.penalty(tier) > preference.penalty(seat.bestOf(ampleTiers))) {
+                    seat.cause = Seat.Cause.BUDGET;
+                } else if (seat.cause != Seat.Cause.GRANT) {
+                    seat.cause = Seat.Cause.GROUPS;
+                }
+                if (kbps == 0) {
+                    strandedAny |= (seat.wish().options() & tiers) != 0;
+                    census.remove(preference);
+                    census.add(draft.classify(seat, ladder));
+                    parked = true;
+                }
+            }
+        }
+        return parked;
+    }
+
+    /** Whether the seat's place in the draft is among these tiers, and as good as that one. */
+    private boolean isAsGood(Seat seat, int tiers, int tier) {
+        int present = tierOf(seat);
+        return present >= 0
+                && (tiers >> present & 1) != 0
+                && seat.preference().accepts(present)
+                && seat.preference().penalty(present) == seat.preference().penalty(tier);
+    }
+
+    private void count(Seat seat) {
+        draft.classify(seat, ladder);
+        if (seat.kbps != 0 && !seat.wish().accepts(tierOf(seat))) {
+            draft.seatCheaply(seat, ladder);
+        }
+        census.add(seat.preference());
+    }
+}

@@ -1,0 +1,258 @@
+package tv.tiercast.core.plan.draft;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import tv.tiercast.core.ledger.Groups;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.solve.MenuCache;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/** A site as it will be after the record being planned: the ledger, untouched, under a layer of edited seats. */
+public final class Draft {
+    public final Ledger ledger;
+    public final Lineup lineup;
+    public final MenuCache cache;
+    public final List<Refusal> refusals = new ArrayList<>();
+    final LinkSource links;
+
+    private final int[] deviceByLedgerIndex;
+    private final Long2ObjectLinkedOpenHashMap<Seat> edited;
+    private final Int2ObjectLinkedOpenHashMap<GroupSizes> sizesByChannel;
+    private boolean prefetched;
+    private long loadKbps;
+    private int size;
+
+    /** A {@code sweeping} draft will move most viewers. */
+    public Draft(Ledger ledger, Lineup lineup, LinkSource links, boolean sweeping) {
+        this.edited = new Long2ObjectLinkedOpenHashMap<>(sweeping ? ledger.size() : 2);
+        this.sizesByChannel =
+                new Int2ObjectLinkedOpenHashMap<>(sweeping ? ledger.groups().carried() : 2);
+        this.ledger = ledger;
+        this.lineup = lineup;
+        this.links = links;
+        this.cache = MenuCache.of(lineup);
+        this.loadKbps = ledger.loadKbps();
+        this.size = ledger.size();
+        this.deviceByLedgerIndex = new int[ledger.deviceCount()];
+        for (int i = 0; i < deviceByLedgerIndex.length; i++) {
+            deviceByLedgerIndex[i] = lineup.device(ledger.deviceName(i));
+        }
+    }
+
+    public long loadKbps() {
+        return loadKbps;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public Collection<Seat> edited() {
+        return edited.values();
+    }
+
+    public IntSet editedChannels() {
+        return sizesByChannel.keySet();
+    }
+
+    /** Before a look at many of the viewers. */
+    public void prefetch() {
+        if (!prefetched) {
+            prefetched = true;
+            ledger.prefetch();
+            links.prefetch();
+        }
+    }
+
+    /** The viewer's seat, which may be an absent one. */
+    public Seat seatOf(long viewer) {
+        Seat seat = edited.get(viewer);
+        if (seat != null) {
+            return seat;
+        }
+        int slot = ledger.slotOf(viewer);
+        return slot == Ledger.NONE ? Seat.absent(viewer) : seatAt(slot, ledger.kbps(slot));
+    }
+
+    /** Whether the draft carries out a request of this viewer. */
+    public boolean hasSettled(long viewer) {
+        Seat seat = edited.get(viewer);
+        return seat != null && seat.request != null;
+    }
+
+    /** A new seat for a viewer of the ledger that holds {@code heldKbps}. */
+    Seat seatAt(int slot, int heldKbps) {
+        int device = deviceByLedgerIndex[ledger.deviceIndex(slot)];
+        long viewer = ledger.viewer(slot);
+        int link = links.linkOf(viewer, ledger.number(slot), heldKbps);
+        Seat seat = new Seat(viewer, ledger.channel(slot), ledger.rank(slot), device, link, heldKbps);
+        seat.slot = slot;
+        return seat;
+    }
+
+    /** Whether a request only gives a viewer that is already in the site another priority. */
+    public boolean keepsPlace(SiteRequest request) {
+        int slot = ledger.slotOf(request.getViewer());
+        return slot != Ledger.NONE
+                && ledger.requestKey(slot) == request.getRequestKey()
+                && ledger.channel(slot) == request.getChannel()
+                && ledger.priority(slot) != request.getPriority();
+    }
+
+    /** The seat that a request asks for. One on a new channel is on the slate until it is moved. */
+    public Seat seatFor(SiteRequest request) {
+        Seat seat = Seat.absent(request.getViewer());
+        if (request.getChannel() != 0) {
+            Seat present = keepsPlace(request) ? seatOf(request.getViewer()) : null;
+            int link = links.isUsable(request.getOldestMeasurementMs()) ? request.getLink() : LinkState.NONE;
+            seat = new Seat(
+                    request.getViewer(),
+                    request.getChannel(),
+                    Priorities.rank(request.getPriority()),
+                    lineup.device(request.getDevice()),
+                    present == null ? link : present.link,
+                    present == null ? Seat.ARRIVING : present.heldKbps);
+            if (present != null) {
+                seat.slot = present.slot;
+                seat.kbps = present.kbps;
+                seat.ceilingKbps = present.ceilingKbps;
+                seat.entitledKbps = present.entitledKbps;
+            }
+        }
+        seat.request = request;
+        return seat;
+    }
+
+    /** Works out a seat's preference, and returns it. */
+    public Preference classify(Seat seat, Ladder ladder) {
+        seat.classify(ladder, cache);
+        return seat.preference();
+    }
+
+    /** What a seat would wish for if its link had no limit. */
+    public Preference wishWithoutCeiling(Seat seat, Ladder ladder) {
+        return seat.preferenceUpTo(LinkState.NO_CEILING, ladder, cache);
+    }
+
+    /** Puts one seat of a viewer in the place of its present one. */
+    public void replace(Seat present, Seat next) {
+        count(present, -1);
+        count(next, 1);
+        edited.put(next.viewer, next);
+        if (next.request != null && !next.isAbsent()) {
+            sizes(next.channel).addArrival(next);
+        }
+    }
+
+    public void move(Seat seat, int kbps) {
+        move(sizes(seat.channel), seat, kbps);
+    }
+
+    /** Gives a seat a picture for the least uplink: its best open group, or else its lowest option, if it has one. */
+    public void seatCheaply(Seat seat, Ladder ladder) {
+        classify(seat, ladder);
+        int options = seat.wish().options();
+        int open = openTiers(ladder) & options;
+        int tier = seat.wish().bestOf(open != 0 ? open : Integer.lowestOneBit(options), Preference.PARKED);
+        move(seat, tier == Preference.PARKED ? 0 : ladder.kbps(tier));
+        seat.entitledKbps = seat.entitledKbps == 0 ? seat.kbps : seat.entitledKbps;
+        classify(seat, ladder);
+    }
+
+    /** Gives a classified seat the right to a tier, and puts it there or in an open group that is as good. */
+    public void grant(Seat seat, Ladder ladder, int tier) {
+        Preference wish = seat.wish();
+        int open = wish.bestOf(openTiers(ladder), Preference.PARKED);
+        move(seat, ladder.kbps(wish.penalty(open) == wish.penalty(tier) ? open : tier));
+        // A viewer whose tier is no longer an option is entitled to its best one already.
+        int entitled = ladder.tierOf(seat.entitledKbps);
+        if (seat.entitledKbps == 0 || (wish.accepts(entitled) && wish.penalty(tier) < wish.penalty(entitled))) {
+            seat.entitledKbps = seat.kbps;
+        }
+        seat.cause = Seat.Cause.GRANT;
+        classify(seat, ladder);
+    }
+
+    /** Whether a seat is the only member of its group. */
+    public boolean isAlone(Seat seat) {
+        return seat.kbps > 0 && sizes(seat.channel).members(seat.kbps) == 1;
+    }
+
+    /** The channel's tiers that have members. */
+    public int openTiers(Ladder ladder) {
+        GroupSizes sizes = sizesByChannel.get(ladder.number());
+        if (sizes != null) {
+            return sizes.openTiers(ladder);
+        }
+        int tiers = 0;
+        Groups groups = ledger.groups();
+        for (int group = groups.first(ladder.number()); group != Ledger.NONE; group = groups.next(group)) {
+            tiers |= ladder.bitOf(groups.kbps(group));
+        }
+        return tiers;
+    }
+
+    public List<Seat> seats(int channel) {
+        GroupSizes sizes = sizesByChannel.get(channel);
+        Groups groups = ledger.groups();
+        int first = groups.first(channel);
+        int members = 0;
+        for (int group = first; group != Ledger.NONE; group = groups.next(group)) {
+            members += groups.members(group);
+        }
+        if (ledger.isWorthPrefetching(members)) {
+            prefetch();
+        }
+        List<Seat> seats = new ArrayList<>(members);
+        for (int group = first; group != Ledger.NONE; group = groups.next(group)) {
+            for (int slot = groups.firstMember(group); slot != Ledger.NONE; slot = ledger.nextMember(slot)) {
+                Seat seat = sizes == null ? null : edited.get(ledger.viewer(slot));
+                if (seat == null) {
+                    seats.add(seatAt(slot, groups.kbps(group)));
+                } else if (seat.request == null) {
+                    seats.add(seat);
+                }
+            }
+        }
+        if (sizes != null) {
+            for (Seat seat : sizes.arrivals()) {
+                if (seat.equals(edited.get(seat.viewer))) {
+                    seats.add(seat);
+                }
+            }
+        }
+        return seats;
+    }
+
+    void move(GroupSizes sizes, Seat seat, int kbps) {
+        loadKbps += sizes.add(seat.kbps, -1) + sizes.add(kbps, 1);
+        seat.kbps = kbps;
+        edited.put(seat.viewer, seat);
+    }
+
+    GroupSizes sizes(int channel) {
+        GroupSizes sizes = sizesByChannel.get(channel);
+        if (sizes == null) {
+            sizes = new GroupSizes(ledger.groups(), channel);
+            sizesByChannel.put(channel, sizes);
+        }
+        return sizes;
+    }
+
+    private void count(Seat seat, int step) {
+        if (!seat.isAbsent()) {
+            size += step;
+            loadKbps += sizes(seat.channel).add(seat.kbps, step);
+        }
+    }
+}

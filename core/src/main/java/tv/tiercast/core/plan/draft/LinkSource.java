@@ -1,0 +1,16 @@
+package tv.tiercast.core.plan.draft;
+
+/** The measurements that one record may use. */
+public interface LinkSource {
+    /** A packed link state for a viewer of the ledger that got {@code heldKbps} by assignment {@code number}. */
+    int linkOf(long viewer, long number, int heldKbps);
+
+    /** Whether something measured at that site time may be used. */
+    boolean isUsable(long measuredMs);
+
+    /** The site time of the oldest measurement behind {@link #linkOf}; {@link Long#MAX_VALUE} if it gives none. */
+    long oldestMs();
+
+    /** Before a look at many of the viewers. */
+    void prefetch();
+}

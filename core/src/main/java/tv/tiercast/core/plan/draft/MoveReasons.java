@@ -1,0 +1,62 @@
+package tv.tiercast.core.plan.draft;
+
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.ledger.Reason;
+
+/**
+ * Names a move that its viewer did not ask for, from the {@link Seat.Cause} that decided it.
+ *
+ * @param favouredRank the highest priority that the record gave uplink to; none is 4
+ * @param recovering a wave of recovery is under way
+ */
+public record MoveReasons(boolean newLineup, int favouredRank, boolean recovering) {
+    Reason of(Seat seat, Ladder ladder, Ledger ledger) {
+        Preference wish = seat.wish();
+        int tier = ladder.tierOf(seat.kbps);
+        boolean playable = seat.device >= 0 && (ladder.playable(seat.device) & ladder.bitOf(seat.heldKbps)) != 0;
+        if (wish.options() == 0 || (seat.heldKbps > 0 && !playable)) {
+            return Reason.CATALOG;
+        }
+        if (seat.kbps == seat.heldKbps && seat.kbps != ledger.kbps(seat.slot)) {
+            return Reason.HOLD_DOWN;
+        }
+        if (seat.cause == Seat.Cause.BUDGET && (seat.kbps == 0 || wish.accepts(seat.heldTier()))) {
+            return favouredRank < seat.rank ? Reason.PRIORITY : Reason.BUDGET;
+        }
+        if (seat.kbps == ledger.kbps(seat.slot) && seat.kbps != seat.heldKbps) {
+            return ledger.reason(seat.slot); // a mend makes the move again
+        }
+        if (seat.heldKbps <= 0 || seat.kbps == 0 || seat.kbps == seat.heldKbps) {
+            return seat.heldKbps == Seat.ARRIVING
+                    ? Reason.REQUESTED
+                    : seat.heldKbps == 0 && seat.kbps > 0 ? Reason.RECOVERY : Reason.CATALOG;
+        }
+        if (!wish.accepts(seat.heldTier())) {
+            return !seat.isMeasured()
+                    ? Reason.HOLD_DOWN
+                    : LinkState.has(seat.link, LinkState.LOSSY) ? Reason.LOSS : Reason.OWN_LINK;
+        }
+        boolean gains = wish.penalty(tier) < wish.penalty(seat.heldTier());
+        return gains && seat.cause == Seat.Cause.GRANT ? ofGrant(seat, ledger) : Reason.CONSOLIDATION;
+    }
+
+    private Reason ofGrant(Seat seat, Ledger ledger) {
+        if (seat.kbps < seat.heldKbps) {
+            return LinkState.lossPpm(seat.link) > 0 ? Reason.LOSS : Reason.CONSOLIDATION;
+        }
+        if (LinkState.has(seat.link, LinkState.TRIAL) && seat.kbps == seat.ceilingKbps) {
+            return Reason.TRIAL;
+        }
+        if (newLineup) {
+            return Reason.CATALOG;
+        }
+        if (ledger.isRationed(seat.slot)) {
+            boolean rides = ledger.groups().find(seat.channel, seat.kbps) != Ledger.NONE;
+            return rides && !recovering ? Reason.CONSOLIDATION : Reason.RECOVERY;
+        }
+        return ledger.reason(seat.slot) == Reason.LOSS ? Reason.LOSS : Reason.OWN_LINK;
+    }
+}

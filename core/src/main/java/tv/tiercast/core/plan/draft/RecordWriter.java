@@ -1,0 +1,109 @@
+package tv.tiercast.core.plan.draft;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/** Writes a draft's changes and refusals as the ledger's next record. */
+public final class RecordWriter {
+    private final Draft draft;
+    private final Ledger ledger;
+    private final MoveReasons reasons;
+    private final boolean scarce;
+    private final SiteRecord.Builder record = SiteRecord.newBuilder();
+
+    /** Serves for every move, as each sets the same fields. */
+    private Change.@Nullable Builder move;
+
+    private long oldestMs = Long.MAX_VALUE;
+
+    private RecordWriter(Draft draft, MoveReasons reasons, boolean scarce) {
+        this.draft = draft;
+        this.ledger = draft.ledger;
+        this.reasons = reasons;
+        this.scarce = scarce;
+    }
+
+    /** {@code scarce} says whether anyone is left waiting for uplink. */
+    public static SiteRecord.Builder write(Draft draft, MoveReasons reasons, boolean scarce) {
+        RecordWriter writer = new RecordWriter(draft, reasons, scarce);
+        draft.edited().forEach(writer::addChange);
+        if (writer.oldestMs != Long.MAX_VALUE) {
+            writer.record.setOldestMeasurementMs(writer.oldestMs);
+        }
+        return writer.record
+                .setSite(draft.ledger.site())
+                .setVersion(draft.ledger.version() + 1)
+                .addAllRefusals(draft.refusals);
+    }
+
+    private void addChange(Seat seat) {
+        SiteRequest request = seat.request;
+        if (request == null) {
+            if (!seat.isAbsent()) {
+                addMove(seat);
+            }
+        } else if (!seat.isAbsent()) {
+            record.addChanges(place(Change.newBuilder(), seat, draft.lineup.ladder(seat.channel))
+                    .setReason(Reason.REQUESTED)
+                    .setRequestKey(request.getRequestKey())
+                    .setPriority(request.getPriority())
+                    .setDevice(request.getDevice()));
+            if (seat.isMeasured()) {
+                boolean ownLink = seat.heldKbps == Seat.ARRIVING;
+                oldestMs = Math.min(oldestMs, ownLink ? request.getOldestMeasurementMs() : draft.links.oldestMs());
+            }
+        } else if (ledger.contains(seat.viewer)) {
+            record.addChanges(Change.newBuilder()
+                    .setViewer(seat.viewer)
+                    .setGone(true)
+                    .setRequestKey(request.getRequestKey())
+                    .setReason(request.getExpired() ? Reason.EXPIRED : Reason.LEFT));
+        }
+    }
+
+    /** A move that a mend makes again is written too, so that nobody moves on the strength of an expired record. */
+    private void addMove(Seat seat) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        if (seat.kbps != seat.heldKbps
+                || seat.kbps != ledger.kbps(seat.slot)
+                || (ladder != null && seat.kbps > 0 && !ladder.hasAddressOf(seat.heldTier(), ledger, seat.slot))) {
+            Reason reason = ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, ledger);
+            move = move == null ? Change.newBuilder() : move;
+            record.addChanges(place(move, seat, ladder).setReason(reason));
+            // What the budget forces down stays right however late it arrives.
+            boolean forced = seat.kbps < seat.heldKbps && (reason == Reason.BUDGET || reason == Reason.PRIORITY);
+            if (seat.isMeasured() && !forced) {
+                oldestMs = Math.min(oldestMs, draft.links.oldestMs());
+            }
+        }
+    }
+
+    private Change.Builder place(Change.Builder change, Seat seat, @Nullable Ladder ladder) {
+        int ceilingKbps = LinkState.ceilingKbps(seat.link);
+        int tier = ladder == null ? -1 : ladder.tierOf(seat.kbps);
+        return change.setViewer(seat.viewer)
+                .setChannel(seat.channel)
+                .setKbps(seat.kbps)
+                .setAddress(ladder == null || tier < 0 ? 0 : ladder.address(tier))
+                .setSource(ladder == null || tier < 0 ? 0 : ladder.source(tier))
+                .setRationed(ladder != null && isRationed(seat, tier))
+                .setCeilingKbps(ceilingKbps == LinkState.NO_CEILING ? 0 : ceilingKbps)
+                .setLossPpm(LinkState.lossPpm(seat.link));
+    }
+
+    private boolean isRationed(Seat seat, int tier) {
+        if (!seat.isMeasured() && seat.slot != Ledger.NONE) {
+            // Its goal is not known, so whatever it has lost may be owed to it.
+            return ledger.isRationed(seat.slot)
+                    || seat.wish().penalty(tier) > 0
+                    || seat.ceilingKbps < ledger.kbps(seat.slot);
+        }
+        return scarce && seat.wish().options() != 0 && seat.wish().penalty(tier) > 0;
+    }
+}

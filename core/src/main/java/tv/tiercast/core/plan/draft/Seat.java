@@ -1,0 +1,148 @@
+package tv.tiercast.core.plan.draft;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.solve.MenuCache;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/**
+ * One viewer on one channel, while a record is being drafted. Its link, the freshness of that link and the site's holds
+ * all reach the solver as one {@link #preference}.
+ */
+public final class Seat {
+    /** In place of a held rate: the viewer does not have this channel yet. */
+    public static final int ARRIVING = -1;
+
+    /** What decided the viewer's place in the draft. */
+    public enum Cause {
+        /** Its own options and goal. */
+        OWN,
+        /** Uplink that was granted to it. */
+        GRANT,
+        /** Others' groups, at no cost to it or because of max_groups. */
+        GROUPS,
+        /** The budget, which has no room for more. */
+        BUDGET
+    }
+
+    public final long viewer;
+    public final int channel;
+    public final int rank;
+
+    /** What the viewer receives now: a rate, 0 on the slate, or {@link #ARRIVING}. */
+    public final int heldKbps;
+
+    /** In the ledger; {@link Ledger#NONE} for a seat that a request asks for. */
+    int slot = Ledger.NONE;
+
+    @Nullable
+    SiteRequest request;
+
+    /** The lineup's index; -1 if it does not know the device. */
+    final int device;
+
+    /** A packed link state. */
+    final int link;
+
+    /** The link's or, without a fresh measurement, the present tier. */
+    int ceilingKbps;
+
+    /** The tier that it has a right to keep. It gets no better one at anyone's cost until that is granted. */
+    int entitledKbps;
+
+    int kbps;
+    Cause cause = Cause.OWN;
+
+    private @Nullable Preference wish;
+    private @Nullable Preference preference;
+    private @Nullable Preference riding;
+    private int heldTier = Preference.PARKED;
+
+    Seat(long viewer, int channel, int rank, int device, int link, int heldKbps) {
+        this.viewer = viewer;
+        this.channel = channel;
+        this.rank = rank;
+        this.device = device;
+        this.link = link;
+        this.heldKbps = heldKbps;
+        this.kbps = Math.max(0, heldKbps);
+        this.entitledKbps = kbps;
+        this.ceilingKbps = LinkState.isFresh(link) || heldKbps == ARRIVING ? LinkState.ceilingKbps(link) : heldKbps;
+    }
+
+    /** The seat of a viewer that is not, or no longer, in the site. */
+    static Seat absent(long viewer) {
+        return new Seat(viewer, 0, 0, -1, 0, 0);
+    }
+
+    public boolean isAbsent() {
+        return channel == 0;
+    }
+
+    public boolean isMeasured() {
+        return LinkState.isFresh(link);
+    }
+
+    /** Where the draft puts it; 0 on the slate. */
+    public int kbps() {
+        return kbps;
+    }
+
+    public int slot() {
+        return slot;
+    }
+
+    /** Its options and their shortfalls, as the design defines them. Known once it has been {@link #classify classified}. */
+    public Preference wish() {
+        return Objects.requireNonNull(wish);
+    }
+
+    /** What the solver is told: the wish, less whatever has not been granted. */
+    public Preference preference() {
+        return Objects.requireNonNull(preference);
+    }
+
+    /** The same, were it allowed to be moved up from its lowest tier. */
+    public Preference ridingPreference() {
+        return Objects.requireNonNull(riding);
+    }
+
+    /** -1 if it holds no tier of the ladder. */
+    public int heldTier() {
+        return heldTier;
+    }
+
+    /** The tier that it takes when these are carried. It stays put among equals. */
+    public int bestOf(int tiers) {
+        return preference().bestOf(tiers, heldTier);
+    }
+
+    /** Works the preference out, at first and after the seat was parked or was granted something. */
+    void classify(Ladder ladder, MenuCache cache) {
+        if (wish == null) {
+            wish = preferenceUpTo(ceilingKbps, ladder, cache);
+            heldTier = ladder.tierOf(heldKbps);
+        }
+        int entitled = entitledKbps == heldKbps ? heldTier : ladder.tierOf(entitledKbps);
+        if (kbps == 0) {
+            riding = cache.preference(ladder, -1, 0, 0, rank);
+        } else {
+            riding = wish.accepts(entitled) ? wish.contentWith(entitled) : wish;
+        }
+        // Nothing can lower a viewer from its lowest tier, so it need not ride up for its own sake, and rides are often
+        // undone.
+        boolean stays = kbps == entitledKbps
+                && wish.accepts(entitled)
+                && wish.penalty(entitled) > 0
+                && Integer.lowestOneBit(wish.options()) == 1 << entitled;
+        preference = stays ? preferenceUpTo(0, ladder, cache) : riding;
+    }
+
+    Preference preferenceUpTo(int limitKbps, Ladder ladder, MenuCache cache) {
+        return cache.preference(ladder, device, limitKbps, LinkState.lossPpm(link), rank);
+    }
+}

@@ -1,0 +1,60 @@
+package tv.tiercast.core.plan.draft;
+
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.site.Mend;
+
+/** Starts a draft whose ledger no longer tells the whole truth: after a mend, or under a new lineup. */
+public final class Upheavals {
+    private Upheavals() {}
+
+    /**
+     * Starts the viewers of records that the agent holds back from what they really hold. Their admissions stand. Without a
+     * fresh measurement, a viewer gets no more than it holds and no more than it was last assigned.
+     */
+    public static void mend(Draft draft, Mend mend) {
+        Ledger ledger = draft.ledger;
+        int count = Math.min(mend.getViewerCount(), Math.min(mend.getChannelCount(), mend.getKbpsCount()));
+        for (int i = 0; i < count; i++) {
+            int slot = ledger.slotOf(mend.getViewer(i));
+            if (slot == Ledger.NONE) {
+                continue;
+            }
+            int committedKbps = ledger.kbps(slot);
+            boolean arriving = mend.getChannel(i) != ledger.channel(slot) || mend.getKbps(i) < 0;
+            Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i));
+            if (!seat.isMeasured()) {
+                seat.ceilingKbps = arriving ? committedKbps : Math.min(seat.heldKbps, committedKbps);
+            }
+            seat.kbps = seat.isMeasured() && committedKbps > 0 && seat.heldKbps > 0 ? seat.heldKbps : committedKbps;
+            seat.entitledKbps = betterOf(draft, seat, committedKbps);
+            draft.replace(draft.seatOf(seat.viewer), seat);
+        }
+    }
+
+    /** A viewer has a right both to what it holds and to what it was last assigned, as far as they are options. */
+    private static int betterOf(Draft draft, Seat seat, int committedKbps) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        if (ladder == null || seat.heldKbps <= 0) {
+            return committedKbps;
+        }
+        draft.classify(seat, ladder);
+        Preference wish = seat.wish();
+        boolean committedIsBetter = wish.penalty(ladder.tierOf(committedKbps)) < wish.penalty(seat.heldTier());
+        return committedIsBetter && wish.accepts(seat.heldTier()) ? committedKbps : seat.heldKbps;
+    }
+
+    /** Counts as edited everyone whose group has a new address, and parks the viewers of withdrawn channels. */
+    public static void followLineup(Draft draft) {
+        Ledger ledger = draft.ledger;
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            Ladder ladder = draft.lineup.ladder(ledger.channel(slot));
+            int tier = ladder == null ? -1 : ladder.tierOf(ledger.kbps(slot));
+            if (ladder == null || (tier >= 0 && !ladder.hasAddressOf(tier, ledger, slot))) {
+                Seat seat = draft.seatOf(ledger.viewer(slot));
+                draft.move(seat, ladder == null ? 0 : seat.kbps);
+            }
+        }
+    }
+}

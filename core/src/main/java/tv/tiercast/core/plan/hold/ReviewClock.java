@@ -1,0 +1,46 @@
+package tv.tiercast.core.plan.hold;
+
+/** When a site's plan is next looked over as a whole, and which of its records are no longer recent. */
+final class ReviewClock {
+    private static final long PERIOD_MS = 5_000;
+
+    /** A record is no longer recent once it is this many reviews old. */
+    private static final int REVIEWS_TO_SETTLE = 2;
+
+    private final long[] versionAtReview = new long[REVIEWS_TO_SETTLE];
+    private long settledAtLastReview;
+    private long dueMs;
+    private boolean linksChanged = true;
+
+    /** {@code phase}, from 0 to 1, spreads the reviews of sites that start together. */
+    ReviewClock(double phase, long nowMs) {
+        dueMs = nowMs + (long) (PERIOD_MS * (0.2 + phase));
+    }
+
+    long dueMs(long version) {
+        return linksChanged || version != settledAtLastReview ? dueMs : Long.MAX_VALUE;
+    }
+
+    /** Someone may have been waiting under an earlier leader or agent. */
+    void hurry() {
+        dueMs = 0;
+    }
+
+    void noteLinkChanges() {
+        linksChanged = true;
+    }
+
+    /** The ledger's version at least two periods ago. */
+    long settledVersion() {
+        return versionAtReview[0];
+    }
+
+    /** {@code wasteLeft} says that some regrouping waits for its viewers to settle. */
+    void reviewed(long version, boolean wasteLeft, long nowMs) {
+        settledAtLastReview = wasteLeft ? settledVersion() : version;
+        System.arraycopy(versionAtReview, 1, versionAtReview, 0, REVIEWS_TO_SETTLE - 1);
+        versionAtReview[REVIEWS_TO_SETTLE - 1] = version;
+        linksChanged = false;
+        dueMs = nowMs + PERIOD_MS;
+    }
+}

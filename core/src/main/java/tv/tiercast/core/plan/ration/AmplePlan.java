@@ -1,0 +1,84 @@
+package tv.tiercast.core.plan.ration;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.solve.Menu;
+import tv.tiercast.core.plan.solve.MenuSearch;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/**
+ * Planning while nobody waits for uplink: each viewer concerned is granted its goal, in an open group if there is one.
+ * Everyone then has all that it is entitled to, so a full solve would change nothing, and nobody else is looked at unless a
+ * channel has too many groups.
+ */
+public final class AmplePlan {
+    private AmplePlan() {}
+
+    /**
+     * False if that does not do; the draft must then be thrown away. It must leave room under {@code capKbps} for any
+     * one tier, so that it cannot have taken the room of someone who waits for the next review.
+     *
+     * @param changedViewers null for all
+     */
+    public static boolean plan(
+            Draft draft, @Nullable LongList changedViewers, List<SiteRequest> requests, long capKbps) {
+        long maxLoadKbps = capKbps - capKbps / 100 - draft.cache.topKbps;
+        if (draft.loadKbps() > maxLoadKbps) {
+            return false;
+        }
+        if (changedViewers == null) {
+            draft.prefetch();
+            for (int slot = 0; slot < draft.ledger.size(); slot++) {
+                serve(draft, draft.seatOf(draft.ledger.viewer(slot)));
+            }
+        } else {
+            for (int i = 0; i < changedViewers.size(); i++) {
+                serve(draft, draft.seatOf(changedViewers.getLong(i)));
+            }
+        }
+        for (SiteRequest request : requests) {
+            Seat present = draft.seatOf(request.getViewer());
+            if (Screening.passes(draft, request, present)) {
+                Seat seat = draft.seatFor(request);
+                draft.replace(present, seat);
+                serve(draft, seat);
+            }
+        }
+        for (int channel : draft.editedChannels().toIntArray()) {
+            if (!regroup(draft, channel)) {
+                return false;
+            }
+        }
+        return draft.loadKbps() <= maxLoadKbps;
+    }
+
+    private static void serve(Draft draft, Seat seat) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        if (ladder != null) {
+            draft.classify(seat, ladder);
+            Preference wish = seat.wish();
+            if (wish.options() != 0
+                    && wish.penalty(seat.kbps() == seat.heldKbps ? seat.heldTier() : ladder.tierOf(seat.kbps())) != 0) {
+                draft.grant(seat, ladder, wish.bestOf(wish.options(), Preference.PARKED));
+            }
+        }
+    }
+
+    /** Keeps a channel within max_groups. False if that would park someone. */
+    private static boolean regroup(Draft draft, int channel) {
+        Ladder ladder = draft.lineup.ladder(channel);
+        if (ladder == null || Integer.bitCount(draft.openTiers(ladder)) <= draft.lineup.maxGroups()) {
+            return true;
+        }
+        ChannelAudience audience = new ChannelAudience(draft, ladder);
+        Menu menu = draft.cache.menu(ladder, audience.census, new MenuSearch());
+        int tiers = menu.tiers(menu.last());
+        return !audience.arrange(tiers, tiers);
+    }
+}

@@ -1,0 +1,151 @@
+package tv.tiercast.core.plan.ration;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.Function;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.solve.Preference;
+
+/**
+ * What one channel's viewers are waiting for, by the definition of "passed over": one viewer moves to a better tier, its
+ * equals and betters stay, and lower priorities fall as far as they can.
+ */
+final class ChannelClaims {
+    private static final int NO_SET = -1;
+
+    /** A bit for each rank that has a viewer below its goal. */
+    final int wantingRanks;
+
+    /** For each rank, the rate of the cheapest tier that a parked viewer could resume on; 0 if none is parked. */
+    final int[] resumeKbps = new int[Priorities.COUNT];
+
+    /** For each rank, the channel's cost when it and those above it stay, and lower ones fall. */
+    final int[] stayKbps = new int[Priorities.COUNT];
+
+    /** Each is one viewer's move: what it adds to {@link #stayKbps}, the rate that it opens, and its rank. */
+    private final LongSet steps = new LongArraySet(0);
+
+    /** Each is the set of tiers that some viewer could fall to, shifted left over its rank. */
+    private final IntArrayList falls = new IntArrayList();
+
+    private final Ladder ladder;
+    private final int maxGroups;
+
+    /** {@code claim} gives the preference by which a seat's claim is judged. */
+    ChannelClaims(ChannelAudience audience, int openTiers, Function<Seat, Preference> claim, int maxGroups) {
+        this.ladder = audience.ladder;
+        this.maxGroups = maxGroups;
+        int[] members = new int[ladder.size() * Priorities.COUNT];
+
+        LongSet wishes = new LongArraySet(0);
+        int wanting = 0;
+        for (Seat seat : audience.seats) {
+            int tier = audience.tierOf(seat);
+            int options = seat.wish().options();
+            if (tier >= 0) {
+                members[tier * Priorities.COUNT + seat.rank]++;
+                int fall = (options & ((2 << tier) - 1)) << 2 | seat.rank;
+                if (!falls.contains(fall)) {
+                    falls.add(fall);
+                }
+                int better = betterTiers(claim.apply(seat), tier, openTiers);
+                if (better != 0) {
+                    wanting |= 1 << seat.rank;
+                    wishes.add((long) better << 8 | tier << 2 | seat.rank);
+                }
+            } else if (options != 0) {
+                int kbps = ladder.kbps(Integer.numberOfTrailingZeros(options));
+                resumeKbps[seat.rank] = resumeKbps[seat.rank] == 0 ? kbps : Math.min(kbps, resumeKbps[seat.rank]);
+            }
+        }
+        wantingRanks = wanting;
+
+        int staying = 0;
+        for (int rank = 0; rank < Priorities.COUNT; rank++) {
+            for (int tier = 0; tier < ladder.size(); tier++) {
+                members[tier * Priorities.COUNT + rank] += rank == 0 ? 0 : members[tier * Priorities.COUNT + rank - 1];
+                staying |= members[tier * Priorities.COUNT + rank] > 0 ? 1 << tier : 0;
+            }
+            int fallen = withFallen(staying, rank);
+            stayKbps[rank] = ChannelSurvey.costKbps(ladder, fallen == NO_SET ? openTiers : fallen);
+            for (long wish : wishes) {
+                int tier = (int) wish >> 2 & 63;
+                int others = members[tier * Priorities.COUNT + rank] == 1 ? staying & ~(1 << tier) : staying;
+                for (int rest = (wish & 3) == rank ? (int) (wish >> 8) : 0; rest != 0; rest &= rest - 1) {
+                    int tiers = withFallen(others | Integer.lowestOneBit(rest), rank);
+                    if (tiers != NO_SET) {
+                        long extraKbps = ChannelSurvey.costKbps(ladder, tiers) - stayKbps[rank];
+                        steps.add(extraKbps << 32
+                                | (long) ChannelSurvey.costKbps(ladder, Integer.lowestOneBit(rest) & ~others) << 2
+                                | rank);
+                    }
+                }
+            }
+        }
+    }
+
+    /**
+     * The rate of the dearest group that one viewer of a rank could have opened within this room: 0 if it needs none, and -1 if
+     * nobody could be raised. It takes no credit for the group that the viewer would leave, since others may keep that open.
+     */
+    int claimKbps(int rank, long roomKbps) {
+        int largest = -1;
+        for (long step : steps) {
+            if ((step & 3) == rank && step >> 32 <= roomKbps) {
+                largest = Math.max(largest, (int) step >> 2);
+            }
+        }
+        return largest;
+    }
+
+    /** The options that beat a tier. One that is no better than a cheaper one counts only if it is open. */
+    private static int betterTiers(Preference preference, int tier, int openTiers) {
+        int better = 0;
+        long least = preference.penalty(tier);
+        for (int rest = least == 0 ? 0 : preference.options(); rest != 0; rest &= rest - 1) {
+            long penalty = preference.penalty(Integer.numberOfTrailingZeros(rest));
+            if (penalty < least
+                    || (penalty < preference.penalty(tier) && (Integer.lowestOneBit(rest) & openTiers) != 0)) {
+                better |= Integer.lowestOneBit(rest);
+                least = Math.min(least, penalty);
+            }
+        }
+        return better;
+    }
+
+    /**
+     * The cheapest set with these tiers and one that each viewer below {@code rank} can fall to; {@link #NO_SET} if that
+     * takes too many groups.
+     */
+    private int withFallen(int tiers, int rank) {
+        int unserved = 0;
+        int lowestOfEach = 0;
+        for (int i = 0; i < falls.size(); i++) {
+            int fall = falls.getInt(i);
+            if ((fall & 3) > rank && (fall >> 2 & tiers) == 0) {
+                unserved = fall >> 2;
+                lowestOfEach |= Integer.lowestOneBit(unserved);
+            }
+        }
+        if (Integer.bitCount(tiers) + Integer.signum(unserved) > maxGroups) {
+            return NO_SET;
+        }
+        if (Integer.bitCount(lowestOfEach) <= 1) {
+            return tiers | lowestOfEach;
+        }
+        // Devices with different lowest tiers.
+        int best = NO_SET;
+        for (int rest = unserved; rest != 0; rest &= rest - 1) {
+            int all = withFallen(tiers | Integer.lowestOneBit(rest), rank);
+            if (all != NO_SET
+                    && (best == NO_SET || ChannelSurvey.costKbps(ladder, all) < ChannelSurvey.costKbps(ladder, best))) {
+                best = all;
+            }
+        }
+        return best;
+    }
+}

@@ -1,0 +1,44 @@
+package tv.tiercast.core.plan.ration;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.solve.Menu;
+import tv.tiercast.core.plan.solve.MenuPosition;
+
+/** What rationing needs to know of one channel without looking at its viewers again. */
+final class ChannelSurvey {
+    final Ladder ladder;
+    final Menu menu;
+    final MenuPosition position;
+    final int openTiers;
+    final int openKbps;
+
+    /** It has more groups than max_groups. */
+    final boolean crowded;
+
+    /** Worked out when first needed. */
+    @Nullable
+    ChannelClaims claims;
+
+    ChannelSurvey(Ladder ladder, MenuPosition position, int openTiers, int maxGroups) {
+        this.ladder = ladder;
+        this.menu = position.menu;
+        this.position = position;
+        this.openTiers = openTiers;
+        this.openKbps = costKbps(ladder, openTiers);
+        this.crowded = Integer.bitCount(openTiers) > maxGroups;
+    }
+
+    /** Whether its groups as they are serve as well as this item. */
+    boolean isAsGoodAs(int item) {
+        return !crowded && position.matches(item);
+    }
+
+    static int costKbps(Ladder ladder, int tiers) {
+        int kbps = 0;
+        for (int rest = tiers; rest != 0; rest &= rest - 1) {
+            kbps += ladder.kbps(Integer.numberOfTrailingZeros(rest));
+        }
+        return kbps;
+    }
+}

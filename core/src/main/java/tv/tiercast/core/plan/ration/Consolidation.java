@@ -1,0 +1,81 @@
+package tv.tiercast.core.plan.ration;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.solve.Levels;
+
+/**
+ * Regroups channels whose viewers would be as well off on less uplink. Some waste is cheaper than the moves that end it,
+ * so only the channels that save most per move are regrouped, and only while the site wastes more than its allowance.
+ */
+final class Consolidation {
+    private static final double ALLOWED_WASTE = 0.01;
+
+    private record Candidate(ChannelSurvey channel, double kbpsPerMove) {}
+
+    private Consolidation() {}
+
+    /** Viewers placed by a record after {@code settledVersion} are neither moved nor followed.
+     * @return whether the site still wastes more than its allowance */
+    static boolean run(SurveyedDraft site, long settledVersion) {
+        long leastKbps = site.survey.keptKbps(Levels.LAST);
+        long excessKbps = site.draft.loadKbps() - leastKbps - (long) (leastKbps * ALLOWED_WASTE);
+        if (excessKbps <= 0) {
+            return false;
+        }
+        List<Candidate> candidates = new ArrayList<>();
+        for (ChannelSurvey channel : site.survey.channels) {
+            int moves = wasteKbps(channel) > 0 ? calmMoves(site, channel, settledVersion) : 0;
+            if (moves > 0) {
+                candidates.add(new Candidate(channel, (double) wasteKbps(channel) / moves));
+            }
+        }
+        candidates.sort(Comparator.comparingDouble(Candidate::kbpsPerMove).reversed());
+        for (int i = 0; i < candidates.size() && excessKbps > 0; i++) {
+            ChannelSurvey channel = candidates.get(i).channel();
+            site.carry(channel, cheapestTiers(channel));
+            excessKbps -= wasteKbps(channel);
+        }
+        return excessKbps > 0;
+    }
+
+    /**
+     * The moves that regrouping takes, or 0 if it should wait: it would move someone who was just placed, or into a group
+     * of only such viewers, who may be surfing.
+     */
+    private static int calmMoves(SurveyedDraft site, ChannelSurvey channel, long settledVersion) {
+        Ledger ledger = site.draft.ledger;
+        ChannelAudience audience = site.audience(channel.ladder);
+        int tiers = cheapestTiers(channel);
+        int moves = 0;
+        int entered = 0;
+        int steady = ~channel.openTiers;
+        for (int i = 0; i < audience.seats.size(); i++) {
+            Seat seat = audience.seats.get(i);
+            boolean settled = seat.kbps() == seat.heldKbps && ledger.number(seat.slot()) <= settledVersion;
+            int kbps = seat.kbps() == 0 ? 0 : channel.ladder.kbps(seat.bestOf(tiers));
+            steady |= settled ? audience.ladder.bitOf(seat.kbps()) : 0;
+            if (kbps != seat.kbps()) {
+                if (!settled) {
+                    return 0;
+                }
+                moves++;
+                entered |= audience.ladder.bitOf(kbps);
+            }
+        }
+        return (entered & ~steady) == 0 ? moves : 0;
+    }
+
+    private static int cheapestTiers(ChannelSurvey channel) {
+        return channel.menu.tiers(channel.position.kept(Levels.LAST));
+    }
+
+    /** The uplink that could be saved with no priority worse off. */
+    private static int wasteKbps(ChannelSurvey channel) {
+        return channel.openKbps - channel.position.keptKbps(Levels.LAST);
+    }
+}

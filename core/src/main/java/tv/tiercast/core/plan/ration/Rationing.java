@@ -1,0 +1,249 @@
+package tv.tiercast.core.plan.ration;
+
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.hold.SiteHolds;
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.protocol.ledger.Reservation;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/**
+ * Plans one record with the whole site in view. Each step changes who is present or what someone is entitled to, and ends
+ * with a {@link SurveyedDraft#fit}. Nothing else places a viewer, so the record inherits what the last fit guarantees.
+ */
+public final class Rationing {
+    private final SurveyedDraft site;
+    private final Draft draft;
+    private final SiteHolds holds;
+    private final WaitingClaims claims;
+    private final Admission admission;
+    private final long budgetKbps;
+    private final Collection<Reservation> reservations;
+    private boolean denied;
+    private boolean resumedAnyone;
+    private int favouredRank = Priorities.COUNT;
+
+    /** Brings the survey up to date. It is either empty, or the one that the ledger's last record left. */
+    public Rationing(Draft draft, SiteSurvey survey, SiteHolds holds) {
+        boolean whole = survey.channels.isEmpty();
+        int[] channels = whole ? draft.ledger.groups().channels() : survey.outdated.toIntArray();
+        this.site = new SurveyedDraft(draft, survey, channels.length);
+        this.draft = draft;
+        this.holds = holds;
+        this.claims = new WaitingClaims(site, holds);
+        this.budgetKbps = holds.budgetKbps();
+        this.reservations = holds.reservations(draft.ledger);
+        this.admission = new Admission(site, claims, budgetKbps);
+        if (whole) {
+            draft.prefetch();
+        }
+        int[] edited = draft.editedChannels().toIntArray();
+        for (int channel : channels) {
+            refresh(channel);
+        }
+        for (int channel : edited) {
+            if (survey.get(channel) == null) {
+                refresh(channel);
+            }
+        }
+    }
+
+    /** Fits the budget, and resumes the parked in priority order, parking lower priorities for them if need be. */
+    public void settle(boolean cut) {
+        denied |= !site.fit(budgetKbps, cut);
+        // A fit leaves no room for those that it parked itself, unless they could ride up into an open group.
+        boolean mayResume = draft.ledger.parked() > 0 || site.strandedAnyone();
+        for (int rank = 0; rank < Priorities.COUNT && mayResume; rank++) {
+            resume(rank);
+        }
+    }
+
+    /** Whether the draft parks or resumes anyone. */
+    public boolean changesPictures() {
+        return resumedAnyone
+                || (site.parkedAnyone()
+                        && draft.edited().stream().anyMatch(seat -> seat.kbps() == 0 && seat.heldKbps != 0));
+    }
+
+    /** Carries out the departures, and keeps the other requests for {@link #admit}. */
+    public void receive(List<SiteRequest> requests) {
+        if (admission.receive(requests)) {
+            fit();
+        }
+    }
+
+    /** Offers what is free to everyone below its goal, in priority order. */
+    public void review() {
+        // Moves into open groups come first, so that what they free goes to the highest priority.
+        for (int rank = 0; rank < Priorities.COUNT; rank++) {
+            if (holds.raisingCapKbps(rank) == budgetKbps && UplinkOffer.grantOpenGroups(site, wanting(rank), rank)) {
+                fit();
+            }
+        }
+        for (int rank = 0; rank < Priorities.COUNT; rank++) {
+            List<ChannelSurvey> wanting = wanting(rank);
+            holds.setPrice(rank, wanting.isEmpty() ? 0 : raise(rank, wanting, seat -> true, claims.above(rank), true));
+        }
+    }
+
+    /** Offers what is free to these viewers alone, whose links have changed. */
+    public void raiseChanged(Set<Long> viewers) {
+        List<Seat> seats = viewers.stream().map(draft::seatOf).toList();
+        for (int rank = 0; rank < Priorities.COUNT; rank++) {
+            raiseAtGoingPrice(rank, seats, seat -> viewers.contains(seat.viewer), WaitingClaims.NONE);
+        }
+    }
+
+    /**
+     * Admits requests in priority order, and gives each what it may have before the next priority's turn. Those refused are
+     * tried again until nobody more is admitted, so that a refusal is true of the record as a whole.
+     */
+    public void admit() {
+        for (boolean again = true; again; ) {
+            again = false;
+            for (int rank = 0; rank < Priorities.COUNT; rank++) {
+                WaitingClaims.Above above = admission.isWaiting(rank) ? claims.above(rank) : WaitingClaims.NONE;
+                List<Seat> admitted = admission.admit(rank, above, reservations);
+                if (!admitted.isEmpty()) {
+                    favouredRank = Math.min(favouredRank, rank);
+                    fit();
+                    raiseAtGoingPrice(rank, admitted, new HashSet<>(admitted)::contains, above);
+                    again = !admission.refusals().isEmpty();
+                }
+            }
+            again &= !admission.refusals().isEmpty();
+        }
+        denied |= !admission.refusals().isEmpty();
+        draft.refusals.addAll(admission.refusals());
+    }
+
+    /** Regroups wasteful channels, and returns whether waste is left. */
+    public boolean consolidate() {
+        return Consolidation.run(site, holds.settledVersion());
+    }
+
+    /** Whether anyone was denied uplink. */
+    public boolean denied() {
+        return denied;
+    }
+
+    /** The highest priority that was given uplink. */
+    public int favouredRank() {
+        return favouredRank;
+    }
+
+    /** Leaves the survey ready for the next record. */
+    public void finish() {
+        site.survey.outdated.clear();
+        site.survey.outdated.addAll(draft.editedChannels());
+    }
+
+    private List<ChannelSurvey> wanting(int rank) {
+        return site.survey.channels.stream()
+                .filter(channel -> (claims.of(channel).wantingRanks >> rank & 1) != 0)
+                .toList();
+    }
+
+    private void refresh(int channel) {
+        Ladder ladder = draft.lineup.ladder(channel);
+        if (ladder != null) {
+            site.refresh(site.audience(ladder));
+        }
+    }
+
+    private void resume(int rank) {
+        int level = Levels.parking(rank);
+        List<ChannelSurvey> parked = site.survey.channels.stream()
+                .filter(channel -> claims.of(channel).resumeKbps[rank] > 0)
+                .toList();
+        if (parked.isEmpty()) {
+            return;
+        }
+        long freeKbps = budgetKbps - site.survey.keptKbps(Levels.LAST_PARKING);
+        long capKbps = budgetKbps - Math.min(freeKbps, claims.reservedKbps(reservations, rank));
+        long roomKbps = capKbps - site.survey.keptKbps(level);
+        List<ChannelSurvey> hopeful = parked.stream()
+                .filter(channel -> channel.openTiers != 0 || claims.of(channel).resumeKbps[rank] <= roomKbps)
+                .toList();
+        UplinkOffer offer = new UplinkOffer(site, level, hopeful, seat -> seat.rank == rank && seat.kbps() == 0);
+        offer.choose(roomKbps, 0, 0, false);
+        if (offer.grant(Long.MAX_VALUE)) {
+            resumedAnyone = true;
+            favouredRank = Math.min(favouredRank, rank);
+            long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
+            if (capKbps < Math.min(budgetKbps, floorKbps) && floorKbps + parkedKbps() > budgetKbps) {
+                site.fit(capKbps, false); // only to choose who is parked: the kept room stays free of lowest tiers
+            }
+            fit();
+        }
+        denied |= hopeful.size() < parked.size() || !offer.served();
+    }
+
+    /** What the lowest tiers of the parked would add. */
+    private long parkedKbps() {
+        long kbps = 0;
+        for (ChannelSurvey channel : site.survey.channels) {
+            kbps += channel.openTiers == 0 ? channel.ladder.kbps(0) : 0;
+        }
+        return kbps;
+    }
+
+    /** While a rank is short, its newcomers get only what is worth the going price: more would soon be taken back. */
+    private void raiseAtGoingPrice(int rank, List<Seat> seats, Predicate<Seat> eligible, WaitingClaims.Above earlier) {
+        IntSet numbers = new IntAVLTreeSet();
+        seats.stream().filter(seat -> seat.rank == rank).forEach(seat -> numbers.add(seat.channel));
+        List<ChannelSurvey> channels = numbers.intStream()
+                .mapToObj(site.survey::get)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!channels.isEmpty()) {
+            raise(rank, channels, eligible, claims.above(rank).or(earlier), false);
+        }
+    }
+
+    /** Returns the gain per kbit/s of the first step that was denied. */
+    private double raise(
+            int rank,
+            List<ChannelSurvey> channels,
+            Predicate<Seat> eligible,
+            WaitingClaims.Above above,
+            boolean review) {
+        int level = Levels.shortfall(rank);
+        long capKbps = review ? holds.raisingCapKbps(rank) : holds.placingCapKbps(rank);
+        long roomKbps = capKbps - site.survey.keptKbps(level);
+        long maxLoadKbps = above.any() ? claims.limitKbps(capKbps) - above.keptKbps() : Long.MAX_VALUE;
+        if (review && capKbps < budgetKbps) {
+            denied = true;
+            if (above.any() || roomKbps <= capKbps / 100) {
+                return 0; // the rank waits out the uplink's hold
+            }
+        }
+        UplinkOffer offer = new UplinkOffer(
+                site, level, channels, seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat));
+        offer.choose(
+                roomKbps,
+                review ? capKbps - claims.limitKbps(capKbps) : 0,
+                review ? 0 : holds.price(rank),
+                review && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
+        if (offer.grant(maxLoadKbps)) {
+            favouredRank = Math.min(favouredRank, rank);
+            fit();
+        }
+        denied |= !offer.served() || above.any();
+        return offer.price();
+    }
+
+    private void fit() {
+        denied |= !site.fit(budgetKbps, false);
+    }
+}

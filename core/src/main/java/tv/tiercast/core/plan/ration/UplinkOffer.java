@@ -1,0 +1,180 @@
+package tv.tiercast.core.plan.ration;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.solve.Census;
+import tv.tiercast.core.plan.solve.Knapsack;
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.Menu;
+import tv.tiercast.core.plan.solve.MenuPosition;
+import tv.tiercast.core.plan.solve.Preference;
+
+/**
+ * Offers uplink to some viewers of one level, and grants it where it gains most. This is the only way in which a viewer
+ * comes to be entitled to more than it has. The draft may end above the budget, for the next fit to take from later levels.
+ */
+final class UplinkOffer {
+    private final SurveyedDraft site;
+    private final int level;
+    private final List<ChannelSurvey> channels;
+    private final Predicate<Seat> eligible;
+    private final Menu[] menus;
+    private final MenuPosition[] positions;
+    private final int[] items;
+
+    private boolean regroupFull;
+    private boolean anyCouldRide;
+
+    private boolean served = true;
+    private double price;
+
+    UplinkOffer(SurveyedDraft site, int level, List<ChannelSurvey> channels, Predicate<Seat> eligible) {
+        this.site = site;
+        this.level = level;
+        this.channels = channels;
+        this.eligible = eligible;
+        this.menus = new Menu[channels.size()];
+        this.positions = new MenuPosition[menus.length];
+        this.items = new int[menus.length];
+    }
+
+    /**
+     * Chooses who gets the room.
+     *
+     * @param reserveKbps of the room, which is left unspent unless all can be served
+     * @param leastPrice steps that gain less per kbit/s are not taken
+     * @param regroupFull whether viewers on the lowest tier may be moved up to free one of max_groups
+     */
+    void choose(long roomKbps, long reserveKbps, double leastPrice, boolean regroupFull) {
+        this.regroupFull = regroupFull;
+        int maxGroups = site.draft.lineup.maxGroups();
+        choose(
+                roomKbps,
+                reserveKbps,
+                leastPrice,
+                channel -> regroupFull && Integer.bitCount(channel.openTiers) >= maxGroups);
+        if (!served && anyCouldRide) {
+            // A gain is cheaper if those on the lowest tier move up with it.
+            choose(roomKbps, reserveKbps, leastPrice, channel -> true);
+        }
+    }
+
+    /**
+     * Grants what was chosen, and the open groups of channels that were given nothing.
+     *
+     * @param maxLoadKbps no group is opened past this load
+     * @return whether anyone was granted anything
+     */
+    boolean grant(long maxLoadKbps) {
+        boolean any = false;
+        for (int c = 0; c < menus.length; c++) {
+            ChannelAudience audience = site.audience(channels.get(c).ladder);
+            boolean chosen = positions[c].isBeatenBy(items[c], level);
+            int tiers = chosen ? menus[c].tiers(items[c]) : channels.get(c).openTiers;
+            int openingKbps = ChannelSurvey.costKbps(audience.ladder, tiers & ~channels.get(c).openTiers);
+            if (openingKbps > 0 && site.draft.loadKbps() + openingKbps > maxLoadKbps) {
+                served = false;
+                chosen = false;
+                tiers = channels.get(c).openTiers;
+            }
+            if (grant(audience, eligible, tiers, chosen)) {
+                any = true;
+                site.refresh(audience);
+                ChannelSurvey granted = site.surveyOf(audience.ladder.number());
+                if (chosen
+                        && (regroupFull
+                                || granted.crowded
+                                || granted.position.keptKbps(level) > menus[c].kbps(items[c]))) {
+                    // The gain was worked out with others giving way, or they would be moved later anyway.
+                    site.carry(granted, tiers);
+                }
+            }
+        }
+        return any;
+    }
+
+    /** Grants a rank's viewers in these channels their best open groups, and returns whether any gained. */
+    static boolean grantOpenGroups(SurveyedDraft site, List<ChannelSurvey> channels, int rank) {
+        boolean any = false;
+        for (ChannelSurvey channel : channels) {
+            ChannelAudience audience = site.audience(channel.ladder);
+            if (grant(audience, seat -> seat.rank == rank && seat.kbps() > 0, channel.openTiers, false)) {
+                site.refresh(audience);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    /** Whether the room was enough. */
+    boolean served() {
+        return served;
+    }
+
+    /** The gain per kbit/s of the first step that was denied; 0 if there was none. */
+    double price() {
+        return price;
+    }
+
+    private void choose(long roomKbps, long reserveKbps, double leastPrice, Predicate<ChannelSurvey> withRides) {
+        int[] limits = new int[menus.length];
+        long savedKbps = 0;
+        for (int c = 0; c < menus.length; c++) {
+            savedKbps += start(c, withRides.test(channels.get(c)) ? Seat::ridingPreference : Seat::preference);
+            limits[c] = menus[c].bestBuy(items[c], level, leastPrice);
+        }
+        Knapsack knapsack = new Knapsack(menus, limits);
+        long allKbps = Math.max(0, roomKbps) + savedKbps;
+        served = knapsack.wantedKbps(level, items) <= allKbps;
+        knapsack.climb(level, items, served ? allKbps : Math.max(0, roomKbps - reserveKbps) + savedKbps);
+        price = knapsack.price();
+    }
+
+    /** Starts a channel on the best item that costs no more than what it keeps now, and returns what that saves. */
+    private int start(int c, Function<Seat, Preference> ofOthers) {
+        ChannelAudience audience = site.audience(channels.get(c).ladder);
+        Census census = new Census(audience.seats.size());
+        long[] vector = new long[Levels.COUNT];
+        for (Seat seat : audience.seats) {
+            Preference preference = eligible.test(seat) ? seat.wish() : ofOthers.apply(seat);
+            anyCouldRide |= !eligible.test(seat) && !preference.equals(seat.ridingPreference());
+            census.add(preference);
+            preference.addTo(vector, audience.tierOf(seat), 1);
+        }
+        menus[c] = site.menu(audience.ladder, census);
+        positions[c] = new MenuPosition(menus[c], vector);
+        int keptKbps = channels.get(c).position.keptKbps(level);
+        items[c] = menus[c].bestWithin(positions[c].kept(level), level, keptKbps);
+        if (positions[c].isBeatenBy(items[c], level)) {
+            return keptKbps - menus[c].kbps(items[c]);
+        }
+        // It stays as it is unless it gains, so any gain is reckoned from there.
+        menus[c] = menus[c].withCost(items[c], Math.max(keptKbps, menus[c].kbps(items[c])));
+        return 0;
+    }
+
+    private static boolean grant(ChannelAudience audience, Predicate<Seat> eligible, int tiers, boolean regrouping) {
+        boolean any = false;
+        for (Seat seat : audience.seats) {
+            int tier = seat.wish().bestOf(tiers, seat.heldTier());
+            if (eligible.test(seat) && seat.wish().penalty(tier) < seat.wish().penalty(audience.tierOf(seat))) {
+                audience.grant(seat, tier);
+                any = true;
+            } else if (regrouping && rides(seat, tiers)) {
+                audience.ride(seat, tiers);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    /** Whether a seat that would stay on its lowest tier has to move up, because these tiers leave that out. */
+    private static boolean rides(Seat seat, int tiers) {
+        return seat.kbps() > 0
+                && seat.bestOf(tiers) == Preference.PARKED
+                && (seat.wish().options() & tiers) != 0;
+    }
+}

@@ -1,0 +1,38 @@
+package tv.tiercast.core.plan.solve;
+
+import tv.tiercast.core.ledger.Priorities;
+
+/**
+ * A plan's penalty is a vector of {@link #COUNT} numbers, compared in order: viewers parked for each priority, then
+ * squared shortfalls for each priority. A position in that vector is a level.
+ */
+public final class Levels {
+    public static final int COUNT = 2 * Priorities.COUNT;
+    public static final int LAST_PARKING = Priorities.COUNT - 1;
+    public static final int LAST = COUNT - 1;
+
+    private Levels() {}
+
+    public static int parking(int rank) {
+        return rank;
+    }
+
+    public static int shortfall(int rank) {
+        return Priorities.COUNT + rank;
+    }
+
+    /** The first level at which two vectors differ, or {@link #COUNT}. */
+    static int firstDifference(long[] a, int aFrom, long[] b, int bFrom) {
+        int level = 0;
+        while (level < COUNT && a[aFrom + level] == b[bFrom + level]) {
+            level++;
+        }
+        return level;
+    }
+
+    /** Negative if {@code a} is the better vector. */
+    static int compare(long[] a, int aFrom, long[] b, int bFrom) {
+        int level = firstDifference(a, aFrom, b, bFrom);
+        return level == COUNT ? 0 : Long.compare(a[aFrom + level], b[bFrom + level]);
+    }
+}

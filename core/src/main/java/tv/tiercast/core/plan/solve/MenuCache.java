@@ -1,0 +1,66 @@
+package tv.tiercast.core.plan.solve;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+
+/**
+ * What has been worked out under one lineup and holds at every site: the preference of each kind of viewer, and the menus
+ * of channels with few viewers, which most are. A new entry replaces any other with the same hash.
+ *
+ * <p>Threads share the tables without locks. Entries are immutable, so at worst a thread works one out again.
+ */
+public final class MenuCache {
+    /** Larger audiences seldom recur. */
+    private static final int MAX_VIEWERS = 2;
+
+    private static final int SIZE = 1 << 14;
+
+    private record Known(Census census, Menu menu) {}
+
+    /** The rate of the lineup's dearest tier. */
+    public final int topKbps;
+
+    private final Lineup lineup;
+    private final @Nullable Preference[] preferences = new Preference[SIZE];
+    private final @Nullable Known[] menus = new Known[SIZE];
+
+    private MenuCache(Lineup lineup) {
+        this.lineup = lineup;
+        this.topKbps = lineup.ladders().stream()
+                .mapToInt(ladder -> ladder.kbps(ladder.size() - 1))
+                .max()
+                .orElse(0);
+    }
+
+    public static MenuCache of(Lineup lineup) {
+        return lineup.cache(MenuCache.class, MenuCache::new);
+    }
+
+    /** {@code device} is the lineup's index. A viewer whose device is -1 has no options. */
+    public Preference preference(Ladder ladder, int device, int ceilingKbps, int lossPpm, int rank) {
+        int options = device < 0 ? 0 : ladder.options(device, ceilingKbps);
+        long key = Preference.key(ladder, device, options, lossPpm, rank);
+        int index = (int) HashCommon.mix(key) & (SIZE - 1);
+        Preference preference = preferences[index];
+        if (preference == null || preference.key != key) {
+            preference = new Preference(ladder, device, options, lossPpm, rank, lineup.minScore(rank));
+            preferences[index] = preference;
+        }
+        return preference;
+    }
+
+    public Menu menu(Ladder ladder, Census census, MenuSearch search) {
+        if (census.size() > MAX_VIEWERS) {
+            return search.menuOf(ladder, census, lineup.maxGroups());
+        }
+        int index = census.hash() & (SIZE - 1);
+        Known known = menus[index];
+        if (known == null || !known.census.matches(census)) {
+            known = new Known(new Census(census), search.menuOf(ladder, census, lineup.maxGroups()));
+            menus[index] = known;
+        }
+        return known.menu;
+    }
+}

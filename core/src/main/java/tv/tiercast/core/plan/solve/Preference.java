@@ -1,0 +1,124 @@
+package tv.tiercast.core.plan.solve;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.quality.Quality;
+
+/** What each tier of a channel is worth to one kind of viewer. Sets of tiers are bit masks. Threads share it. */
+public final class Preference {
+    public static final int PARKED = -1;
+
+    /** The penalty of a tier that is no option. */
+    static final long UNUSABLE = Long.MAX_VALUE;
+
+    // Penalties are whole numbers, so that sums taken in any order compare equal.
+    private static final double UNITS_PER_SQUARED_POINT = 1e9;
+    private static final int CONTENT_BITS = 5;
+
+    /** Equal keys mean equal preferences, on whichever channels of a lineup they are. */
+    final long key;
+
+    final int rank;
+    private final int options;
+    private final long parkedPenalty;
+    private final long[] penalties;
+    private final @Nullable Preference[] contentWith;
+
+    Preference(Ladder ladder, int device, int options, int lossPpm, int rank, double minScore) {
+        this.key = key(ladder, device, options, lossPpm, rank);
+        this.rank = rank;
+        this.options = options;
+        double loss = lossPpm / 1e6;
+        double goal = ladder.goal(device, options, loss, minScore);
+        this.parkedPenalty = squared(goal - Quality.WORST);
+        this.penalties = new long[ladder.size()];
+        this.contentWith = new Preference[ladder.size()];
+        for (int tier = 0; tier < penalties.length; tier++) {
+            penalties[tier] = accepts(tier) ? squared(goal - ladder.score(device, tier, loss)) : UNUSABLE;
+        }
+    }
+
+    private Preference(Preference wish, int contentTier) {
+        this.key = wish.key | (contentTier + 1);
+        this.rank = wish.rank;
+        this.options = wish.options;
+        this.parkedPenalty = wish.parkedPenalty;
+        this.penalties = new long[wish.penalties.length];
+        this.contentWith = wish.contentWith;
+        for (int tier = 0; tier < penalties.length; tier++) {
+            penalties[tier] = Math.max(wish.penalties[tier], wish.penalties[contentTier]);
+        }
+    }
+
+    static long key(Ladder ladder, int device, int options, int lossPpm, int rank) {
+        long key = ladder.shape(); // 16 bits
+        key = key << 7 | (device + 1);
+        key = key << 5 | (Integer.SIZE - Integer.numberOfLeadingZeros(options)); // the highest implies the others
+        key = key << 20 | lossPpm;
+        return (key << 2 | rank) << CONTENT_BITS;
+    }
+
+    /** The same, except that no tier counts as better than this option. No uplink is then spent on raising the viewer. */
+    public Preference contentWith(int tier) {
+        if (penalties[tier] == 0) {
+            return this;
+        }
+        Preference content = contentWith[tier];
+        if (content == null) {
+            content = new Preference(this, tier);
+            contentWith[tier] = content;
+        }
+        return content;
+    }
+
+    public int options() {
+        return options;
+    }
+
+    public boolean accepts(int tier) {
+        return tier >= 0 && (options >> tier & 1) != 0;
+    }
+
+    /** The squared shortfall on a tier; 0 at goal. The slate and tiers that are no options are worse than any option. */
+    public long penalty(int tier) {
+        return tier < 0 ? UNUSABLE : penalties[tier];
+    }
+
+    /**
+     * The best of these tiers, or {@link #PARKED} if none will do. Among equals it is the lowest that is no step down
+     * from {@code held}, or else the nearest below.
+     */
+    public int bestOf(int tiers, int held) {
+        if (held >= 0 && (tiers >> held & 1) != 0 && penalties[held] == 0) {
+            return held;
+        }
+        int best = PARKED;
+        long least = UNUSABLE;
+        for (int rest = tiers & options; rest != 0; rest &= rest - 1) {
+            int tier = Integer.numberOfTrailingZeros(rest);
+            if (penalties[tier] < least || (best < held && penalties[tier] == least)) {
+                best = tier;
+                least = penalties[tier];
+            }
+        }
+        return best;
+    }
+
+    long totalPenalty(int tier, long viewers) {
+        return penalties[tier] == UNUSABLE ? UNUSABLE : penalties[tier] * viewers;
+    }
+
+    /** Adds so many viewers on a tier, or on the slate, to a penalty vector. Those with no options never count. */
+    public void addTo(long[] vector, int tier, long viewers) {
+        if (accepts(tier)) {
+            vector[Levels.shortfall(rank)] += penalties[tier] * viewers;
+        } else if (options != 0) {
+            vector[Levels.parking(rank)] += viewers;
+            vector[Levels.shortfall(rank)] += parkedPenalty * viewers;
+        }
+    }
+
+    private static long squared(double shortfall) {
+        return shortfall <= 0 ? 0 : (long) (shortfall * shortfall * UNITS_PER_SQUARED_POINT) + 1;
+    }
+}

@@ -1,0 +1,264 @@
+package tv.tiercast.core.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.SiteState.Watcher;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/** One seed of the fuzzer: a small site under random requests, budgets, links, silences, mends and takeovers. */
+final class FuzzedSite {
+    private static final int STEPS = 400;
+    private static final long STEADY_HOLD_MS = 6_000;
+    private static final long FLAPPING_HOLD_MS = 124_000;
+    private static final long FORGIVEN_MS = 310_000;
+    private static final String[] DEVICES = {"tv", "tv", "tablet", "phone"};
+
+    private final SplittableRandom random;
+    private final Lineup lineup;
+    private final TestSite site;
+    private final PriorityOracle oracle = new PriorityOracle();
+    private final StringBuilder story;
+    private final List<SiteRecord> records = new ArrayList<>();
+    private final boolean exhaustive;
+    private final int crowd;
+    private final int budgetOdds;
+    private final long scaleKbps;
+    private SiteState installed;
+    private long nextViewer = 1;
+    private long lastChangeMs;
+    private boolean risen;
+    private boolean flapping;
+
+    /** {@code story} is null, or is told each step. */
+    FuzzedSite(long seed, boolean exhaustive, StringBuilder story) {
+        this.random = new SplittableRandom(seed);
+        this.exhaustive = exhaustive;
+        this.story = story;
+        this.lineup = lineup(seed / 64);
+        this.crowd = 2 + random.nextInt(12);
+        this.budgetOdds = random.nextBoolean() ? 12 : 150;
+        this.scaleKbps = 3_000L * Math.min(crowd, 2 * lineup.ladders().size());
+        this.site = new TestSite(random.nextInt(100), lineup, budgetKbps());
+        site.planner = new SitePlanner(exhaustive);
+        site.afterRecord = records::add;
+        installed = site.state();
+        watch();
+    }
+
+    /** Returns the records that it has judged. */
+    List<SiteRecord> play() {
+        for (int step = 0; step < STEPS; step++) {
+            step();
+        }
+        return records;
+    }
+
+    private static Lineup lineup(long seed) {
+        return LINEUPS.get().computeIfAbsent(seed % 4096, FuzzedSite::newLineup);
+    }
+
+    private static final ThreadLocal<java.util.Map<Long, Lineup>> LINEUPS =
+            ThreadLocal.withInitial(() -> new java.util.LinkedHashMap<>() {
+                @Override
+                protected boolean removeEldestEntry(java.util.Map.Entry<Long, Lineup> eldest) {
+                    return size() > 1;
+                }
+            });
+
+    /** Built-in or odd ladders, and at times devices that share no codec. */
+    private static Lineup newLineup(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int channels = 1 + random.nextInt(5);
+        NetworkConfig.Builder network = (random.nextBoolean()
+                        ? BuiltIn.network(channels)
+                        : Crowd.oddLineup(seed, channels).config())
+                .toBuilder();
+        network.getPolicyBuilder().setMaxGroups(1 + random.nextInt(4));
+        if (random.nextInt(4) == 0) {
+            network.getDevicesBuilder(0).addCodecs("h264");
+            network.getDevicesBuilder(1).addCodecs("hevc").setMaxHeight(720);
+        }
+        return Lineup.of(network.build());
+    }
+
+    private void step() {
+        if (random.nextInt(budgetOdds) == 0) {
+            long kbps = budgetKbps();
+            noteBudget(kbps);
+            commit(new Work(random.nextInt(4) == 0 ? requests() : List.of(), Budgets.of(kbps), null));
+            return;
+        }
+        int kind = random.nextInt(40);
+        if (kind < 18 || site.ledger.size() == 0) {
+            commit(Work.of(requests()));
+        } else if (kind < 27) {
+            for (int count = 1 + random.nextInt(3); count > 0; count--) {
+                int slot = random.nextInt(site.ledger.size());
+                site.report(site.ledger.viewer(slot), link(site.ledger.channel(slot)));
+            }
+            pass(500);
+        } else if (kind < 36) {
+            pass(500L * (1 + random.nextInt(random.nextInt(4) == 0 ? 40 : 6)));
+        } else if (kind == 36) {
+            commit(new Work(random.nextInt(3) == 0 ? requests() : List.of(), null, mend()));
+        } else if (kind == 37) {
+            installed = site.state();
+        } else if (kind == 38) {
+            tell("a record is lost");
+            site.plan(Work.of(Budgets.of(budgetKbps())));
+        } else {
+            tell("a takeover");
+            site.takeOver(random.nextBoolean());
+            site.planner = new SitePlanner(exhaustive);
+            oracle.newPlanner();
+        }
+    }
+
+    /** A cut that follows a rise may lengthen the hold, until the uplink has been steady for some minutes. */
+    private void noteBudget(long kbps) {
+        if (site.wallMs() - lastChangeMs > FORGIVEN_MS) {
+            flapping = false;
+            risen = false;
+        }
+        flapping |= risen && kbps < site.ledger.budgetKbps();
+        risen |= kbps > site.ledger.budgetKbps();
+        lastChangeMs = site.wallMs();
+        oracle.restartHold();
+    }
+
+    private void pass(long durationMs) {
+        for (long passedMs = 0; passedMs < durationMs; passedMs += 500) {
+            site.nowMs += 500;
+            site.sendDigest();
+            watch();
+            for (int round = 0; site.planner.dueAtMs(site.ledger, lineup, site.measurements) <= site.nowMs; round++) {
+                if (round == 8) {
+                    throw new AssertionError("the planner does not come to rest");
+                }
+                commit(Work.NONE);
+            }
+        }
+    }
+
+    private void watch() {
+        oracle.watch(site.state(), site.wallMs(), flapping ? FLAPPING_HOLD_MS : STEADY_HOLD_MS);
+    }
+
+    private void commit(Work work) {
+        SiteState committed = site.state();
+        SiteState held = work.mend() == null ? committed : mended(committed);
+        if (work.budget() != null || work.mend() != null) {
+            tell("planning " + (work.mend() == null ? "a budget" : "a mend"));
+        }
+        SiteRecord record = site.commit(work);
+        if (record == null) {
+            return;
+        }
+        if (!work.requests().isEmpty() && record.getThroughSeq() == 0) {
+            tell("  its requests wait");
+        }
+        for (SiteRequest request : work.requests()) {
+            int slot = site.ledger.slotOf(request.getViewer());
+            if (slot != Ledger.NONE && site.ledger.requestKey(slot) == request.getRequestKey()) {
+                site.report(request.getViewer(), request.getLink());
+            }
+        }
+        site.sendDigest();
+        SiteState after = site.state();
+        if (story != null) {
+            work.requests()
+                    .forEach(r -> tell("  asks " + r.getViewer() + " ch" + r.getChannel() + " " + r.getPriority() + " "
+                            + r.getDevice() + " " + LinkState.describe(r.getLink())));
+            record.getRefusalsList()
+                    .forEach(r ->
+                            tell("  refused " + r.getViewer() + " " + r.getReason() + " needs " + r.getNeededKbps()));
+            tell((work.mend() == null ? "record" : "mend") + ", load " + after.loadKbps() + " of " + after.budgetKbps()
+                    + ", max_groups " + lineup.maxGroups());
+            for (Watcher v : after.viewers()) {
+                Watcher was = held.find(v.id());
+                tell("    " + v.id() + " ch" + v.channel() + " rank " + v.rank() + " device " + v.device() + ", "
+                        + LinkState.describe(v.link()) + ": "
+                        + (was == null || was.kbps() == v.kbps() ? "" : was.kbps() + " -> ") + v.kbps());
+            }
+        }
+        oracle.judge(held, committed, after, record, work.requests());
+        installed = work.mend() == null ? installed : after;
+        watch();
+    }
+
+    private List<SiteRequest> requests() {
+        List<SiteRequest> requests = new ArrayList<>();
+        for (int count = random.nextInt(4) == 0 ? 1 + random.nextInt(5) : 1; count > 0; count--) {
+            int channel = 1 + random.nextInt(lineup.ladders().size());
+            int size = site.ledger.size();
+            int slot = size == 0 || (size < crowd && random.nextBoolean()) ? -1 : random.nextInt(size);
+            long viewer = slot < 0 ? nextViewer++ : site.ledger.viewer(slot);
+            if (requests.stream().noneMatch(request -> request.getViewer() == viewer)) {
+                String device = slot < 0 ? DEVICES[random.nextInt(DEVICES.length)] : site.ledger.device(slot);
+                Priority priority = slot < 0 ? Priority.forNumber(1 + random.nextInt(4)) : site.ledger.priority(slot);
+                boolean leaves = slot >= 0 && random.nextInt(3) == 0;
+                requests.add(
+                        leaves ? site.leaving(viewer) : site.request(viewer, channel, device, priority, link(channel)));
+            }
+        }
+        return requests;
+    }
+
+    private int link(int channel) {
+        Ladder ladder = lineup.ladder(channel);
+        int kind = random.nextInt(10);
+        int ceilingKbps = kind < 5 ? LinkState.NO_CEILING : ladder.kbps(random.nextInt(ladder.size()));
+        return kind < 2
+                ? LinkState.NONE
+                : LinkState.of(ceilingKbps, random.nextInt(10) == 0 ? random.nextInt(9_000) : 0);
+    }
+
+    private long budgetKbps() {
+        long kbps = (long) (scaleKbps * (random.nextInt(8) == 0 ? 20 : 1.5) * Math.pow(random.nextDouble(), 2.5));
+        return random.nextBoolean() ? kbps : kbps / 100 * 100;
+    }
+
+    /** The forwarder has an older table, or none. */
+    private Mend mend() {
+        installed = random.nextInt(4) == 0 ? new SiteState(lineup, List.of(), 0) : installed;
+        Mend.Builder mend = Mend.newBuilder().setId(site.ledger.version());
+        for (Watcher viewer : site.state().viewers()) {
+            Watcher held = installed.find(viewer.id());
+            mend.addViewer(viewer.id())
+                    .addChannel(held == null ? 0 : held.channel())
+                    .addKbps(held == null ? 0 : held.kbps());
+        }
+        return mend.build();
+    }
+
+    private SiteState mended(SiteState committed) {
+        List<Watcher> viewers = committed.viewers().stream()
+                .map(now -> {
+                    Watcher held = installed.find(now.id());
+                    return held == null
+                            ? null
+                            : new Watcher(now.id(), held.channel(), now.device(), now.rank(), now.link(), held.kbps());
+                })
+                .filter(Objects::nonNull)
+                .toList();
+        return new SiteState(lineup, viewers, committed.budgetKbps());
+    }
+
+    private void tell(String line) {
+        if (story != null) {
+            story.append(site.wallMs()).append(' ').append(line).append('\n');
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package tv.tiercast.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/** One story for each rule of "Priority". All viewers are TVs; on channel 3 their goal needs 9,000 kbit/s. */
+class PriorityCasesTest {
+    private static final Lineup LINEUP = Lineup.builtIn();
+
+    @Test
+    void silentViewersDoNotCrowdOutAHigherPriority() {
+        TestSite site = new TestSite(LINEUP, 1_000_000);
+        site.tune(1, 3, "tv", CRITICAL);
+        int[] ceilings = {800, 1500, 2500};
+        for (int i = 0; i < ceilings.length; i++) {
+            join(site, 2 + i, 3, BASIC, ceilings[i]);
+            site.report(2 + i, LinkState.NONE);
+        }
+        site.run(1_000);
+
+        join(site, 5, 3, BASIC, 400);
+        site.run(60_000);
+
+        assertThat(List.of(site.kbps(1), site.kbps(5))).containsExactly(9000, 400);
+    }
+
+    @Test
+    void aGoalThatCannotFitBlocksNobody() {
+        TestSite site = new TestSite(withLadderOf400And4500(), 3000);
+        site.tune(1, 1, "tv", CRITICAL);
+        site.tune(2, 2, "tv", BASIC);
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 2500);
+
+        assertThat(join(site, 3, 4, PREMIUM, 400).getRefusalsList()).isEmpty();
+    }
+
+    @Test
+    void aChannelThatCannotFitBlocksNobody() {
+        NetworkConfig.Builder network = withLadderOf400And4500().config().toBuilder();
+        network.getChannelsBuilder(0).removeTiers(0);
+        TestSite site = new TestSite(Lineup.of(network.build()), 5000);
+        site.tune(1, 1, "tv", PREMIUM);
+        site.budget(3000);
+        assertThat(site.tune(2, 1, "tv", PREMIUM).getRefusalsList()).hasSize(1);
+
+        site.tune(3, 2, "tv", BASIC);
+
+        assertThat(List.of(site.kbps(1), site.kbps(3))).containsExactly(0, 2500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoweredViewerKeepsItsClaimWhileBrieflySilent(boolean takeover) {
+        TestSite site = loweredAndSilent();
+        if (takeover) {
+            site.takeOver(true);
+        }
+
+        assertThat(site.tune(3, 4, "tv", BASIC).getRefusals(0).getReason()).isEqualTo(Reason.PRIORITY);
+        site.report(1, TestSite.FAST);
+        site.run(5_500);
+        assertThat(site.kbps(1)).isEqualTo(800);
+    }
+
+    @Test
+    void aLongSilenceEndsTheClaim() {
+        TestSite site = loweredAndSilent();
+        site.run(20_000);
+
+        assertThat(site.tune(3, 4, "tv", BASIC).getRefusalsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roomIsKeptForTenSecondsAfterARefusal(boolean takeover) {
+        TestSite site = new TestSite(LINEUP, 1200);
+        for (int viewer = 1; viewer <= 3; viewer++) {
+            join(site, viewer, viewer, BASIC, 400);
+        }
+        site.budget(800);
+        long parked = site.kbps(1) == 0 ? 1 : site.kbps(2) == 0 ? 2 : 3;
+        assertThat(site.tune(4, 4, "tv", PREMIUM).getRefusalsList()).hasSize(1);
+        site.leave(parked % 3 + 1);
+        site.run(4_000);
+        if (takeover) {
+            site.takeOver(true);
+        }
+        site.run(5_000);
+
+        assertThat(site.kbps(parked)).isZero();
+        assertThat(site.tune(5, 5, "tv", BASIC).getRefusals(0).getReason()).isEqualTo(Reason.PRIORITY);
+        site.run(2_000);
+        assertThat(site.kbps(parked)).isEqualTo(400);
+    }
+
+    @Test
+    void takeoversDoNotPutOffARaise() {
+        TestSite site = new TestSite(LINEUP, 5000);
+        site.tune(1, 1, "tv", STANDARD);
+        site.budget(1000);
+        site.budget(5000);
+        for (int round = 0; round < 5; round++) {
+            site.run(2_000);
+            site.takeOver(false);
+        }
+
+        assertThat(site.kbps(1)).isEqualTo(4500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFlappingUplinksHoldOutlastsATakeover(boolean newAgent) {
+        TestSite site = new TestSite(LINEUP, 5000);
+        site.tune(1, 1, "tv", PREMIUM);
+        site.budget(1000);
+        site.budget(5000);
+        site.run(10_000);
+        site.budget(1000);
+        site.budget(5000);
+        site.run(15_000);
+
+        site.takeOver(newAgent);
+        site.run(14_000);
+        assertThat(site.kbps(1)).isEqualTo(800);
+        site.run(6_000);
+        assertThat(site.kbps(1)).isEqualTo(4500);
+    }
+
+    @Test
+    void aParkedViewerThatIsGivenAHigherPriorityResumes() {
+        TestSite site = new TestSite(LINEUP, 800);
+        long key = join(site, 1, 1, BASIC, 400).getChanges(0).getRequestKey();
+        join(site, 2, 2, STANDARD, 400);
+        site.budget(400);
+
+        SiteRequest again = site.request(1, 1, "tv", CRITICAL, LinkState.NONE).toBuilder()
+                .setRequestKey(key)
+                .build();
+        assertThat(site.commit(Work.of(List.of(again))).getRefusalsList()).isEmpty();
+        site.run(1);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 0);
+    }
+
+    /** Premium viewer 1 was lowered to 400, and has missed 6 s of reports when the room for 800 comes free. */
+    private static TestSite loweredAndSilent() {
+        TestSite site = new TestSite(LINEUP, 1000);
+        site.tune(1, 1, "tv", PREMIUM);
+        join(site, 2, 2, CRITICAL, 400);
+        assertThat(site.kbps(1)).isEqualTo(400);
+        site.report(1, LinkState.NONE);
+        site.run(6_000);
+        site.leave(2);
+        return site;
+    }
+
+    private static SiteRecord join(TestSite site, long viewer, int channel, Priority priority, int ceilingKbps) {
+        return site.submit(List.of(site.request(viewer, channel, "tv", priority, LinkState.of(ceilingKbps, 0))));
+    }
+
+    private static Lineup withLadderOf400And4500() {
+        NetworkConfig.Builder network = BuiltIn.network(4).toBuilder();
+        for (int tier : new int[] {6, 5, 3, 2, 1}) {
+            network.getChannelsBuilder(0).removeTiers(tier);
+        }
+        return Lineup.of(network.build());
+    }
+}

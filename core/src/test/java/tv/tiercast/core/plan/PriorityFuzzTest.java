@@ -1,0 +1,64 @@
+package tv.tiercast.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * Small sites against a brute-force statement of the promises. {@code -Dseeds=N -Dseed=FIRST} plays others, on all cores;
+ * with one seed, a finding comes with its whole story.
+ */
+class PriorityFuzzTest {
+    private static final long FIRST = Long.getLong("seed", 0);
+    private static final long SEEDS = Long.getLong("seeds", 2_000);
+
+    @Test
+    void noRecordBreaksPriorityOrFreshness() {
+        LongAdder records = new LongAdder();
+        StringBuilder story = SEEDS == 1 ? new StringBuilder() : null;
+
+        Map<Long, String> findings = findings(
+                SEEDS,
+                seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
+
+        System.out.printf(
+                "%s%,d records judged, %d findings%n", story == null ? "" : story, records.sum(), findings.size());
+        assertThat(findings).isEmpty();
+        assertThat(records.sum()).isGreaterThan(100 * SEEDS);
+    }
+
+    /** The other planner keeps no survey, and runs the full solve on every record. */
+    @Test
+    void theShortCutsChangeNoDecision() {
+        assertThat(findings((SEEDS + 9) / 10, seed -> {
+                    List<SiteRecord> quick = new FuzzedSite(seed, false, null).play();
+                    List<SiteRecord> full = new FuzzedSite(seed, true, null).play();
+                    for (int i = 0; i < quick.size(); i++) {
+                        assertThat(quick.get(i).getChangesList())
+                                .containsExactlyInAnyOrderElementsOf(full.get(i).getChangesList());
+                        assertThat(quick.get(i).getRefusalsList())
+                                .isEqualTo(full.get(i).getRefusalsList());
+                    }
+                }))
+                .isEmpty();
+    }
+
+    private static Map<Long, String> findings(long seeds, LongConsumer play) {
+        Map<Long, String> findings = new ConcurrentSkipListMap<>();
+        LongStream.range(FIRST, FIRST + seeds).parallel().forEach(seed -> {
+            try {
+                play.accept(seed);
+            } catch (AssertionError | RuntimeException e) {
+                findings.put(seed, e instanceof AssertionError ? e.getMessage() : e + " at " + e.getStackTrace()[0]);
+            }
+        });
+        return findings;
+    }
+}

@@ -1,0 +1,334 @@
+package tv.tiercast.core.plan;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.SiteState.Watcher;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/** The four rules of "Priority" and the rule of freshness, judged from a site's states alone. It throws at a finding. */
+final class PriorityOracle {
+    /** A silent viewer's claim must last the first of these times, and may last the second. */
+    private static final long CLAIM_AT_LEAST_MS = 14_000;
+
+    private static final long CLAIM_AT_MOST_MS = 25_000;
+    private static final long KEPT_MS = 10_000;
+
+    /** A takeover may stop the planner's clock for this long. */
+    private static final long TAKEOVER_MS = 2_000;
+
+    private record Refused(Watcher viewer, long neededKbps, long atMs) {}
+
+    private final Map<Long, Refused> refused = new HashMap<>();
+    private final Map<Long, Long> passedOverSinceMs = new HashMap<>();
+    private final Map<Long, Long> silentSinceMs = new HashMap<>();
+
+    /** Each viewer that was lowered for budget, with the rate that it lost. */
+    private final Map<Long, Integer> lostKbps = new HashMap<>();
+
+    private final Map<Long, Long> movedMs = new HashMap<>();
+    private long nowMs;
+    private long newPlannerMs;
+
+    /** A successor starts to count silences anew. */
+    void newPlanner() {
+        newPlannerMs = nowMs;
+    }
+
+    void tick(long timeMs) {
+        nowMs = timeMs;
+        refused.values()
+                .removeIf(
+                        refusal -> nowMs >= refusal.atMs + KEPT_MS + (refusal.atMs <= newPlannerMs ? TAKEOVER_MS : 0));
+    }
+
+    /** Call at least twice a second. {@code holdMs} is the site's stated hold for the two highest priorities. */
+    void watch(SiteState site, long timeMs, long holdMs) {
+        tick(timeMs);
+        silentSinceMs
+                .keySet()
+                .removeIf(id -> site.find(id) == null || site.find(id).isMeasured());
+        Set<Long> waiting = new HashSet<>();
+        for (Watcher viewer : site.viewers()) {
+            if (!viewer.isMeasured()) {
+                silentSinceMs.putIfAbsent(viewer.id(), nowMs);
+            }
+        }
+        for (Watcher viewer : site.viewers()) {
+            int tiers = site.passedOverFor(viewer, viewer.kbps() == 0 ? reservedAbove(viewer.rank()) : 0);
+            if (tiers != 0 && (viewer.kbps() == 0 || claimedAbove(site, viewer.rank()) == 0)) {
+                waiting.add(viewer.id());
+                long waitedMs = nowMs - passedOverSinceMs.computeIfAbsent(viewer.id(), id -> nowMs);
+                long allowedMs = 2_000 + (viewer.kbps() == 0 ? 0 : holdMs + (viewer.rank() < 2 ? 0 : 3_000));
+                require(waitedMs <= allowedMs, "not raised in time", viewer);
+            }
+        }
+        passedOverSinceMs.keySet().retainAll(waiting);
+    }
+
+    /** The hold starts anew with each change of a flapping budget. */
+    void restartHold() {
+        passedOverSinceMs.clear();
+    }
+
+    /**
+     * @param held what viewers held, with the links that the record was planned with
+     * @param committed the ledger before the record, which differs from {@code held} only in a mend
+     */
+    void judge(SiteState held, SiteState committed, SiteState after, SiteRecord record, List<SiteRequest> requests) {
+        Set<Long> admitted = new HashSet<>();
+        requests.stream()
+                .filter(request -> request.getSeq() <= record.getThroughSeq())
+                .forEach(request -> admitted.add(request.getViewer()));
+        record.getRefusalsList().forEach(refusal -> admitted.remove(refusal.getViewer()));
+        for (Ladder ladder : after.lineup().ladders()) {
+            require(
+                    Integer.bitCount(after.openTiers(ladder, v -> true))
+                            <= after.lineup().maxGroups(),
+                    "too many groups",
+                    ladder.number());
+        }
+        int bestChanged = Priorities.COUNT;
+        boolean anyFell = false;
+        for (Watcher viewer : after.viewers()) {
+            Watcher before = admitted.contains(viewer.id()) ? null : held.find(viewer.id());
+            if (before != null && before.channel() != viewer.channel()) {
+                before = null;
+            }
+            if (!admitted.contains(viewer.id())) {
+                judgeFreshness(after, viewer, before, committed.find(viewer.id()));
+            }
+            if (admitted.contains(viewer.id())) {
+                require(viewer.kbps() > 0, "admitted to the slate", viewer);
+                lostKbps.remove(viewer.id());
+            } else if (before != null && viewer.kbps() != before.kbps()) {
+                anyFell |= judgeMove(after, viewer, before, committed.find(viewer.id()), admitted);
+            }
+            if (before == null || viewer.kbps() != before.kbps()) {
+                bestChanged = Math.min(bestChanged, viewer.rank());
+                passedOverSinceMs.remove(viewer.id());
+                movedMs.put(viewer.id(), nowMs);
+            }
+        }
+        refused.keySet().removeAll(admitted);
+        if (!record.hasBudget() && record.getMendId() == 0) {
+            judgeTakenRoom(held, after, bestChanged, anyFell, admitted);
+        }
+        for (Refusal refusal : record.getRefusalsList()) {
+            if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
+                refused.put(
+                        refusal.getViewer(),
+                        new Refused(asker(after, refusal, requests), refusal.getNeededKbps(), nowMs));
+            }
+        }
+        record.getRefusalsList().forEach(refusal -> judgeRefusal(after, asker(after, refusal, requests), refusal));
+    }
+
+    private void judgeFreshness(SiteState after, Watcher viewer, Watcher before, Watcher committed) {
+        Ladder ladder = after.ladder(viewer);
+        int limitKbps = viewer.isMeasured()
+                ? LinkState.ceilingKbps(viewer.link())
+                : Math.min(committed.kbps(), before == null ? Integer.MAX_VALUE : before.kbps());
+        require(
+                viewer.kbps() == 0 || (ladder.options(viewer.device(), limitKbps) & ladder.bitOf(viewer.kbps())) != 0,
+                "above its ceiling",
+                viewer);
+    }
+
+    /** Returns whether its link forced the viewer down. */
+    private boolean judgeMove(SiteState after, Watcher viewer, Watcher before, Watcher committed, Set<Long> admitted) {
+        Watcher was = new Watcher(
+                viewer.id(),
+                viewer.channel(),
+                viewer.device(),
+                viewer.rank(),
+                viewer.link(),
+                Math.min(before.kbps(), viewer.isMeasured() ? before.kbps() : committed.kbps()));
+        // An unmeasured viewer is judged by the ceiling that it had before the move.
+        Watcher judged = viewer.isMeasured() ? viewer : viewer.withLink(LinkState.of(was.kbps(), 0));
+        boolean forced = before.kbps() > 0
+                && (after.options(judged) & after.ladder(viewer).bitOf(before.kbps())) == 0;
+        boolean worse = !forced && after.shortfall(judged, viewer.kbps()) > after.shortfall(judged, before.kbps());
+        if (viewer.kbps() == 0 && committed.kbps() != 0) {
+            require(admitted.isEmpty(), "parked in a record that admits", viewer);
+            require(after.lowestTiersKbps() > after.budgetKbps(), "parked while all lowest tiers fit", viewer);
+        }
+        if ((forced || worse) && (viewer.kbps() > 0 || committed.kbps() > 0)) {
+            long keptKbps = viewer.kbps() == 0 ? reservedAbove(viewer.rank()) : 0;
+            require(after.passedOverFor(judged, keptKbps) == 0, "lowered and passed over", viewer);
+        }
+        boolean roomForGroup = Integer.bitCount(after.openTiers(after.ladder(viewer), v -> true))
+                < after.lineup().maxGroups();
+        if (worse && roomForGroup && viewer.kbps() < before.kbps()) {
+            lostKbps.put(viewer.id(), before.kbps());
+        } else {
+            lostKbps.remove(viewer.id());
+        }
+        return forced || (!worse && viewer.kbps() < before.kbps());
+    }
+
+    /** No lower priority takes the room that a passed-over viewer or a refused request waits for. */
+    private void judgeTakenRoom(SiteState held, SiteState after, int bestChanged, boolean anyFell, Set<Long> admitted) {
+        if (anyFell || bestChanged == Priorities.COUNT) {
+            return;
+        }
+
+        // The room as it was, with what departures and channel changes have freed.
+        SiteState rest = held;
+        for (Watcher viewer : held.viewers()) {
+            Watcher now = after.find(viewer.id());
+            rest = now == null ? rest.without(viewer.id()) : rest;
+            if (now != null && now.kbps() > 0 && viewer.kbps() == 0) {
+                judgeKeptRoom(held, after, bestChanged);
+                return; // pictures come before anyone's quality
+            }
+        }
+        int bestAdmitted = after.viewers().stream()
+                .filter(v -> admitted.contains(v.id()))
+                .mapToInt(Watcher::rank)
+                .min()
+                .orElse(bestChanged);
+        boolean needsMore = after.stayKbps(bestAdmitted) > rest.stayKbps(bestAdmitted);
+        SiteState onlyFreeRiders = rest;
+        for (long id : admitted) {
+            Watcher newcomer = after.find(id);
+            if (newcomer != null && after.without(id).loadKbps() == after.loadKbps()) {
+                onlyFreeRiders = onlyFreeRiders.with(newcomer);
+            }
+        }
+        if (after.loadKbps() > rest.loadKbps()
+                || admitted.stream().anyMatch(id -> after.without(id).loadKbps() < after.loadKbps())) {
+            judgeKeptRoom(rest, after, bestChanged);
+        }
+        for (Watcher viewer : after.viewers()) {
+            Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, lostKbps.get(viewer.id()));
+            int tiers = viewer.rank() < bestChanged && viewer.kbps() > 0
+                    ? rest.passedOverFor(claimant, 0) & rest.worthwhile(claimant)
+                    : 0;
+            // Of several requests, one that needs no uplink may have ended the claim.
+            tiers &= admitted.size() > 1 ? onlyFreeRiders.passedOverFor(claimant, 0) : tiers;
+            if (tiers != 0
+                    && Integer.bitCount(after.openTiers(after.ladder(viewer), v -> true))
+                            < after.lineup().maxGroups()) {
+                for (int left = tiers; left != 0; left &= left - 1) {
+                    long loadKbps = after.loadWith(claimant, Integer.numberOfTrailingZeros(left));
+
+                    require(
+                            !needsMore || loadKbps <= Math.max(after.limitKbps(), rest.limitKbps()),
+                            "its room was taken",
+                            List.of(viewer, after.ladder(viewer).kbps(Integer.numberOfTrailingZeros(left))));
+                }
+                if (opensGroupAboveLowest(held, after)) {
+                    int tier = Integer.numberOfTrailingZeros(tiers);
+                    SiteState raised = after.with(viewer.at(after.ladder(viewer).kbps(tier)));
+                    require(raised.loadKbps() <= after.budgetKbps(), "a lower priority rose first", viewer);
+                }
+            }
+        }
+    }
+
+    private void judgeKeptRoom(SiteState rest, SiteState after, int bestChanged) {
+        long floorKbps = after.floorKbps(viewer -> true);
+        for (Refused refusal : refused.values()) {
+            int rank = refusal.viewer.rank();
+            boolean couldFit =
+                    after.floorKbps(viewer -> viewer.rank() <= rank) + refusal.neededKbps <= after.budgetKbps();
+            boolean displaces = after.lowestTiersKbps() <= after.budgetKbps()
+                    && after.floorKbps(viewer -> viewer.rank() <= bestChanged) < floorKbps;
+            if (rank < bestChanged
+                    && nowMs < refusal.atMs + KEPT_MS
+                    && couldFit
+                    && !displaces
+                    && floorKbps > rest.floorKbps(viewer -> true)) {
+                require(floorKbps + refusal.neededKbps <= after.budgetKbps(), "its kept room was taken", refusal);
+            }
+        }
+    }
+
+    private static boolean opensGroupAboveLowest(SiteState held, SiteState after) {
+        for (Watcher viewer : after.viewers()) {
+            Ladder ladder = after.ladder(viewer);
+            int tier = ladder.bitOf(viewer.kbps());
+            if ((tier & ~held.openTiers(ladder, v -> true) & ~Integer.lowestOneBit(ladder.playable(viewer.device())))
+                            != 0
+                    && after.loadKbps() > held.loadKbps()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void judgeRefusal(SiteState after, Watcher asker, Refusal refusal) {
+        if (after.ladder(asker).playable(asker.device()) == 0) {
+            return;
+        }
+        long claimedKbps = claimedAbove(after, asker.rank());
+        long limitKbps = claimedKbps > 0 ? after.limitKbps() : after.budgetKbps();
+        require(
+                after.loadAdmitting(asker) + claimedKbps + reservedAbove(asker.rank()) > limitKbps,
+                "refused although there was room",
+                refusal);
+    }
+
+    /** The most that the passed-over viewers above a rank could use. */
+    private long claimedAbove(SiteState site, int rank) {
+        long kbps = 0;
+        for (Watcher viewer : site.viewers()) {
+            if (viewer.rank() < rank) {
+                boolean lately =
+                        nowMs - Math.max(newPlannerMs, movedMs.getOrDefault(viewer.id(), 0L)) < CLAIM_AT_MOST_MS;
+                Watcher claimant = claimant(viewer, lately ? Long.MAX_VALUE : CLAIM_AT_MOST_MS, LinkState.NO_CEILING);
+                int tiers = viewer.kbps() == 0 ? site.options(viewer) : site.passedOverFor(claimant, 0);
+                long floorKbps = viewer.kbps() == 0 ? site.floorKbps(other -> other.rank() <= viewer.rank()) : 0;
+                int tier = viewer.kbps() == 0 ? Integer.lowestOneBit(tiers) : Integer.highestOneBit(tiers);
+                long tierKbps = SiteState.costKbps(site.ladder(viewer), tier);
+                kbps += floorKbps + tierKbps <= site.budgetKbps() ? tierKbps : 0;
+            }
+        }
+        return kbps;
+    }
+
+    private long reservedAbove(int rank) {
+        return refused.values().stream()
+                .filter(refusal -> refusal.viewer.rank() < rank)
+                .mapToLong(Refused::neededKbps)
+                .sum();
+    }
+
+    /** A viewer that has been silent for less than {@code withinMs} claims up to {@code claimKbps}, if that is not null. */
+    private Watcher claimant(Watcher viewer, long withinMs, Integer claimKbps) {
+        boolean claims = !viewer.isMeasured()
+                && claimKbps != null
+                && nowMs - silentSinceMs.getOrDefault(viewer.id(), nowMs) < withinMs;
+        return claims ? viewer.withLink(LinkState.of(claimKbps, 0)) : viewer;
+    }
+
+    private static Watcher asker(SiteState site, Refusal refusal, List<SiteRequest> requests) {
+        SiteRequest request = requests.stream()
+                .filter(asked -> asked.getRequestKey() == refusal.getRequestKey())
+                .findFirst()
+                .orElseThrow();
+        int device = site.lineup().device(request.getDevice());
+        return new Watcher(
+                request.getViewer(),
+                request.getChannel(),
+                device,
+                Priorities.rank(request.getPriority()),
+                request.getLink(),
+                0);
+    }
+
+    private static void require(boolean holds, String finding, Object subject) {
+        if (!holds) {
+            throw new AssertionError(finding + ": " + subject);
+        }
+    }
+}
