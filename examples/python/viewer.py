@@ -22,7 +22,7 @@ REASONS.update(enumerate(
     "ticket_expired".split(), 20))
 RESYNC_S = 120
 HELLO_EVERY_S = 0.1
-CHECK_IN_EVERY_S, CHECK_IN_RETRY_S, OVERDUE_PAUSE_S = 15, 2, 0.1
+CHECK_IN_EVERY_S, CHECK_IN_RETRY_S, OVERDUE_PAUSE_S = 22, 2, 0.1
 
 
 def now():

@@ -76,6 +76,7 @@ final class ScriptedControllers {
     private final Map<Link, Integer> replicaOf = new LinkedHashMap<>();
     private final Map<Long, Link> linkOfClock = new HashMap<>();
     private long ownerHeardMs;
+    private long firstBidMs;
     private long bidMs;
     private long siteMinusOwnMs;
 
@@ -159,8 +160,9 @@ final class ScriptedControllers {
 
     private void attach(Link link, FromSite message, boolean owner) {
         Attach attach = message.getAttach();
-        boolean bidBefore = bidMs > ownerHeardMs && loop.nowMs() - bidMs < 2_500;
+        firstBidMs = firstBidMs <= ownerHeardMs || loop.nowMs() - bidMs > 2_500 ? loop.nowMs() : firstBidMs;
         bidMs = loop.nowMs();
+        boolean bidBefore = bidMs - firstBidMs >= 1_000;
         boolean spent = log.stream().anyMatch(record -> record.getOwner().getClockId() == message.getClockId());
         if (!owner
                 && (spent

@@ -7,20 +7,34 @@ import tv.tiercast.protocol.viewer.Standby;
  * for the day when the standby must reach it.
  */
 final class CheckIns {
-    /** With a random third more, it leaves time for retries within the 30 s after which many NATs forget. */
-    private static final long PERIOD_US = 15_000_000;
+    /** With up to a sixth more, it leaves time for retries within the 30 s after which many NATs forget. */
+    private static final long PERIOD_US = 22_000_000;
     /** A check-in goes with a measurement, so this is the next one. */
     private static final long FIRST_RETRY_US = 500_000;
 
     private static final int LONGEST_DOUBLING = 3;
 
+    /** A site's viewers share these moments of site time, so that the standby wakes once for many of them. */
+    private static final long SLOT_US = 50_000;
+
     private long standbyId;
     private long nonce;
     private long dueUs = Long.MIN_VALUE;
+    private long slotUs = Long.MAX_VALUE;
     private int unanswered;
 
     boolean isDue(long nowUs) {
         return nowUs >= dueUs;
+    }
+
+    /** Puts a check-in that is due off until the next slot, and returns when that is. */
+    long bookSlot(long nowUs, long siteUs) {
+        slotUs = nowUs + SLOT_US - Math.floorMod(siteUs, SLOT_US);
+        return slotUs;
+    }
+
+    boolean slotHasCome(long nowUs) {
+        return nowUs >= slotUs;
     }
 
     /** Returns whether the announced standby is news. */
@@ -42,6 +56,7 @@ final class CheckIns {
 
     /** Returns the nonce to send. Retries share one. */
     long onSending(SessionHost host, long nowUs) {
+        slotUs = Long.MAX_VALUE;
         nonce = unanswered == 0 ? host.nonce() | 1 : nonce;
         dueUs = nowUs + (FIRST_RETRY_US << unanswered);
         unanswered = Math.min(LONGEST_DOUBLING, unanswered + 1);
@@ -54,7 +69,7 @@ final class CheckIns {
             return false;
         }
         unanswered = 0;
-        dueUs = nowUs + PERIOD_US + Math.floorMod(nonce, PERIOD_US / 3);
+        dueUs = nowUs + PERIOD_US + Math.floorMod(nonce, PERIOD_US / 6);
         return true;
     }
 }

@@ -120,8 +120,8 @@ public final class ViewerSession {
         if (nowUs >= resyncAtUs) {
             greet(nowUs);
         }
-        if (welcomed && checkIns.isDue(nowUs)) {
-            checkIn(nowUs);
+        if (welcomed && checkIns.isDue(nowUs) && host.hasStandby()) {
+            host.wakeAt(checkIns.bookSlot(nowUs, siteUs(nowUs)));
         }
     }
 
@@ -153,7 +153,8 @@ public final class ViewerSession {
 
     /** Repeats what is unanswered. A call at any other time does no harm. */
     public void onTimer(long nowUs) {
-        if ((nowUs >= helloAtUs && nowUs - helloSinceUs >= OVERDUE_US)
+        if (checkIns.slotHasCome(nowUs)
+                || (nowUs >= helloAtUs && nowUs - helloSinceUs >= OVERDUE_US)
                 || (nowUs >= requestAtUs && nowUs - requestSinceUs >= OVERDUE_US)) {
             checkIn(nowUs);
         }

@@ -182,6 +182,6 @@ final class Lane {
                 sites.get(i).sendCounters(nowUs, vitals);
             }
         }
-        outbox.flush();
+        outbox.flushAll();
     }
 }

@@ -13,6 +13,7 @@ final class Outbox {
 
     private final LongSupplier clockUs;
     private final Map<Link, FromForwarder.Builder> frames = new LinkedHashMap<>();
+    private final Map<Link, FromForwarder.Builder> unhurried = new LinkedHashMap<>();
     private long gatheredBytes;
 
     Outbox(LongSupplier clockUs) {
@@ -21,11 +22,28 @@ final class Outbox {
 
     void add(Link link, ForwarderEvent.Builder builder) {
         ForwarderEvent event = builder.build();
-        frames.computeIfAbsent(link, first -> FromForwarder.newBuilder()).addEvents(event);
+        FromForwarder.Builder frame = frames.computeIfAbsent(link, first -> FromForwarder.newBuilder());
+        FromForwarder.Builder earlier = unhurried.isEmpty() ? null : unhurried.remove(link);
+        if (earlier != null) {
+            frame.addAllEvents(earlier.getEventsList());
+        }
+        frame.addEvents(event);
         gatheredBytes += event.getSerializedSize();
         if (gatheredBytes > FULL_FRAME_BYTES) {
             flush();
         }
+    }
+
+    /** The event waits for the link's next one, or for {@link #flushAll}, which spares both ends a wake-up. */
+    void addUnhurried(Link link, ForwarderEvent.Builder builder) {
+        unhurried.computeIfAbsent(link, first -> FromForwarder.newBuilder()).addEvents(builder.build());
+    }
+
+    void flushAll() {
+        flush();
+        frames.putAll(unhurried);
+        unhurried.clear();
+        flush();
     }
 
     void flush() {

@@ -84,10 +84,11 @@ final class SiteAgents {
         tellOthers(from, event().setBriefing(briefing));
     }
 
+    /** They have no use for it until the roster changes, which sends it first. */
     private void tellOthers(Link from, ForwarderEvent.Builder event) {
         for (Link follower : followers) {
             if (!follower.equals(from)) {
-                outbox.add(follower, event);
+                outbox.addUnhurried(follower, event);
             }
         }
     }

@@ -56,7 +56,6 @@ final class Courier {
     void onNewClock() {
         route = null;
         sentSeq = 0;
-        digests.restart();
     }
 
     FromSite.Builder header(long nowMs) {

@@ -38,7 +38,8 @@ final class Digests {
     private long seq;
     private long oldestMeasurementMs;
     private long surveyedVersion;
-    private boolean surveyDue = true;
+    private boolean surveyed;
+    private boolean surveyDue;
     private boolean repeatDue;
 
     Digests(Audience audience, Backlog backlog) {
@@ -91,10 +92,14 @@ final class Digests {
         repeatDue = true;
     }
 
-    void restart() {
+    /** A new owner has no measurements, so until the next survey its digests say so without looking at anyone. */
+    void restart(long nowMs) {
         inStep.clear();
         seq = 0;
-        surveyDue = true;
+        surveyed = false;
+        surveyDue = false;
+        repeatDue = true;
+        oldestMeasurementMs = nowMs;
     }
 
     boolean due() {
@@ -107,11 +112,16 @@ final class Digests {
                 .setSentBytes(counters.getSentBytes())
                 .setSentKbps(forwarderDown ? 0 : sentKbps)
                 .setForwarderDown(forwarderDown)
+                .setFull(!surveyed && !surveyDue)
                 .setOldestMeasurementMs(oldestMeasurementMs);
         if (capacity.hasKbps()) {
             digest.setLinkCapacityKbps(capacity.getKbps());
         }
         if (surveyDue) {
+            if (!surveyed) {
+                inStep.clear();
+            }
+            surveyed = true;
             audience.listChanges(blind, nowMs + shard.surveyAheadMs(), digest);
             oldestMeasurementMs = digest.getOldestMeasurementMs();
             surveyedVersion = backlog.installed().version();

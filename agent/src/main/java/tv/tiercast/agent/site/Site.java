@@ -150,7 +150,9 @@ public final class Site implements Standing {
         Shard shard = shard();
         boolean forwarderDown = lane.forwarder().down(nowMs);
         installer.advance(claim.epoch(), keyring.note(), digests.capacityKbps(), shard.cutOff(nowMs), nowMs);
-        if (!caughtUp && claim.owned() && backlog.installed().owner().getEpoch() == claim.epoch()) {
+        // It looks at every viewer, so after a takeover the sites that nobody waits for take turns.
+        boolean wanted = nowMs >= surveyAtMs || audience.hasUnsentRequests();
+        if (!caughtUp && wanted && claim.owned() && backlog.installed().owner().getEpoch() == claim.epoch()) {
             caughtUp = true;
             audience.onCaughtUp(backlog.installed());
         }
@@ -303,6 +305,7 @@ public final class Site implements Standing {
         }
         if (turn == Claim.Turn.GAINED) {
             installer.readTable(claim.epoch());
+            digests.restart(nowMs);
             audience.onGained(before.getViewerAddress(), nowMs);
             concerns.onGained(!owner.getReplaced().isEmpty(), nowMs);
             String cause = bidder.onGained();

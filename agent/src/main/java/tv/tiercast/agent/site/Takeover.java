@@ -120,6 +120,9 @@ final class Takeover implements Whereabouts {
     /** Why this agent should replace the site's owner now; null if it should not. */
     @Nullable
     String cause(long nowMs) {
+        if (ownerIsAlive() && complaintMs == NEVER) {
+            return null;
+        }
         Owner known = claim.other();
         if (!ownerIsAlive()
                 && known.getEpoch() == epoch

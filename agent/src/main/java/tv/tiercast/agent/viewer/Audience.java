@@ -66,8 +66,12 @@ public final class Audience {
 
     /** Drops all that belongs to the old clock. */
     public void onNewClock() {
+        boolean asked = queue.lastSeq() > 0 || queue.hasUnsent();
         queue.clear();
         announcer.clear();
+        if (!reception.takeHadRequests() && !asked) {
+            return; // as on a standby
+        }
         for (Session session : sessions.all()) {
             session.requests.clear();
             session.requestUnderWay = false;
@@ -87,6 +91,10 @@ public final class Audience {
     /** Asks for a new priority for the members that are due one. Call it only while requests can go out. */
     public void keepPriorities(Ledger ledger, long nowMs) {
         priorities.advance(ledger, nowMs);
+    }
+
+    public boolean hasUnsentRequests() {
+        return queue.hasUnsent();
     }
 
     /** Moves requests along. */

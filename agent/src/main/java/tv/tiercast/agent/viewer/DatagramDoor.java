@@ -81,10 +81,14 @@ public final class DatagramDoor implements ViewerLane.Door {
         if (message == null || (!flat && message.getBodyCase() == FromViewer.BodyCase.BODY_NOT_SET)) {
             return Cause.MALFORMED;
         }
+        Session session = reception.find(viewer);
+        Credential known = session != null && message.hasCheckIn() ? session.sealerOf(data, length) : null;
+        if (known != null) {
+            return checkIn(reception, message, new Sender(from, site, viewer, known), nowMs);
+        }
         if (message.hasHello() || message.hasCheckIn()) {
             return triage.wantsHello(from, viewer, nowMs) ? greet(reception, message, from, data, length, nowMs) : null;
         }
-        Session session = reception.find(viewer);
         boolean isReport = flat || message.hasReport();
         if (session != null
                 && isReport
@@ -131,12 +135,15 @@ public final class DatagramDoor implements ViewerLane.Door {
             return Cause.EXPIRED_TICKET;
         }
         if (message.hasCheckIn()) {
-            Endpoint sender = endpoint(from, Datagrams.site(data), viewer, ticket);
-            reception.onCheckIn(viewer, ticket, message.getClockId(), message.getCheckIn(), sender, nowMs);
-            return null;
+            return checkIn(reception, message, new Sender(from, Datagrams.site(data), viewer, ticket), nowMs);
         }
         reception.onHello(
                 viewer, ticket, hello.getNonce(), new Sender(from, Datagrams.site(data), viewer, ticket), nowMs);
+        return null;
+    }
+
+    private static @Nullable Cause checkIn(Reception reception, FromViewer message, Sender from, long nowMs) {
+        reception.onCheckIn(from.viewer, from.ticket, message.getClockId(), message.getCheckIn(), from, nowMs);
         return null;
     }
 

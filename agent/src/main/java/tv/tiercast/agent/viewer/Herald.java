@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.CheckIn;
@@ -18,12 +19,15 @@ final class Herald {
     private static final int ROUNDS = 6;
     private static final long FIRST_PAUSE_MS = 1_000;
     /** A storm's moves go first. */
-    private static final long AFTER_TAKEOVER_MS = 200;
+    private static final long AFTER_TAKEOVER_MS = 300;
     /** The last owner may not have told the viewers that it moved this shortly before its end. */
     private static final long UNTOLD_MS = 1_000;
 
     private static final long NEVER = Long.MAX_VALUE;
 
+    private record Move(Session session, long atMs) {}
+
+    private final ArrayDeque<Move> lastMoves = new ArrayDeque<>(0);
     private final Sessions sessions;
     private final Announcer announcer;
     private final Whereabouts agents;
@@ -41,21 +45,24 @@ final class Herald {
         this.announcer = announcer;
         this.agents = agents;
         this.notices = notices;
+        sessions.onMove(this::onMove);
     }
 
     /** Tells at once the viewers that may not know their place. The others wait for the round. */
     void onGained(long nowMs) {
         announcer.summonWith(agents.toUs());
-        long lastMoveMs = 0;
-        for (Session session : sessions.all()) {
-            lastMoveMs = Math.max(lastMoveMs, session.movedMs);
-        }
-        for (Session session : sessions.all()) {
-            if (session.movedMs > 0 && session.movedMs >= lastMoveMs - UNTOLD_MS) {
-                announcer.owe(session);
+        lastMoves.forEach(move -> announcer.owe(move.session));
+        lastMoves.clear();
+        begin(nowMs + AFTER_TAKEOVER_MS);
+    }
+
+    private void onMove(Session session, long nowMs) {
+        if (agents.toUs() == null) {
+            lastMoves.add(new Move(session, nowMs));
+            while (lastMoves.element().atMs < nowMs - UNTOLD_MS) {
+                lastMoves.remove();
             }
         }
-        begin(nowMs + AFTER_TAKEOVER_MS);
     }
 
     /** The viewer has said Hello here. It repeats that until the reply comes, so one notice is enough. */

@@ -28,6 +28,7 @@ public final class Reception {
     private final FlatReport scratch = new FlatReport();
     private long firstVersion;
     private long installedVersion;
+    private boolean hadRequests;
 
     Reception(Sessions sessions, RequestDesk desk, Announcer announcer, Herald herald, Keyring keyring, Standing site) {
         this.sessions = sessions;
@@ -173,12 +174,20 @@ public final class Reception {
                 || site.obstacle(nowMs) != null;
     }
 
+    /** Whether any viewer has made a request here since the last call. */
+    boolean takeHadRequests() {
+        boolean had = hadRequests;
+        hadRequests = false;
+        return had;
+    }
+
     void onInstalled(long version) {
         firstVersion = firstVersion == 0 ? version : firstVersion;
         installedVersion = version;
     }
 
     private void onRequest(Session session, Credential ticket, FromViewer message, Endpoint from, long nowMs) {
+        hadRequests = true;
         Request request = message.getRequest();
         // A retry from before this clock may still bear a report that is dated on the old one.
         boolean datedHere = request.getMadeUnder() == clockId(session);

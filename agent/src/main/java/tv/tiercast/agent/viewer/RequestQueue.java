@@ -43,6 +43,10 @@ final class RequestQueue {
         return waiting.size() + underWay.size() >= MAX_UNSETTLED;
     }
 
+    boolean hasUnsent() {
+        return !waiting.isEmpty() || !inherited.isEmpty();
+    }
+
     /** In sequence order. */
     Collection<Ask> underWay() {
         return underWay;
@@ -71,6 +75,7 @@ final class RequestQueue {
             inherited.add(ask);
         }
         ask.session.requests.inherited = ask;
+        site.wake();
         return ask.pending().build();
     }
 

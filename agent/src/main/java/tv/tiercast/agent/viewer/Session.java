@@ -47,7 +47,7 @@ public final class Session {
     byte standbyNotices;
     long checkInClockId;
     long checkInMs;
-    long movedMs;
+
     /** The agent that it may still be writing to, if it has not been heard since a takeover. */
     @Nullable
     String lastAgent;

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
@@ -30,6 +31,7 @@ final class Sessions {
 
     private Consumer<Session> onContactChange = session -> {};
     private Runnable onExpiry = () -> {};
+    private ObjLongConsumer<Session> onMove = (session, nowMs) -> {};
 
     /** Time for which the site has been running. It stands still in an outage, an overload or a pause. */
     private long runningMs;
@@ -44,6 +46,10 @@ final class Sessions {
     /** The listener hears of a viewer that has spoken from a new address, with a new ticket, or since it was stranded. */
     void onContactChange(Consumer<Session> listener) {
         onContactChange = listener;
+    }
+
+    void onMove(ObjLongConsumer<Session> listener) {
+        onMove = listener;
     }
 
     void onExpiry(Runnable listener) {
@@ -163,7 +169,7 @@ final class Sessions {
         session.source = ledger.source(slot);
         session.number = ledger.number(slot);
         session.reason = ledger.reason(slot);
-        session.movedMs = nowMs;
+        onMove.accept(session, nowMs);
         announcer.owe(session);
     }
 

@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a site's silent and expired viewers for the alarms. It also stops the clock of a <em>stranded</em> viewer: one
@@ -16,6 +17,7 @@ public final class SilenceWatch {
     private final Sessions sessions;
     private final Whereabouts agents;
     private final List<Session> stranded = new ArrayList<>();
+    private @Nullable String lastOwner;
     private long gainedAtMs;
     private long countAtMs;
     private int members;
@@ -44,18 +46,9 @@ public final class SilenceWatch {
 
     /** @param lastAgent the address of the owner before us */
     void onGained(String lastAgent) {
-        stranded.clear();
+        lastOwner = lastAgent;
         gainedAtMs = sessions.runningMs();
         silent = 0;
-        for (Session session : sessions.all()) {
-            if (session.checkInClockId != 0 || !session.isMember()) {
-                session.lastAgent = null;
-            } else if (session.lastAgent != null || !lastAgent.isEmpty()) {
-                session.lastAgent = session.lastAgent == null ? lastAgent : session.lastAgent;
-                session.contactChanged = true;
-                stranded.add(session);
-            }
-        }
     }
 
     void onExpiry() {
@@ -65,6 +58,10 @@ public final class SilenceWatch {
     /** Call it as the owner, before the sessions' clock runs on. */
     void look() {
         long nowMs = sessions.runningMs();
+        if (lastOwner != null) {
+            findStranded(lastOwner);
+            lastOwner = null;
+        }
         stranded.removeIf(session -> session.lastAgent == null || !session.isMember());
         for (Session session : stranded) {
             if (session.lastAgent != null && !agents.answersAt(session.lastAgent)) {
@@ -75,6 +72,20 @@ public final class SilenceWatch {
         if (nowMs >= countAtMs) {
             countAtMs = nowMs + COUNT_EVERY_MS;
             count(nowMs);
+        }
+    }
+
+    private void findStranded(String lastAgent) {
+        stranded.clear();
+        for (Session session : sessions.all()) {
+            boolean saidHello = !session.away && session.endpoint() != null;
+            if (saidHello || session.checkInClockId != 0 || !session.isMember()) {
+                session.lastAgent = null;
+            } else if (session.lastAgent != null || !lastAgent.isEmpty()) {
+                session.lastAgent = session.lastAgent == null ? lastAgent : session.lastAgent;
+                session.contactChanged = true;
+                stranded.add(session);
+            }
         }
     }
 

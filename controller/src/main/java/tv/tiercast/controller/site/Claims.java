@@ -129,7 +129,8 @@ final class Claims {
                             "taken over by " + owner.getCertificate() + " at " + owner.getViewerAddress() + ", from "
                                     + owner.getReplaced());
         }
-        return waiting != null && log.isOwner(waiting.message.getClockId()) ? waiting : null;
+        // A follower may still hold an earlier, refused claim, whose version is long past.
+        return waiting != null && waiting.grantable && log.isOwner(waiting.message.getClockId()) ? waiting : null;
     }
 
     /**

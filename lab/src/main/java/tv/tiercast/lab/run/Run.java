@@ -100,7 +100,7 @@ public final class Run implements AutoCloseable {
         narrator.say(
                 "Starting %s, %s and %s, for %s",
                 Narrator.count(scenario.controllers(), "controller"),
-                Narrator.count((long) bed.stage.hostedSites().size() * scenario.agentsPerSite(), "agent"),
+                Narrator.count((long) (long) bed.stage.hostedSites().size() * scenario.agentsPerSite(), "agent"),
                 Narrator.count(bed.stage.hostedSites().size(), "forwarder"),
                 Narrator.count(scenario.sites().count(), "site"));
         bed.startNodes(network);
