@@ -48,6 +48,7 @@ class Viewer:
         self.on_assignment = on_assignment
         self.agent, self.standby = address(agent), standby and address(standby)
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
+        self.at_stand_in = False
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
         self.clock_id = None
         self.welcomed_at = self.welcome_ms = self.nonce = 0
@@ -123,6 +124,8 @@ class Viewer:
         welcomed = welcome is not None and self.hello and welcome.get(1, 0) == self.nonce
         if welcomed:
             self.hello = None
+            if welcome.get(10):  # its epoch, so that an agent that it has replaced cannot call us back
+                self.epoch, self.at_stand_in = welcome[10], False
             self.clock_id, self.welcome_ms, self.welcomed_at = welcome.get(2, 0), welcome.get(3, 0), now()
         assignment = message.get(ASSIGNMENT)
         if assignment and assignment.get(1, 0) > self.held_number:
@@ -132,7 +135,7 @@ class Viewer:
             self.send(CONFIRM, number(1, self.site_us() // 1000))
         if ANSWER in message:
             self.settle(message[ANSWER])
-        if message.get(REDIRECT, {}).get(2, 0) > self.epoch:
+        if REDIRECT in message and message[REDIRECT].get(2, 0) >= self.epoch + (0 if self.at_stand_in else 1):
             self.move_to(address(message[REDIRECT].get(1, b"").decode()), message[REDIRECT][2])
         if STANDBY in message:
             self.hear_standby(message[STANDBY])
@@ -144,12 +147,12 @@ class Viewer:
         elif nonce and nonce == self.check_in_nonce:
             self.check_in_nonce, self.check_in_at = 0, now() + CHECK_IN_EVERY_S
             if standby.get(4):  # it stands in for an agent that failed while the site was cut off
-                self.move_to(where, 0)
+                self.move_to(where, self.epoch, stand_in=True)
 
-    def move_to(self, agent, epoch):
+    def move_to(self, agent, epoch, stand_in=False):
         if agent != self.agent and self.standby in (None, agent):
             self.standby, self.standby_id, self.check_in_at = self.agent, 0, 0  # it may come back as the standby
-        self.agent, self.epoch, self.hello = agent, epoch, None
+        self.agent, self.epoch, self.at_stand_in, self.hello = agent, epoch, stand_in, None
         self.greet()
 
     def settle(self, answer):

@@ -124,6 +124,22 @@ class StandbyTest {
     }
 
     @Test
+    void anAgentThatMissedItsReplacementCannotCallAViewerBack() {
+        rig.run(3_000);
+        rig.controllers.deafToStrangers = true;
+        rig.world.network().partition(rig.agent, rig.forwarder);
+        rig.run(300);
+        Player newcomer = rig.player(2);
+        newcomer.agent = STANDBY.resolve();
+        newcomer.standby = Rig.AGENT.resolve();
+
+        assertThat(newcomer.tune(5).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(1_500);
+        assertThat(newcomer.checkIns).isNotEmpty();
+        assertThat(newcomer.agent.getPort()).isEqualTo(STANDBY.port());
+    }
+
+    @Test
     void ofTwoStandbysOneTakesOverAtATime() {
         rig.startStandby("third", Address.loopback(7502));
         rig.run(3_000);

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.Shard;
@@ -11,6 +12,7 @@ import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Release;
@@ -34,6 +36,7 @@ final class Digests {
     private Counters counters = Counters.getDefaultInstance();
     private final NodeVitals.Builder vitals =
             NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION);
+    private @Nullable Attendance standby;
     private long sentKbps;
     private long seq;
     private long oldestMeasurementMs;
@@ -73,8 +76,11 @@ final class Digests {
         counters = newest;
     }
 
-    void setVitals(String standby, List<Concern> concerns) {
-        vitals.setStandby(standby).clearConcerns().addAllConcerns(concerns);
+    void setVitals(@Nullable Attendance ready, List<Concern> concerns) {
+        standby = ready;
+        vitals.setStandby(ready == null ? "" : ready.getViewerAddress())
+                .clearConcerns()
+                .addAllConcerns(concerns);
     }
 
     /** The next digest will look at every viewer. */
@@ -159,6 +165,9 @@ final class Digests {
         digest.clearVitals().addVitals(vitals);
         if (counters.hasVitals()) {
             digest.addVitals(counters.getVitals());
+        }
+        if (standby != null) {
+            digest.addVitalsBuilder().setRole("standby").setVersion(standby.getVersion());
         }
     }
 }

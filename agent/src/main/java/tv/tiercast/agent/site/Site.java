@@ -23,6 +23,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Applied;
+import tv.tiercast.protocol.standby.Attendance;
 
 /** One site in an agent. Events change the state of its parts, and {@link #advance} then does whatever is due. */
 public final class Site implements Standing {
@@ -169,8 +170,8 @@ public final class Site implements Standing {
                 audience.standBy(Digests.PERIOD_MS);
             } else if (caughtUp && !keyring.isEmpty() && !forwarderDown && !shard.cutOff(nowMs)) {
                 audience.run(Digests.PERIOD_MS, nowMs);
-                String standby = takeover.readyStandby();
-                digests.setVitals(standby, concerns.review(!standby.isEmpty(), nowMs));
+                Attendance standby = takeover.readyStandby();
+                digests.setVitals(standby, concerns.review(standby != null, nowMs));
             }
         }
 

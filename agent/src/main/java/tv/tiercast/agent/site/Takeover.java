@@ -10,6 +10,7 @@ import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Standby;
+import tv.tiercast.runtime.Release;
 
 /**
  * Judges, from the forwarder's roster, whether a site's owner has failed, and keeps this agent's own entry there. A wrong
@@ -108,6 +109,7 @@ final class Takeover implements Whereabouts {
                     .setViewerAddress(lane.viewerAddress())
                     .setEpoch(claim.epoch())
                     .setInTouch(hearing.inTouch())
+                    .setVersion(Release.VERSION)
                     .build();
             lane.forwarder()
                     .send(ForwarderCall.newBuilder()
@@ -169,10 +171,11 @@ final class Takeover implements Whereabouts {
         return colleagues != null && colleagues.owner() != null;
     }
 
-    /** The address of a standby that could be granted the site now; empty if there is none. */
-    String readyStandby() {
+    /** The standby, if it could be granted the site now. */
+    @Nullable
+    Attendance readyStandby() {
         Attendance next = colleagues == null ? null : colleagues.nextInLine();
-        return standby != null && next != null && next.getInTouch() ? next.getViewerAddress() : "";
+        return standby != null && next != null && next.getInTouch() ? next : null;
     }
 
     /** A fingerprint of the agents that we must brief; 0 if there is none. */

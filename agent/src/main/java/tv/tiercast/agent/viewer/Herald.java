@@ -67,6 +67,8 @@ final class Herald {
 
     /** The viewer has said Hello here. It repeats that until the reply comes, so one notice is enough. */
     void onHello(Session session, ToViewer.Builder reply) {
+        Redirect toUs = agents.toUs();
+        reply.getWelcomeBuilder().setEpoch(toUs == null ? 0 : toUs.getEpoch());
         session.away = false;
         session.checkInClockId = 0;
         session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);

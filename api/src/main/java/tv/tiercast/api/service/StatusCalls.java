@@ -82,6 +82,12 @@ public final class StatusCalls {
                 .addAllAwaited(vitals.getOrDefault(backend.id(), NodeVitals.getDefaultInstance())
                         .getAwaitedList())
                 .addAllSiteNodes(siteNodes(view.states(), "agent"))
+                .addAllSiteNodes(siteNodes(
+                        view.states().stream()
+                                .filter(site -> site.getVitalsList().stream()
+                                        .anyMatch(node -> node.getRole().equals("standby")))
+                                .toList(),
+                        "standby"))
                 .addAllSiteNodes(siteNodes(view.states(), "forwarder"))
                 .setTotals(totals(view.sites()))
                 .addAllChecks(health().getChecksList());
