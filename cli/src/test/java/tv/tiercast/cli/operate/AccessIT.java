@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.cli.operate.LocalCluster.eventually;
 
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Distribution;
@@ -44,6 +46,14 @@ class AccessIT {
                 assertThat(priorityOfViewerOne(cluster)).isEqualTo(Priority.BASIC);
                 tiercast.run("audit").says("billing +priority");
                 crowd.assertPromisesKept();
+
+                try (OperatorClient client = new OperatorClient(cluster.profile())) {
+                    client.declare("outage", 1, Map.of(0, 0L)).join();
+                }
+                tiercast.run("priority", 1, "premium", "--site", 0);
+                eventually(() -> assertThat(priorityOfViewerOne(cluster))
+                        .as("though parked")
+                        .isEqualTo(Priority.PREMIUM));
             }
         }
     }
