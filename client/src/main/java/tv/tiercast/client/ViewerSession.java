@@ -28,6 +28,7 @@ import tv.tiercast.runtime.BadInputException;
 public final class ViewerSession {
     private static final long FIRST_RETRY_US = 30_000;
     private static final long LONGEST_RETRY_US = 960_000;
+    private static final long LONGEST_PENDING_RETRY_US = 4_000_000;
     private static final long HINTED_HELLO_EVERY_US = 100_000;
     private static final long RESYNC_US = 200_000_000;
     private static final long SLOW_WELCOME_US = 500_000;
@@ -65,6 +66,7 @@ public final class ViewerSession {
 
     private int wantedChannel = NO_REQUEST;
     private boolean requestMade;
+    private boolean heardPending;
     private long madeUnder;
     private long requestId;
     private long requestSinceUs;
@@ -239,7 +241,11 @@ public final class ViewerSession {
         host.onAnswerHeard(answer);
         boolean isFinal =
                 answer.getOutcome() == Answer.Outcome.ADMITTED || answer.getOutcome() == Answer.Outcome.REFUSED;
-        if (!isFinal || !requestMade || answer.getMadeUnder() != madeUnder || answer.getId() != requestId) {
+        if (!requestMade || answer.getMadeUnder() != madeUnder || answer.getId() != requestId) {
+            return;
+        }
+        heardPending = !isFinal;
+        if (heardPending) {
             return;
         }
         requestMade = false;
@@ -310,7 +316,7 @@ public final class ViewerSession {
     }
 
     private void sendHello(long nowUs) {
-        helloAtUs = retryAt(helloSinceUs, nowUs);
+        helloAtUs = retryAt(helloSinceUs, LONGEST_RETRY_US, nowUs);
         send(FromViewer.newBuilder()
                 .setHello(Hello.newBuilder()
                         .setClaims(ByteString.copyFrom(claims))
@@ -335,7 +341,10 @@ public final class ViewerSession {
         if (first) {
             host.onRequest(request);
         }
-        requestAtUs = retryAt(requestSinceUs, nowUs);
+        // An agent that has the request sends its answer unasked, and if it is overloaded, retries are part of why.
+        long patienceUs = heardPending ? Math.min(LONGEST_PENDING_RETRY_US, (nowUs - requestSinceUs) / 4) : 0;
+        heardPending = false;
+        requestAtUs = retryAt(requestSinceUs, Math.max(LONGEST_RETRY_US, patienceUs), nowUs);
         send(envelope().setRequest(request));
     }
 
@@ -357,8 +366,8 @@ public final class ViewerSession {
     }
 
     /** Each pause is as long as the wait so far, so pauses double. */
-    private long retryAt(long sinceUs, long nowUs) {
-        long atUs = nowUs + Math.min(LONGEST_RETRY_US, Math.max(FIRST_RETRY_US, nowUs - sinceUs));
+    private long retryAt(long sinceUs, long longestUs, long nowUs) {
+        long atUs = nowUs + Math.min(longestUs, Math.max(FIRST_RETRY_US, nowUs - sinceUs));
         host.wakeAt(atUs);
         return atUs;
     }

@@ -134,6 +134,24 @@ class ViewerSessionTest implements SessionHost {
     }
 
     @Test
+    void aRequestThatStaysPendingIsRepeatedEveryFourSeconds() {
+        Request request = ask();
+        for (int tenth = 0; tenth < 600; tenth++) {
+            if (tenth == 200) {
+                sent.clear();
+            }
+            hear(ToViewer.newBuilder().setAnswer(answer(request, Outcome.PENDING, Reason.REASON_UNSPECIFIED)));
+            passMs(100);
+        }
+        assertThat(sent).hasSize(10);
+
+        passMs(8_000);
+        sent.clear();
+        passMs(9_600);
+        assertThat(sent).as("once the agent is silent").hasSize(10);
+    }
+
+    @Test
     void manyIdentifiesCostOneHello() {
         ask();
         sent.clear();
