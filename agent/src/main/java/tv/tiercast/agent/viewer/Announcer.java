@@ -18,15 +18,6 @@ final class Announcer {
     /** About 2 ms, and all of a usual site. The lane then turns to its other sites. */
     static final int TELLINGS_PER_TURN = 512;
 
-    /**
-     * Each telling draws a confirmation. In a move this large they would overflow the socket that the lane's other sites
-     * share, so once the lane is behind, a turn tells fewer viewers than the lane reads datagrams.
-     */
-    static final int LARGE_MOVE = 8_192;
-
-    static final int TELLINGS_PER_TURN_BEHIND = 160;
-    private static final long STILL_BEHIND_MS = 20;
-
     /** A viewer that misses an answer asks again by itself, so an answer counts as this many tellings. */
     private static final int TELLINGS_IN_AN_ANSWER = 4;
 
@@ -88,10 +79,8 @@ final class Announcer {
 
     /** Sends what is due, or one turn's worth of it. The site is then woken for the rest. */
     void tell(long nowMs) {
-        boolean paced = reminders.size() > LARGE_MOVE && nowMs - behindMs < STILL_BEHIND_MS;
-        int mostLooks = (paced ? TELLINGS_PER_TURN_BEHIND : TELLINGS_PER_TURN) * LOOKS_PER_TELLING;
         for (int looks = 0; !reminders.isEmpty() && reminders.element().dueMs <= nowMs; ) {
-            if (looks >= mostLooks) {
+            if (looks >= TELLINGS_PER_TURN * LOOKS_PER_TELLING) {
                 wake.run();
                 return;
             }
