@@ -6,15 +6,12 @@ import static tv.tiercast.checker.Story.twoViewers;
 import static tv.tiercast.checker.history.DeclarationAnswered.Outcome.IN_FORCE;
 import static tv.tiercast.checker.history.DeclarationAnswered.Outcome.PENDING;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
-import static tv.tiercast.protocol.ledger.Reason.CONSOLIDATION;
 import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
-import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.RunEvent;
@@ -115,6 +112,7 @@ class CheckerTest {
                 .isEmpty();
         assertThat(inHandoff(1_500).broken()).containsOnly("handoff");
         assertThat(twoViewers()
+                        .measures(4, 400)
                         .delivers(
                                 holds(4, 2, 400, OWN_LINK).addHandoffKbps(4_500).addHandoffKbps(1_500))
                         .broken())
@@ -171,83 +169,10 @@ class CheckerTest {
                 .isEmpty();
     }
 
-    @Test
-    void theLowerPriorityIsLoweredAndParkedFirst() {
-        assertThat(twoViewers()
-                        .budget(6_000)
-                        .delivers(holds(4, 2, 1_500, BUDGET))
-                        .broken())
-                .isEmpty();
-        assertThat(twoViewers()
-                        .budget(6_000)
-                        .delivers(holds(1, 1, 1_500, BUDGET))
-                        .broken())
-                .containsExactly("priority");
-        assertThat(twoViewers()
-                        .budget(500)
-                        .delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET))
-                        .broken())
-                .isEmpty();
-        assertThat(twoViewers()
-                        .budget(500)
-                        .delivers(holds(1, 1, 0, BUDGET), holds(4, 2, 400, BUDGET))
-                        .broken())
-                .containsExactly("priority");
-        assertThat(twoViewers()
-                        .budget(900)
-                        .delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET))
-                        .broken())
-                .containsExactly("priority");
-    }
-
-    @Test
-    void callingALoweringAConsolidationDoesNotHideIt() {
-        assertThat(twoViewers()
-                        .budget(6_000)
-                        .delivers(holds(1, 1, 1_500, CONSOLIDATION))
-                        .broken())
-                .containsExactly("priority");
-    }
-
-    @Test
-    void nobodyIsRefusedWhileLowerPrioritiesCouldMakeRoom() {
-        assertThat(twoViewers()
-                        .budget(9_000)
-                        .delivers()
-                        .at(3)
-                        .asks(2, 3)
-                        .hears(2, REFUSED, BUDGET)
-                        .broken())
-                .containsExactly("priority");
-        Story full = new Story()
-                .at(1)
-                .joins(1, 1, 4_500)
-                .joins(2, 2, 4_500)
-                .budget(9_000)
-                .delivers();
-        assertThat(full.at(3).asks(4, 3).hears(4, REFUSED, BUDGET).broken()).isEmpty();
-    }
-
-    @Test
-    void freedBandwidthGoesToTheHigherPriorityFirst() {
-        Story story = twoViewers().budget(0).delivers(holds(1, 1, 0, BUDGET), holds(4, 2, 0, BUDGET));
-        assertThat(story.at(3).budget(400).delivers(holds(4, 2, 400, RECOVERY)).broken())
-                .containsExactly("priority");
-        assertThat(raisedLate(50_000).broken()).containsExactly("priority");
-        assertThat(raisedLate(5_000).broken()).isEmpty();
-    }
-
-    @Test
-    void theParkedResumeOnceThereIsRoom() {
-        for (long budgetKbps : new long[] {799, 800}) {
-            Story story = twoViewers().budget(400).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET));
-            story.at(3).budget(budgetKbps).delivers().at(9);
-            assertThat(story.broken()).isEqualTo(budgetKbps < 800 ? List.of() : List.of("priority"));
-        }
-    }
-
     private static Story inHandoff(int kbps) {
-        return twoViewers().delivers(holds(4, 2, kbps, OWN_LINK).addHandoffKbps(4_500));
+        return twoViewers()
+                .measures(4, kbps)
+                .delivers(holds(4, 2, kbps, OWN_LINK).addHandoffKbps(4_500));
     }
 
     private static Story forwarderReturnsEmpty(String disk, double mendedAtS) {
@@ -258,14 +183,5 @@ class CheckerTest {
                 story.delivery(),
                 holds(1, 1, 4_500, REQUESTED).setNumber(1),
                 holds(4, 2, 4_500, REQUESTED).setNumber(2));
-    }
-
-    /** The basic viewer is raised a second before the critical one. */
-    private static Story raisedLate(int bandwidthKbps) {
-        Story story = twoViewers().budget(800).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
-        story.at(10).budget(10_000).delivers(holds(4, 2, 4_500, RECOVERY)).at(11);
-        return story.reported(
-                        1, IntStream.generate(() -> bandwidthKbps).limit(8).toArray())
-                .delivers(holds(1, 1, 4_500, RECOVERY));
     }
 }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
 import static tv.tiercast.protocol.ledger.Reason.CATALOG;
+import static tv.tiercast.protocol.ledger.Reason.HOLD_DOWN;
 import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
+import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.RecentReports;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
@@ -22,7 +26,7 @@ class FreshTest {
         assertThat(movedDown(4.9, 0, 1_000)).isEmpty();
         assertThat(movedDown(5.2, 0, 1_000)).containsExactly("fresh");
         assertThat(movedDown(1, 3_000, 1_000)).containsExactly("fresh");
-        assertThat(movedDown(1, 0, AMPLE)).containsExactly("fresh");
+        assertThat(movedDown(1, 0, AMPLE)).containsExactly("priority", "fresh");
     }
 
     @Test
@@ -35,7 +39,7 @@ class FreshTest {
     @Test
     void oneMoveForItsLinkDoesNotExcuseTheNext() {
         assertThat(moved(lowered().at(12), 400, 1_000)).isEmpty();
-        assertThat(moved(lowered().at(12), 400, AMPLE)).containsExactly("fresh");
+        assertThat(moved(lowered().at(12), 400, AMPLE)).containsExactly("priority", "fresh");
     }
 
     @Test
@@ -63,6 +67,55 @@ class FreshTest {
                             .broken())
                     .isEqualTo(kbps == 1_500 ? List.of() : List.of("fresh"));
         }
+    }
+
+    @Test
+    void aMendDoesNotGuessForAViewerThatAnEmptyDiskHasForgotten() {
+        assertThat(mendedAfterDiskLoss(400)).isEmpty();
+        assertThat(mendedAfterDiskLoss(4_500)).containsExactly("fresh");
+    }
+
+    @Test
+    void aMendMayDeliverALoweringLateButNotTakeItBackUnmeasured() {
+        assertThat(loweringHeldUp().mends(holds(1, 1, 400, OWN_LINK)).broken()).isEmpty();
+        assertThat(loweringHeldUp().mends(holds(1, 1, 4_500, HOLD_DOWN)).broken())
+                .containsExactly("fresh");
+    }
+
+    @Test
+    void aRiseThatWasNotWatchedNeedsGroundsToo() {
+        for (int linkKbps : new int[] {AMPLE, 2_000}) {
+            Story story = lowered()
+                    .measures(1, linkKbps)
+                    .waitsUntil(20)
+                    .site(SiteEvent.newBuilder().setForwarderUp(false));
+            story.at(21)
+                    .skips(1)
+                    .shows(
+                            story.delivery().setWhole(true),
+                            holds(1, 1, 4_500, RECOVERY).setNumber(4),
+                            holds(4, 2, 4_500, REQUESTED).setNumber(2));
+            assertThat(story.broken()).isEqualTo(linkKbps == AMPLE ? List.of() : List.of("fresh"));
+        }
+    }
+
+    private static List<String> mendedAfterDiskLoss(int kbps) {
+        Story story = new Story().at(1).measures(1, 600).joins(1, 1, 400).at(10);
+        story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
+        story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(11);
+        return story.shows(story.delivery().setWhole(true).setVersion(0))
+                .mends(holds(1, 1, kbps, HOLD_DOWN))
+                .broken();
+    }
+
+    /** A move down for its link is committed at 10 s, and still waits at 20 s, when the viewer is silent. */
+    private static Story loweringHeldUp() {
+        Story story = twoViewers().measures(1, 600).at(10).fault(Fault.Kind.PAUSE, Fault.Target.AGENT, "", 10);
+        return story.commits(holds(1, 1, 400, OWN_LINK))
+                .at(12)
+                .fallsSilent(1)
+                .at(20)
+                .reported(1);
     }
 
     /** Viewer 1 is moved down to 1,500 for its link, at 10 s. */

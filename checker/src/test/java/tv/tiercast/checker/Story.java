@@ -2,7 +2,9 @@ package tv.tiercast.checker;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.DeclarationSent;
 import tv.tiercast.checker.history.Fault;
@@ -11,6 +13,7 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.HistoryWriter;
 import tv.tiercast.checker.history.RecentReports;
+import tv.tiercast.checker.history.ReportBounds;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.RunHeader;
@@ -23,23 +26,34 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 
 /**
- * A history of one site, written by hand. Its base budget is 10,000 kbit/s; channels 1 to 3 have tiers
- * of 400, 1,500 and 4,500, the last at goal. Viewer n has priority n: 1 is critical and 4 is basic.
+ * A history of one site, written by hand. Its base budget is 10,000 kbit/s; channels 1 to 4 have tiers
+ * of 400, 1,500 and 4,500, the last at goal. A viewer's last digit is its priority: 1 is critical and 4 is basic.
  */
 final class Story {
     final RunHeader.Builder header = RunHeader.newBuilder().setControllers(3).setNetwork(network());
 
     private final List<RunEvent> run = new ArrayList<>();
     private final List<SiteEvent> site = new ArrayList<>();
+    private final List<Decision> undelivered = new ArrayList<>();
+    private final Map<Long, Holding.Builder> netEffect = new LinkedHashMap<>();
+
+    /** The release's forwarders showed only net effects. */
+    boolean showsDecisions = true;
+
+    long configVersion = 1;
     private long nowUs;
     private long version;
     private long budgetKbps = 10_000;
@@ -87,6 +101,49 @@ final class Story {
         return site(SiteEvent.newBuilder().setViewer(viewer).setReports(reports));
     }
 
+    /** From now on the viewer reports this bandwidth, every second. */
+    Story measures(long viewer, int kbps) {
+        return measures(viewer, kbps, 0);
+    }
+
+    Story measures(long viewer, int kbps, int lossPpm) {
+        return site(SiteEvent.newBuilder()
+                .setViewer(viewer)
+                .setBounds(ReportBounds.newBuilder()
+                        .setLeastKbps(kbps)
+                        .setMostKbps(kbps)
+                        .setLossPpm(lossPpm)));
+    }
+
+    /** Its link is ample, but no report arrives. */
+    Story fallsSilent(long viewer) {
+        return site(SiteEvent.newBuilder()
+                .setViewer(viewer)
+                .setBounds(ReportBounds.newBuilder()
+                        .setLeastKbps(50_000)
+                        .setMostKbps(0)
+                        .setMissed(3)));
+    }
+
+    /** The forwarder is heard from every second, and nothing changes. */
+    Story waitsUntil(int seconds) {
+        while (nowUs < seconds * 1_000_000L) {
+            nowUs += 1_000_000;
+            shows(delivery());
+        }
+        return this;
+    }
+
+    /** The viewer asks, and a record refuses it for budget. */
+    Story refuses(long viewer, int channel) {
+        SiteRecord.Builder record = SiteRecord.newBuilder()
+                .addRefusals(Refusal.newBuilder()
+                        .setViewer(viewer)
+                        .setChannel(channel)
+                        .setReason(Reason.BUDGET));
+        return asks(viewer, channel).commits(record).install().hears(viewer, Answer.Outcome.REFUSED, Reason.BUDGET);
+    }
+
     static void addReport(RecentReports.Builder reports, double ageS, int delayMs, int bandwidthKbps) {
         reports.addMeasuredAgoUs((int) (ageS * 1e6))
                 .addDelayMs(delayMs)
@@ -108,7 +165,7 @@ final class Story {
                         .setId(++requestId)
                         .setChannel(channel)
                         .setDevice("tv")
-                        .setPriority(Priority.forNumber((int) viewer))));
+                        .setPriority(Priority.forNumber((int) viewer % 10))));
     }
 
     /** The answer to the newest request. */
@@ -124,17 +181,51 @@ final class Story {
 
     /** One record, of which the viewers are told. */
     Story delivers(Holding.Builder... holdings) {
-        version++;
+        return commits(holdings).install();
+    }
+
+    /** The same for a record that answers a mend. */
+    Story mends(Holding.Builder... holdings) {
+        return commits(SiteRecord.newBuilder().setMendId(1), holdings).install();
+    }
+
+    /** A record that reaches the forwarder only with the next. */
+    Story commits(Holding.Builder... holdings) {
+        return commits(SiteRecord.newBuilder(), holdings);
+    }
+
+    private Story commits(SiteRecord.Builder record, Holding.Builder... holdings) {
+        record.setVersion(++version).setConfigVersion(configVersion);
         for (Holding.Builder holding : holdings) {
-            holding.setNumber(version);
+            netEffect.put(holding.getViewer(), holding.setNumber(version));
+            record.addChanges(Change.newBuilder()
+                    .setViewer(holding.getViewer())
+                    .setChannel(holding.getChannel())
+                    .setKbps(holding.getKbps())
+                    .setReason(holding.getReason())
+                    .setRequestKey(holding.getReason() == Reason.REQUESTED ? 1 : 0));
+        }
+        undelivered.add(Decision.newBuilder()
+                .setRecord(record)
+                .setBudgetKbps(budgetKbps)
+                .build());
+        return this;
+    }
+
+    private Story install() {
+        Delivery.Builder delivery = delivery().addAllDecisions(showsDecisions ? undelivered : List.of());
+        for (Holding.Builder holding : netEffect.values()) {
+            delivery.addHoldings(holding);
             site(SiteEvent.newBuilder()
                     .setViewer(holding.getViewer())
                     .setAssignment(Assignment.newBuilder()
-                            .setNumber(version)
+                            .setNumber(holding.getNumber())
                             .setChannel(holding.getChannel())
                             .setKbps(holding.getKbps())));
         }
-        return shows(delivery(), holdings);
+        undelivered.clear();
+        netEffect.clear();
+        return shows(delivery);
     }
 
     Story shows(Delivery.Builder delivery, Holding.Builder... holdings) {
@@ -219,7 +310,7 @@ final class Story {
                 .addSites(SiteConfig.newBuilder().setUplinkKbps(10_000).setTvShare(1))
                 .addDevices(DeviceConfig.newBuilder().setName("tv"))
                 .setPolicy(Policy.newBuilder().setMaxGroups(4));
-        for (int channel = 1; channel <= 3; channel++) {
+        for (int channel = 1; channel <= 4; channel++) {
             network.addChannels(ChannelConfig.newBuilder()
                     .setNumber(channel)
                     .addTiers(TierConfig.newBuilder().setKbps(400).putScores("tv", 2))

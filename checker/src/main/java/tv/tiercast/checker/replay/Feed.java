@@ -18,6 +18,7 @@ final class Feed {
     private final Table table;
     private final List<Rule> rules;
     private final ForwarderClock clock;
+    private final CommitFeed commits;
     private int life;
     private @Nullable Long2ObjectOpenHashMap<Holding> mending;
     private boolean afterGap = true;
@@ -27,6 +28,7 @@ final class Feed {
         this.site = site;
         this.table = site.table();
         this.rules = rules;
+        this.commits = new CommitFeed(site, rules);
     }
 
     void onLost(long seenUs) {
@@ -52,6 +54,10 @@ final class Feed {
             site.beginGap();
             rules.forEach(rule -> rule.onOlderTable(delivery.getVersion(), atUs));
         }
+        if (!afterGap) {
+            passTime(atUs);
+        }
+        commits.beforeDelivery(delivery, atUs, this::held);
         if (delivery.getWhole() || (older && mending == null)) {
             mending = new Long2ObjectOpenHashMap<>();
         }
@@ -77,13 +83,10 @@ final class Feed {
     private void step(Delivery delivery, Collection<Holding> holdings, long atUs) {
         if (afterGap) {
             site.seenAt(atUs);
-        } else {
-            passTime(atUs);
         }
         List<Step.Move> moves = new ArrayList<>(holdings.size());
-        Step step =
-                new Step(atUs, atUs - delivery.getSavingUs(), table.version(), table.assignedKbps(), afterGap, moves);
-        table.advance(delivery.getVersion(), delivery.getBudgetKbps(), afterGap);
+        Step step = new Step(atUs, atUs - delivery.getSavingUs(), table.version(), afterGap, moves);
+        table.advance(delivery.getVersion(), delivery.getBudgetKbps());
         for (Holding holding : holdings) {
             Viewer viewer = table.viewer(holding.getViewer());
             Place from = viewer.place();
@@ -96,6 +99,14 @@ final class Feed {
         }
         afterGap = false;
         rules.forEach(rule -> rule.onStep(step));
+        commits.afterStep(delivery, step);
+    }
+
+    /** What the forwarder really delivers to a viewer, even from an older table. */
+    private Place held(Viewer viewer) {
+        return mending == null
+                ? viewer.place()
+                : Place.of(mending.getOrDefault(viewer.id(), Holding.getDefaultInstance()), 0);
     }
 
     private void passTime(long atUs) {

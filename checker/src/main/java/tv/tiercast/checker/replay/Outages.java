@@ -8,6 +8,15 @@ import tv.tiercast.checker.history.FaultSpan;
 
 /** The faults that may have touched one site. Any controller's fault may touch every site. */
 public final class Outages {
+    /** The longest that a record takes from its planner to the forwarder, while no fault is in its way. */
+    private static final long TRANSIT_US = 1_000_000;
+
+    /** Time for a site to find its leader again after a fault has begun or ended. */
+    private static final long FAILOVER_US = 2_000_000;
+
+    /** Time for viewers to find a restarted agent, and to fill its filters. */
+    private static final long REFILL_US = 8_000_000;
+
     private final List<FaultSpan> spans = new ArrayList<>();
 
     void add(FaultSpan span) {
@@ -31,6 +40,44 @@ public final class Outages {
 
     public boolean calm(long fromUs, long untilUs) {
         return !any(fromUs, untilUs, span -> true);
+    }
+
+    /** Whether the site could be planned for throughout. One dead or paused controller stops it only for a failover. */
+    public boolean served(long fromUs, long untilUs) {
+        return !any(
+                fromUs - FAILOVER_US,
+                untilUs,
+                span -> !isFailover(span) || span.fromUs() >= fromUs - FAILOVER_US || span.untilUs() <= untilUs);
+    }
+
+    /** Whether the site's agent had all the reports that were sent for a decision between these times. */
+    public boolean reportsReachedAgent(long fromUs, long untilUs) {
+        return !any(fromUs - REFILL_US, untilUs, span -> span.hits(Fault.Target.AGENT));
+    }
+
+    public boolean reportsReachedPlanner(long fromUs, long untilUs) {
+        return served(fromUs, untilUs) && reportsReachedAgent(fromUs, untilUs);
+    }
+
+    /** The earliest that a record may have been planned, if it reached the forwarder between these times. */
+    public long decidedAfterUs(long fromUs, long untilUs) {
+        long afterUs = fromUs - TRANSIT_US;
+        for (int i = spans.size() - 1; i >= 0; i--) {
+            FaultSpan span = spans.get(i);
+            if (span.fromUs() <= untilUs
+                    && span.untilUs() >= afterUs - FAILOVER_US
+                    && span.fromUs() - TRANSIT_US < afterUs) {
+                afterUs = span.fromUs() - TRANSIT_US;
+                i = spans.size();
+            }
+        }
+        return afterUs;
+    }
+
+    private static boolean isFailover(FaultSpan span) {
+        return !span.fault().getMajority()
+                && (span.is(Fault.Kind.KILL, Fault.Target.CONTROLLER)
+                        || span.is(Fault.Kind.PAUSE, Fault.Target.CONTROLLER));
     }
 
     /** Neither the site's agent nor its forwarder was touched. */

@@ -13,18 +13,16 @@ public final class Request {
     private final long id;
     private final int channel;
     private final long sentUs;
-    private final long churnWhenSentKbps;
     private long firstAnswerUs = History.NEVER_US;
     private long settledUs = History.NEVER_US;
     private @Nullable Outcome outcome;
     private Reason reason = Reason.REASON_UNSPECIFIED;
 
-    Request(RequestSent sent, long sentUs, long churnWhenSentKbps) {
+    Request(RequestSent sent, long sentUs) {
         this.madeUnder = sent.getMadeUnder();
         this.id = sent.getId();
         this.channel = sent.getChannel();
         this.sentUs = sentUs;
-        this.churnWhenSentKbps = churnWhenSentKbps;
     }
 
     /** 0 for a leave. */
@@ -34,11 +32,6 @@ public final class Request {
 
     public long sentUs() {
         return sentUs;
-    }
-
-    /** {@link Table#churnKbps} at that time. */
-    public long churnWhenSentKbps() {
-        return churnWhenSentKbps;
     }
 
     public long firstAnswerUs() {

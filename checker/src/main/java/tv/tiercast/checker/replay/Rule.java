@@ -8,6 +8,9 @@ public interface Rule {
     /** The table has stood unchanged until this moment. */
     default void onTime(long atUs) {}
 
+    /** The commits that a step delivers come before it if the forwarder shows them, and else after it. */
+    default void onCommit(Commit commit) {}
+
     default void onStep(Step step) {}
 
     default void onCounters(Counters counters, long atUs) {}

@@ -17,23 +17,29 @@ import tv.tiercast.protocol.config.SiteConfig;
 
 /** What the runner saw, sorted by site. Read-only once built, so all threads share it. */
 public final class RunFacts {
+    private static final long STANDBY_READY_US = 10_000_000;
+    private static final long TAKEOVER_US = 1_000_000;
+
     private final History history;
     private final Catalog catalog;
     private final Map<Integer, Declarations> declarations = new TreeMap<>();
     private final Map<Integer, Outages> outages = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
     private final NavigableMap<Long, Catalog> laterCatalogs = new TreeMap<>();
+    private final Map<Long, Catalog> byVersion = new HashMap<>();
     private int faults;
 
     public RunFacts(History history) {
         this.history = history;
         this.catalog = new Catalog(history.header().getNetwork());
+        byVersion.put(1L, catalog);
         for (SiteConfig site : history.header().getNetwork().getSitesList()) {
             declarations.put(site.getId(), new Declarations());
             outages.put(site.getId(), new Outages());
         }
         allowBases(history.header().getNetwork());
-        history.faults().forEach(this::addFault);
+        List<FaultSpan> spans = history.faults();
+        spans.forEach(span -> addFault(asItHitsSites(span, spans)));
         for (RunEvent event : history.runEvents()) {
             switch (event.getBodyCase()) {
                 case DECLARATION_SENT ->
@@ -45,7 +51,9 @@ public final class RunFacts {
                 case LEDGER -> ledgers.put(event.getLedger().getSite(), event);
                 case NETWORK -> {
                     allowBases(event.getNetwork());
-                    laterCatalogs.put(event.getAtUs(), new Catalog(event.getNetwork()));
+                    Catalog later = new Catalog(event.getNetwork());
+                    laterCatalogs.put(event.getAtUs(), later);
+                    byVersion.put(event.getNetwork().getVersion(), later);
                 }
                 default -> {}
             }
@@ -68,8 +76,11 @@ public final class RunFacts {
         return (atUs - history.window().getStartUs()) / 1e6;
     }
 
-    Catalog catalog() {
-        return catalog;
+    /** Where a history does not name the version, the first catalog is known to hold until the first change. */
+    @Nullable
+    Catalog catalog(long version, long atUs) {
+        Catalog named = version == 0 ? null : byVersion.get(version);
+        return named == null && laterCatalogs.floorKey(atUs) == null ? catalog : named;
     }
 
     Declarations declarations(int site) {
@@ -85,10 +96,6 @@ public final class RunFacts {
         return ledgers.get(site);
     }
 
-    long catalogUntilUs() {
-        return laterCatalogs.isEmpty() ? History.NEVER_US : laterCatalogs.firstKey();
-    }
-
     /** The first catalog, and each that the operator had asked for by then. */
     Stream<Catalog> catalogsBy(long atUs) {
         return Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream());
@@ -99,6 +106,18 @@ public final class RunFacts {
             declarations(site.getId())
                     .allow((long) Math.ceil(site.getUplinkKbps() * site.getTvShare()), site.getUplinkKbps());
         }
+    }
+
+    /** An agent's fault is over for its sites once a healthy standby has had time to take them. */
+    private static FaultSpan asItHitsSites(FaultSpan span, List<FaultSpan> all) {
+        boolean takenOver = span.fault().getCovered()
+                && all.stream()
+                        .noneMatch(other -> !other.equals(span)
+                                && other.untilUs() >= span.fromUs() - STANDBY_READY_US
+                                && other.fromUs() <= span.fromUs() + 2 * TAKEOVER_US);
+        return takenOver
+                ? new FaultSpan(span.fault(), span.fromUs(), Math.min(span.untilUs(), span.fromUs() + TAKEOVER_US))
+                : span;
     }
 
     private void addFault(FaultSpan span) {

@@ -44,20 +44,16 @@ public final class Site {
         this.id = id;
         this.run = run;
         this.findings = findings;
-        this.table = new Table(run.catalog());
+        this.table = new Table();
     }
 
     public Table table() {
         return table;
     }
 
-    public Catalog catalog() {
-        return run.catalog();
-    }
-
-    /** False once the configuration may have changed: which one a decision used cannot be seen from outside. */
-    public boolean catalogHolds(long atUs) {
-        return atUs + SLACK_US < run.catalogUntilUs();
+    @Nullable
+    Catalog catalog(long configVersion, long atUs) {
+        return run.catalog(configVersion, atUs + SLACK_US);
     }
 
     /** Whether it is the device's lowest tier, which needs no measurement, in any catalog that may have been used. */
@@ -95,6 +91,11 @@ public final class Site {
     /** The table is known up to this time, gaps aside. */
     public long seenUntilUs() {
         return seenUntilUs;
+    }
+
+    /** Since when the table has not been seen; never, while it is in sight. */
+    long gapSinceUs() {
+        return inGap ? gapSinceUs : History.NEVER_US;
     }
 
     /** Whether every delivery between these times has been seen. */

@@ -36,6 +36,7 @@ public final class SiteReplay {
                                 heard.getNumber(), heard.getChannel(), heard.getKbps(), heard.getReason(), atUs));
             }
             case REPORTS -> viewer(event).noteReports(event.getReports(), atUs);
+            case BOUNDS -> viewer(event).link().add(LinkBounds.of(event.getBounds()), atUs);
             case DELIVERY -> feed.onDelivery(event.getDelivery());
             case COUNTERS -> feed.onCounters(event.getCounters());
             case FORWARDER_UP -> {
@@ -62,7 +63,7 @@ public final class SiteReplay {
     private void onRequest(Viewer viewer, RequestSent sent, long atUs) {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
         if (sent.getMadeUnder() != 0 || sent.getId() != 0) {
-            viewer.requests().add(new Request(sent, atUs, site.table().churnKbps()));
+            viewer.requests().add(new Request(sent, atUs));
         }
     }
 

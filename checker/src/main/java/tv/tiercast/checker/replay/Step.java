@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedUs when the forwarder took it from the agent
  * @param afterGap it sums up a time when the forwarder was down, unwatched or being mended
  */
-public record Step(
-        long atUs, long acceptedUs, long versionBefore, long loadBeforeKbps, boolean afterGap, List<Move> moves) {
+public record Step(long atUs, long acceptedUs, long versionBefore, boolean afterGap, List<Move> moves) {
     /** One viewer's part in a step. The places are the same if only its handoff changed. */
     public record Move(
             Viewer viewer,

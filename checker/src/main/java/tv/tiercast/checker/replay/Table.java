@@ -7,21 +7,12 @@ import java.util.List;
 
 /** A site's viewers and the groups that its forwarder delivers to them. */
 public final class Table {
-    /** Added to the churn when states may have come and gone unseen. */
-    private static final long UNKNOWN_CHURN_KBPS = 1L << 36;
-
-    private final Catalog catalog;
     private final Long2ObjectOpenHashMap<Viewer> byId = new Long2ObjectOpenHashMap<>();
     private final List<Viewer> viewers = new ArrayList<>();
     private final Load assigned = new Load();
     private final Load withHandoffs = new Load();
     private long version;
     private long budgetKbps;
-    private long churnKbps;
-
-    Table(Catalog catalog) {
-        this.catalog = catalog;
-    }
 
     /** Everyone ever seen at the site, members or not. */
     public List<Viewer> viewers() {
@@ -56,22 +47,12 @@ public final class Table {
         return withHandoffs.kbps;
     }
 
-    /** A rising count. Between two moments, the room for any plan cannot have grown by more than it did. */
-    public long churnKbps() {
-        return churnKbps;
-    }
-
-    void advance(long nextVersion, long nextBudgetKbps, boolean afterGap) {
-        churnKbps += afterGap || nextVersion > version + 1 ? UNKNOWN_CHURN_KBPS : 0;
-        churnKbps += Math.max(0, nextBudgetKbps - budgetKbps);
+    void advance(long nextVersion, long nextBudgetKbps) {
         version = nextVersion;
         budgetKbps = nextBudgetKbps;
     }
 
     void place(Viewer viewer, Place next, int handoffKbps) {
-        if (!next.sameGroup(viewer.place())) {
-            churnKbps += catalog.ladderSumKbps(viewer.place().channel()) + catalog.ladderSumKbps(next.channel());
-        }
         count(viewer, -1);
         viewer.hold(next, handoffKbps);
         count(viewer, 1);

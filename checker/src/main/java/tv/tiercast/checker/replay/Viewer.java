@@ -3,6 +3,7 @@ package tv.tiercast.checker.replay;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RecentReports;
 
 /** All that was seen of one viewer. */
@@ -11,7 +12,10 @@ public final class Viewer {
     private final List<Request> requests = new ArrayList<>(1);
     private final List<Place> delivered = new ArrayList<>(1);
     private final List<Place> heard = new ArrayList<>(1);
+    private final LinkLog link = new LinkLog();
     private Place place = Place.NOWHERE;
+    private Place committed = Place.NOWHERE;
+    private long memberSinceUs;
     private String device = "";
     private int priority;
     private int handoffKbps;
@@ -38,6 +42,52 @@ public final class Viewer {
     /** What the forwarder delivers now. */
     public Place place() {
         return place;
+    }
+
+    /** Its place in the newest commit, which an install of several may never deliver. */
+    public Place committed() {
+        return committed;
+    }
+
+    /** When the join that began its session was delivered. */
+    public long memberSinceUs() {
+        return memberSinceUs;
+    }
+
+    public LinkLog link() {
+        return link;
+    }
+
+    /** Whether it was waiting for an answer at some time between these. */
+    public boolean hadRequestOpen(long fromUs, long untilUs) {
+        for (int i = requests.size() - 1; i >= 0; i--) {
+            if (requests.get(i).sentUs() <= untilUs + Site.SLACK_US) {
+                return requests.get(i).settledUs() >= fromUs;
+            }
+        }
+        return false;
+    }
+
+    public int requestsSentBy(long atUs) {
+        int count = requests.size();
+        while (count > 0 && requests.get(count - 1).sentUs() > atUs) {
+            count--;
+        }
+        return count;
+    }
+
+    /** When it sent the first request for this channel that was still open at that time; never, if there is none. */
+    long firstSentUs(int channel, long openAtUs) {
+        long sentUs = History.NEVER_US;
+        for (int i = requests.size() - 1; i >= 0 && requests.get(i).settledUs() >= openAtUs; i--) {
+            sentUs = requests.get(i).channel() == channel ? requests.get(i).sentUs() : sentUs;
+        }
+        return sentUs;
+    }
+
+    void commit(Place next) {
+        memberSinceUs = committed.isMember() ? memberSinceUs : next.sinceUs();
+        committed = next;
     }
 
     /** The rate of the group that it is leaving; 0 outside a handoff. */
@@ -76,6 +126,7 @@ public final class Viewer {
     void noteReports(RecentReports recent, long atUs) {
         reports = recent;
         reportsUs = atUs;
+        link.add(new Reports(recent, atUs), atUs);
     }
 
     /** The reports that were recorded for this move, if any. */

@@ -5,6 +5,9 @@ import static tv.tiercast.checker.replay.Site.SLACK_US;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.LinkBounds;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Reports;
 import tv.tiercast.checker.replay.Reports.Report;
@@ -18,23 +21,70 @@ import tv.tiercast.protocol.ledger.Reason;
  * its grounds in a report that had been sent, and was no older, when the forwarder took the move.
  */
 final class FreshRule implements Rule {
-    static final long OLDEST_US = 5_000_000;
+    private static final long OLDEST_US = 5_000_000;
 
     /** No filter moves a viewer off a tier that its link could carry this many times over. */
-    static final int AMPLE_HEADROOM = 2;
+    private static final int AMPLE_HEADROOM = 2;
 
     private final Site site;
+    private long mendedUs = Long.MIN_VALUE;
 
     FreshRule(Site site) {
         this.site = site;
     }
 
+    /** Judges each record against the last committed assignment, however it reached the forwarder. */
+    @Override
+    public void onCommit(Commit commit) {
+        mendedUs = commit.kind() == Commit.Kind.MEND ? commit.acceptedUs() : mendedUs;
+        for (Placement move : commit.placements()) {
+            String flaw = move.isMove() ? flaw(commit, move) : null;
+            if (flaw != null) {
+                site.report(
+                        FRESH,
+                        move.viewer(),
+                        commit.acceptedUs(),
+                        "it was committed to " + move.to() + " after " + move.from() + ", but " + flaw);
+            }
+        }
+    }
+
+    private @Nullable String flaw(Commit commit, Placement move) {
+        Place to = move.to();
+        boolean up = to.kbps() > move.from().kbps()
+                && !site.mayBeLowestTier(to, move.viewer().device());
+        if (!up
+                && !(to.kbps() < commit.presentKbps(move)
+                        && to.isForLink()
+                        && commit.kind().isOneRecord())) {
+            return null;
+        }
+        site.judge(FRESH);
+        // A record that expired is installed all the same if a mend follows it, or if it leaves the viewer as it is.
+        boolean inEffect = commit.kind().isOneRecord()
+                && commit.endsInstall()
+                && (commit.kind() == Commit.Kind.MEND
+                        || move.heldKbps() == move.from().kbps());
+        long fromUs = (inEffect ? commit.acceptedUs() : commit.decidedAfterUs()) - SLACK_US;
+        LinkBounds link = move.viewer().link().between(fromUs, commit.acceptedUs());
+        if (!link.mayBeMeasured()) {
+            return "no report of the last 5 s had been sent";
+        }
+        // A filter sits out some dips, so it may leave a viewer on a tier that it has never stopped receiving.
+        boolean carried = to.kbps()
+                <= Math.max(
+                        link.mostKbps(),
+                        Math.min(move.heldKbps(), move.viewer().place().kbps()));
+        return up && !carried ? "no report of the last 5 s shows more than " + link.mostKbps() + " kbit/s" : null;
+    }
+
+    /** Judges what viewers are really given. */
     @Override
     public void onStep(Step step) {
         long fromUs = step.acceptedUs() - OLDEST_US - SLACK_US;
         for (Step.Move move : step.moves()) {
             Reports reports = move.reports();
-            if (reports == null || step.afterGap() || !reports.coverFrom(fromUs) || !needsMeasurement(move)) {
+            if (reports == null || step.afterGap() || !reports.coverFrom(fromUs) || !needsMeasurement(move, step)) {
                 continue;
             }
             site.judge(FRESH);
@@ -52,10 +102,11 @@ final class FreshRule implements Rule {
         }
     }
 
-    private boolean needsMeasurement(Step.Move move) {
+    private boolean needsMeasurement(Step.Move move, Step step) {
         Place to = move.to();
         if (move.isDown()) {
-            return to.isForLink();
+            // A mend may deliver late a lowering that was decided on fresh reports.
+            return to.isForLink() && step.acceptedUs() != mendedUs;
         }
         return move.isUp()
                 && to.reason() != Reason.REQUESTED

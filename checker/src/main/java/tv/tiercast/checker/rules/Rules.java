@@ -1,6 +1,7 @@
 package tv.tiercast.checker.rules;
 
 import java.util.List;
+import tv.tiercast.checker.priority.PriorityRule;
 import tv.tiercast.checker.replay.Rule;
 import tv.tiercast.checker.replay.Site;
 

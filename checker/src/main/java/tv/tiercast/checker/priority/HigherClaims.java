@@ -1,0 +1,54 @@
+package tv.tiercast.checker.priority;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import tv.tiercast.checker.replay.LinkBounds;
+import tv.tiercast.checker.replay.Place;
+import tv.tiercast.checker.replay.PlayableTiers;
+import tv.tiercast.checker.replay.Site;
+import tv.tiercast.checker.replay.Viewer;
+
+/** An upper bound on the uplink that a site may be keeping for viewers of higher priorities that wait to be raised. */
+final class HigherClaims {
+    /** The longest that a viewer's claim to a tier may outlast its reports. */
+    private static final long LONGEST_CLAIM_US = 30_000_000;
+
+    private HigherClaims() {}
+
+    /** All the groups that higher priorities may be waiting for, leaving out those that cannot fit anyway. */
+    static long mostKbps(Site site, int priority, PassedOver state, long decidedAfterUs, long atUs) {
+        LongSet groups = new LongOpenHashSet();
+        long wantedKbps = 0;
+        boolean sitesReportsArrived = site.outages().reportsReachedPlanner(decidedAfterUs, atUs);
+        for (Viewer viewer : site.table().viewers()) {
+            Place place = viewer.committed();
+            if (!place.isMember() || viewer.priority() >= priority) {
+                continue;
+            }
+            LinkBounds link = viewer.link().between(decidedAfterUs - Ceilings.DIGEST_US, atUs);
+            // While it is briefly unmeasured, nothing fresh limits its claim.
+            boolean unlimited = !(sitesReportsArrived && Ceilings.isMeasured(viewer, decidedAfterUs, atUs))
+                    && (place.sinceUs() > decidedAfterUs - LONGEST_CLAIM_US
+                            || viewer.link()
+                                    .between(decidedAfterUs - LONGEST_CLAIM_US, atUs)
+                                    .mayBeMeasured());
+            PlayableTiers menu = state.occupancy().menu(viewer, place.channel());
+            double goal = state.occupancy().catalog().minScore(viewer.priority()) + PassedOver.SCORE_TOLERANCE;
+            double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
+            long besideKbps = state.occupancy().costBesideKbps(PassedOver.squeezeFor(viewer), place.channel());
+            double present = menu.score(place.kbps(), lossPpm);
+            double reached = present;
+            for (int tier = 0; tier < menu.tiers() && reached < goal; tier++) {
+                int kbps = menu.kbps(tier);
+                boolean option = tier == 0 || kbps <= link.mostKbps() || unlimited;
+                // Under loss, a lower tier may be the better one.
+                boolean better = kbps > place.kbps() || menu.score(kbps, lossPpm) > present;
+                if (better && option && besideKbps + kbps <= state.budgetKbps()) {
+                    wantedKbps += groups.add((long) place.channel() << 32 | kbps) ? kbps : 0;
+                    reached = menu.score(kbps, lossPpm);
+                }
+            }
+        }
+        return wantedKbps;
+    }
+}

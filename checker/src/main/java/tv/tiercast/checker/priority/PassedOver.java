@@ -1,0 +1,115 @@
+package tv.tiercast.checker.priority;
+
+import tv.tiercast.checker.replay.Place;
+import tv.tiercast.checker.replay.PlayableTiers;
+import tv.tiercast.checker.replay.Viewer;
+
+/**
+ * The definition. A viewer is passed over when it is below its goal or parked, and it alone could have a better place,
+ * within the budget and {@code max_groups}, if only lower priorities were lowered and free uplink were used.
+ */
+record PassedOver(Occupancy occupancy, long budgetKbps) {
+    /** A site may hold back 1% of its budget from viewers who have a picture. */
+    private static final double USABLE_SHARE = 0.99;
+
+    /** A filter rounds loss to a factor of two, so it may plan with this many times what was reported. */
+    static final double LOSS_ROUNDING = 1.5;
+
+    /** Two programs may disagree about the last digits of a score. */
+    static final double SCORE_TOLERANCE = 1e-6;
+
+    /** Whether the viewer is parked, or scores below its priority's minimum even without loss. */
+    boolean isShort(Viewer viewer) {
+        Place place = viewer.committed();
+        return place.isMember() && isShort(viewer, occupancy.menu(viewer, place.channel()), place.kbps());
+    }
+
+    /** A better tier that the viewer could have, or 0 if it is not passed over. */
+    int tierKbps(Viewer viewer, Ceiling ceiling) {
+        return betterKbps(viewer, viewer.committed().kbps(), ceiling, squeezeFor(viewer));
+    }
+
+    /** The tier nearest to its goal that it could have, or 0. A parked viewer is owed only a picture. */
+    int bestKbps(Viewer viewer, Ceiling ceiling) {
+        Squeeze squeeze = squeezeFor(viewer);
+        int bestKbps = 0;
+        int kbps = betterKbps(viewer, viewer.committed().kbps(), ceiling, squeeze);
+        while (kbps != 0) {
+            bestKbps = kbps;
+            kbps = viewer.committed().isParked() ? 0 : betterKbps(viewer, kbps, ceiling, squeeze);
+        }
+        return bestKbps;
+    }
+
+    /** Whether there is uplink for the ceiling's tier, or for one that may be as good, such as a higher one that is open anyway. */
+    boolean hasUplinkFor(Viewer viewer, Ceiling ceiling, Squeeze squeeze) {
+        int channel = viewer.committed().channel();
+        PlayableTiers menu = occupancy.menu(viewer, channel);
+        for (int tier = 0; tier < menu.tiers(); tier++) {
+            int otherKbps = menu.kbps(tier);
+            boolean worse = isShort(viewer, menu, otherKbps) && isBetter(menu, ceiling.kbps(), otherKbps, ceiling);
+            if (!worse
+                    && occupancy.costWithKbps(squeeze, viewer, channel, otherKbps, Integer.MAX_VALUE)
+                            <= limitKbps(viewer)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int betterKbps(Viewer viewer, int thanKbps, Ceiling ceiling, Squeeze squeeze) {
+        PlayableTiers menu = occupancy.menu(viewer, viewer.committed().channel());
+        for (int tier = 0; tier < menu.tiers() && (tier == 0 || menu.kbps(tier) <= ceiling.kbps()); tier++) {
+            int kbps = menu.kbps(tier);
+            if (kbps > thanKbps
+                    && isShort(viewer, menu, thanKbps)
+                    && isBetter(menu, kbps, thanKbps, ceiling)
+                    && fits(viewer, kbps, squeeze)) {
+                return kbps;
+            }
+        }
+        return 0;
+    }
+
+    private boolean isShort(Viewer viewer, PlayableTiers menu, int kbps) {
+        return menu.score(kbps, 0) < occupancy.catalog().minScore(viewer.priority()) - SCORE_TOLERANCE;
+    }
+
+    static Squeeze squeezeFor(Viewer viewer) {
+        return viewer.committed().isParked() ? Squeeze.toResume(viewer.priority()) : Squeeze.below(viewer.priority());
+    }
+
+    boolean fits(Viewer viewer, int kbps, Squeeze squeeze) {
+        int channel = viewer.committed().channel();
+        long limitKbps = limitKbps(viewer);
+        return occupancy.costBesideKbps(squeeze, channel) + kbps <= limitKbps
+                && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps;
+    }
+
+    /** Uplink that is already in use is not held back. */
+    long limitKbps(Viewer viewer) {
+        return viewer.committed().isParked()
+                ? budgetKbps
+                : Math.min(budgetKbps, Math.max(usableKbps(), occupancy.costKbps(Squeeze.NOBODY)));
+    }
+
+    long usableKbps() {
+        return (long) (budgetKbps * USABLE_SHARE);
+    }
+
+    /** The same site, with some of its budget set aside. */
+    PassedOver lessKbps(long keptKbps) {
+        return keptKbps == 0 ? this : new PassedOver(occupancy, budgetKbps - keptKbps);
+    }
+
+    String describeLoad() {
+        return "with " + occupancy.costKbps(Squeeze.NOBODY) + " kbit/s in use of " + budgetKbps;
+    }
+
+    /** It must be so for any loss that the site may have planned with, which the two extremes settle. */
+    private static boolean isBetter(PlayableTiers menu, int kbps, int thanKbps, Ceiling ceiling) {
+        double lossPpm = ceiling.lossPpm() * LOSS_ROUNDING;
+        return menu.score(kbps, 0) > menu.score(thanKbps, 0) + SCORE_TOLERANCE
+                && menu.score(kbps, lossPpm) > menu.score(thanKbps, lossPpm) + SCORE_TOLERANCE;
+    }
+}

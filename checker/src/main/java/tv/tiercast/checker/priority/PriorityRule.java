@@ -1,0 +1,160 @@
+package tv.tiercast.checker.priority;
+
+import static tv.tiercast.checker.replay.Promise.PRIORITY;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Catalog;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.Commit.Refused;
+import tv.tiercast.checker.replay.Request;
+import tv.tiercast.checker.replay.Rule;
+import tv.tiercast.checker.replay.Site;
+import tv.tiercast.checker.replay.Viewer;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Answer;
+
+/**
+ * No record lowers, parks or refuses a viewer so that it is {@link PassedOver}, whatever reason it gives. {@link Raising}
+ * and {@link Refusals} judge what happens afterwards. A priority's number is lower, the higher it is.
+ */
+public final class PriorityRule implements Rule {
+    private record HeardRefusal(Viewer viewer, Request request) {}
+
+    private final Site site;
+    private final Ceilings ceilings = new Ceilings();
+    private final Refusals refusals;
+    private final Raising raising;
+    private final ArrayDeque<HeardRefusal> heard = new ArrayDeque<>();
+
+    /** Null while the catalog is not known. */
+    private @Nullable PassedOver state;
+
+    private long committedUs = Long.MIN_VALUE / 2;
+
+    public PriorityRule(Site site) {
+        this.site = site;
+        this.refusals = new Refusals(site);
+        this.raising = new Raising(site, ceilings, refusals);
+    }
+
+    @Override
+    public void onCommit(Commit commit) {
+        PassedOver before = state;
+        committedUs = commit.acceptedUs();
+        commit.placements().stream().filter(Placement::isMove).forEach(move -> ceilings.onMove(commit, move));
+        Catalog catalog = commit.catalog();
+        if (catalog == null) {
+            state = null;
+            return;
+        }
+        if (before != null) {
+            raising.onBudget(
+                    before.budgetKbps(),
+                    commit.budgetKbps(),
+                    before.occupancy().costKbps(Squeeze.NOBODY),
+                    commit.acceptedUs());
+        }
+        boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
+        PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
+        state = after;
+        refusals.forgetBefore(commit.decidedAfterUs());
+        if (commit.kind() == Commit.Kind.JUMP) {
+            refusals.onJump(commit.acceptedUs());
+            raising.forgetWaits();
+            return;
+        }
+        checkLowerings(commit, after);
+        if (commit.kind().isOneRecord()) {
+            refusals.checkRoomWasKept(commit, after);
+            if (sameCatalog) {
+                raising.checkRoomWasKept(commit, after);
+            }
+        }
+        commit.refusals().forEach(request -> refusals.remember(request, after, commit));
+        commit.refusals()
+                .forEach(request -> refusals.check(request, after, commit.decidedAfterUs(), commit.acceptedUs()));
+        raising.afterCommit(after);
+    }
+
+    @Override
+    public void onAnswer(Viewer viewer, Request request, Answer answer, long atUs) {
+        if (request.isRefused()
+                && request.settledUs() == atUs
+                && (request.reason() == Reason.BUDGET || request.reason() == Reason.PRIORITY)) {
+            heard.add(new HeardRefusal(viewer, request));
+        }
+    }
+
+    @Override
+    public void onTime(long atUs) {
+        PassedOver now = state;
+        while (!heard.isEmpty() && heard.element().request.settledUs() + Site.SLACK_US < atUs) {
+            HeardRefusal refusal = heard.remove();
+            long sentUs = refusal.request.sentUs();
+            // A refusal that no record showed is judged on the ledger, if that stood still meanwhile.
+            if (now != null && committedUs < sentUs - Site.SLACK_US && site.watched(sentUs, atUs)) {
+                refusals.check(new Refused(refusal.viewer, refusal.request.channel()), now, sentUs, atUs);
+            }
+        }
+        if (now != null) {
+            refusals.forgetBefore(site.outages().decidedAfterUs(atUs, atUs));
+            raising.checkWaits(now, committedUs, atUs);
+        }
+    }
+
+    private PassedOver apply(Commit commit, PassedOver before) {
+        PassedOver after = new PassedOver(before.occupancy(), commit.budgetKbps());
+        for (Placement placement : commit.placements()) {
+            if (!placement.from().sameGroup(placement.to())) {
+                after.occupancy().move(placement.viewer(), placement.from(), placement.to());
+                raising.onPlaced(placement.viewer(), after);
+            }
+        }
+        return after;
+    }
+
+    private PassedOver rebuild(Commit commit, Catalog catalog) {
+        PassedOver after = new PassedOver(new Occupancy(catalog), commit.budgetKbps());
+        for (Viewer viewer : site.table().viewers()) {
+            after.occupancy().count(viewer, viewer.committed(), 1);
+            raising.onPlaced(viewer, after);
+        }
+        return after;
+    }
+
+    /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
+    private void checkLowerings(Commit commit, PassedOver after) {
+        boolean resumes = commit.placements().stream().anyMatch(Placement::resumes);
+        for (Placement move : commit.placements()) {
+            int presentKbps = commit.presentKbps(move);
+            if (!move.isMove()
+                    || move.to().kbps() >= presentKbps
+                    || !(commit.kind().isOneRecord() || move.to().isParked())) {
+                continue;
+            }
+            Viewer viewer = move.viewer();
+            Ceiling kept = ceilings.toKeep(move, commit);
+            raising.onLowered(move, kept, after);
+            boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
+            Ceiling ceiling = measured
+                    ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
+                    : kept;
+            site.judge(PRIORITY);
+            // Whoever is parked so that another may resume must leave alone the room that is kept for a request.
+            long keptKbps =
+                    resumes && move.to().isParked() ? refusals.keptKbps(viewer.priority(), after.budgetKbps()) : 0;
+            int kbps = after.lessKbps(keptKbps).tierKbps(viewer, ceiling);
+            if (kbps != 0) {
+                site.report(
+                        PRIORITY,
+                        viewer,
+                        commit.acceptedUs(),
+                        "at priority " + viewer.priority() + " it was lowered from " + presentKbps + " to " + move.to()
+                                + ", though it could have had " + kbps + ", " + after.describeLoad());
+                return; // one finding for a record, or a single cut would crowd out all others
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package tv.tiercast.checker.priority;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.checker.replay.Site;
+import tv.tiercast.checker.replay.Viewer;
+
+/**
+ * When room comes free, a passed-over viewer is raised within its site's stated hold plus 2 s. Until then no lower
+ * priority takes that room. A viewer that was lowered for budget keeps this claim while it is briefly unmeasured.
+ */
+final class Raising {
+    private static final long LOOK_US = 900_000;
+
+    /** After its reports are last known to be regular, which is 10 s after the last of them. */
+    private static final long BRIEFLY_US = 8_000_000;
+
+    /** What is known of a viewer that is below its minimum score. */
+    private static final class Shortfall {
+        int lostKbps;
+        Ceiling lastSure = Ceiling.LOWEST;
+        long lastSureUs = Long.MIN_VALUE / 2;
+    }
+
+    private final Site site;
+    private final Ceilings ceilings;
+    private final Refusals refusals;
+    private final StatedHold hold = new StatedHold();
+    private final Waiting waiting = new Waiting();
+    private final Map<Viewer, Shortfall> shortfalls = new LinkedHashMap<>();
+    private long lookedUs = Long.MIN_VALUE / 2;
+
+    Raising(Site site, Ceilings ceilings, Refusals refusals) {
+        this.site = site;
+        this.ceilings = ceilings;
+        this.refusals = refusals;
+    }
+
+    void onBudget(long oldKbps, long newKbps, long loadKbps, long atUs) {
+        hold.onBudget(oldKbps, newKbps, loadKbps, atUs);
+        if (hold.isFlapping() && newKbps != oldKbps) {
+            waiting.clear();
+        }
+    }
+
+    /** Starts afresh for a viewer whose place or catalog has changed. */
+    void onPlaced(Viewer viewer, PassedOver state) {
+        waiting.forget(viewer);
+        if (state.isShort(viewer)) {
+            shortfalls.put(viewer, new Shortfall());
+        } else {
+            shortfalls.remove(viewer);
+        }
+    }
+
+    /** The viewer lost a tier that its link could carry. It was for budget if that tier's rate is not free. */
+    void onLowered(Placement move, Ceiling kept, PassedOver state) {
+        Shortfall shortfall = shortfalls.get(move.viewer());
+        if (shortfall != null && state.occupancy().costKbps(Squeeze.NOBODY) + kept.kbps() > state.usableKbps()) {
+            shortfall.lostKbps = kept.kbps();
+        }
+    }
+
+    void forgetWaits() {
+        waiting.clear();
+    }
+
+    void afterCommit(PassedOver state) {
+        waiting.keepThoseWithRoom(state, viewer -> keptFromKbps(viewer, state));
+    }
+
+    /** Looks at everyone who is short, about once a second. Time in which a fault may stop the site does not count. */
+    void checkWaits(PassedOver state, long unchangedSinceUs, long atUs) {
+        if (atUs < lookedUs + LOOK_US) {
+            return;
+        }
+        long elapsedUs = site.outages().served(lookedUs, atUs) && site.watched(lookedUs, atUs) ? atUs - lookedUs : 0;
+        boolean reportsArrived = site.outages().reportsReachedAgent(atUs - elapsedUs, atUs);
+        lookedUs = atUs;
+        hold.forgive(atUs);
+        Map<Integer, Long> claimedAbove = new HashMap<>();
+        shortfalls.forEach((viewer, shortfall) -> {
+            Ceiling ceiling = reportsArrived ? ceilings.toRise(viewer, atUs - elapsedUs, atUs) : Ceiling.LOWEST;
+            if (ceiling.kbps() > 0) {
+                shortfall.lastSure = ceiling;
+                shortfall.lastSureUs = atUs;
+            }
+            int kbps = state.lessKbps(keptFromKbps(viewer, state)).tierKbps(viewer, ceiling);
+            if (kbps != 0) {
+                long claimedKbps = claimedAbove.computeIfAbsent(
+                        viewer.priority(),
+                        priority -> HigherClaims.mostKbps(site, priority, state, atUs - elapsedUs, atUs));
+                kbps = state.lessKbps(keptFromKbps(viewer, state) + claimedKbps).tierKbps(viewer, ceiling);
+            }
+            long waitedUs = waiting.note(viewer, kbps, elapsedUs, atUs - unchangedSinceUs);
+            if (kbps != 0) {
+                site.judge(Promise.PRIORITY);
+            }
+            if (waitedUs > hold.longestWaitUs(viewer)) {
+                waiting.forget(viewer);
+                report(viewer, atUs, "it could have had " + kbps + " for " + waitedUs / 1_000 + " ms", state);
+            }
+        });
+    }
+
+    void checkRoomWasKept(Commit commit, PassedOver state) {
+        long freeKbps = state.usableKbps() - state.occupancy().costKbps(Squeeze.NOBODY);
+        if (shortfalls.isEmpty() || freeKbps >= state.occupancy().catalog().highestKbps()) {
+            return;
+        }
+        for (int priority = 1; priority < Squeeze.LOWEST; priority++) {
+            Takings takings = new Takings(commit, priority, state);
+            if (!takings.isEmpty()) {
+                site.judge(Promise.PRIORITY);
+                takings.from(claims(priority, commit), refusals.keptKbps(priority, state.budgetKbps()))
+                        .ifPresent(loss -> report(loss.viewer(), commit.acceptedUs(), describe(loss, commit), state));
+            }
+        }
+    }
+
+    /** The ceilings of those of a priority who are short. */
+    private Map<Viewer, Ceiling> claims(int priority, Commit commit) {
+        boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
+        Map<Viewer, Ceiling> claims = new LinkedHashMap<>();
+        shortfalls.forEach((viewer, shortfall) -> {
+            if (viewer.priority() == priority) {
+                Ceiling now = measured
+                        ? ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs())
+                        : Ceiling.LOWEST;
+                claims.put(viewer, now.orHigher(claim(viewer, shortfall, commit)));
+            }
+        });
+        return claims;
+    }
+
+    private static String describe(Takings.Loss loss, Commit commit) {
+        return "in record " + commit.version() + " the room for " + loss.kbps() + " went to lower priorities: "
+                + loss.takers().stream()
+                        .limit(3)
+                        .map(taker -> "viewer " + taker.viewer().id() + " got " + taker.to())
+                        .toList();
+    }
+
+    /** A claim lapses if the viewer's reports, sent or not, now speak against it. */
+    private Ceiling claim(Viewer viewer, Shortfall shortfall, Commit commit) {
+        Ceiling claim = shortfall.lastSure.atMost(shortfall.lostKbps);
+        boolean stands = commit.acceptedUs() <= shortfall.lastSureUs + BRIEFLY_US
+                && site.outages().reportsReachedAgent(shortfall.lastSureUs, commit.acceptedUs())
+                && !viewer.link()
+                        .between(shortfall.lastSureUs, commit.acceptedUs())
+                        .showTroubleAt(2L * claim.kbps());
+        return stands ? claim : Ceiling.LOWEST;
+    }
+
+    private long keptFromKbps(Viewer viewer, PassedOver state) {
+        return refusals.keptKbps(viewer.priority(), state.budgetKbps());
+    }
+
+    private void report(Viewer viewer, long atUs, String what, PassedOver state) {
+        site.report(
+                Promise.PRIORITY,
+                viewer,
+                atUs,
+                "at priority " + viewer.priority() + " it was left at " + viewer.committed() + ", though " + what + ", "
+                        + state.describeLoad());
+    }
+}

@@ -1,0 +1,153 @@
+package tv.tiercast.checker.priority;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.Commit.Refused;
+import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.checker.replay.Site;
+import tv.tiercast.checker.replay.Viewer;
+
+/** Judges refusals for budget, and the 10 s after each in which the room that comes free is kept for its priority. */
+final class Refusals {
+    private static final long KEPT_US = 10_000_000;
+
+    /** {@code lackedKbps} is how much more room the request needed. */
+    private record Claim(
+            Refused request, int lowestKbps, long lackedKbps, int requestsSent, long decidedAfterUs, long acceptedUs) {}
+
+    private final Site site;
+    private final ArrayDeque<Claim> claims = new ArrayDeque<>();
+
+    private long jumpedUs = Long.MIN_VALUE / 2;
+    private boolean someHidden;
+
+    Refusals(Site site) {
+        this.site = site;
+    }
+
+    void remember(Refused request, PassedOver state, Commit commit) {
+        int lowestKbps =
+                state.occupancy().menu(request.viewer(), request.channel()).lowestKbps();
+        long lackedKbps = floorWithKbps(request, lowestKbps, state) - state.budgetKbps();
+        claims.add(new Claim(
+                request,
+                lowestKbps,
+                lackedKbps,
+                request.viewer().requestsSentBy(commit.acceptedUs()),
+                commit.decidedAfterUs(),
+                commit.acceptedUs()));
+    }
+
+    /** Records have gone by unseen, and any room may be kept for the refusals in them. */
+    void onJump(long atUs) {
+        jumpedUs = atUs;
+        someHidden = true;
+    }
+
+    void forgetBefore(long decidedAfterUs) {
+        someHidden &= decidedAfterUs <= jumpedUs + KEPT_US;
+        while (!claims.isEmpty() && claims.element().acceptedUs + KEPT_US + Site.SLACK_US < decidedAfterUs) {
+            claims.remove();
+        }
+    }
+
+    /** The most that the site may keep from this priority, for higher ones that it has refused. */
+    long keptKbps(int priority, long budgetKbps) {
+        long keptKbps = someHidden && priority > 1 ? budgetKbps + 1 : 0;
+        for (Claim claim : claims) {
+            keptKbps += claim.request.viewer().priority() < priority && claim.lowestKbps <= budgetKbps
+                    ? claim.lowestKbps
+                    : 0;
+        }
+        return keptKbps;
+    }
+
+    /**
+     * A request may be refused only if its lowest tier does not fit with its own and lower priorities on their lowest
+     * tiers, or if a higher priority could really use that uplink.
+     */
+    void check(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
+        Viewer viewer = request.viewer();
+        int lowestKbps = state.occupancy().menu(viewer, request.channel()).lowestKbps();
+        long costKbps = state.occupancy()
+                        .costWithKbps(Squeeze.below(viewer.priority() - 1), viewer, request.channel(), lowestKbps)
+                + keptKbps(viewer.priority(), state.budgetKbps());
+        site.judge(Promise.PRIORITY);
+        if (lowestKbps == 0 || costKbps > state.budgetKbps()) {
+            return;
+        }
+        long wantedKbps = HigherClaims.mostKbps(site, viewer.priority(), state, decidedAfterUs, atUs);
+        if (wantedKbps == 0 || costKbps + wantedKbps <= state.usableKbps()) {
+            site.report(
+                    Promise.PRIORITY,
+                    viewer,
+                    atUs,
+                    "at priority " + viewer.priority() + " it was refused channel " + request.channel()
+                            + ", though its lowest tier and all that higher priorities could use cost "
+                            + (costKbps + wantedKbps) + " kbit/s of a budget of " + state.budgetKbps());
+        }
+    }
+
+    /** No lower priority may take, by a request or by resuming, room that has come free for a refused request. */
+    void checkRoomWasKept(Commit commit, PassedOver state) {
+        // Nobody is parked while all the lowest tiers fit, so the last of the parked may resume into room that is kept.
+        boolean lastResume = !claims.isEmpty()
+                && commit.placements().stream().anyMatch(Placement::resumes)
+                && site.table().viewers().stream()
+                        .noneMatch(viewer -> viewer.committed().isParked());
+        for (Claim claim : claims) {
+            Viewer viewer = claim.request.viewer();
+            // A resumption that parks a still lower priority uses that one's room.
+            List<Placement> lower = stands(claim, commit)
+                    ? commit.placements().stream()
+                            .filter(taker -> taker.viewer().priority() > viewer.priority()
+                                    && taker.to().isMember())
+                            .filter(taker -> !taker.isMove()
+                                    || (taker.resumes() && !lastResume)
+                                    || taker.to().isParked())
+                            .toList()
+                    : List.of();
+            if (lower.isEmpty()) {
+                continue;
+            }
+            site.judge(Promise.PRIORITY);
+            LongSupplier lack = () -> floorWithKbps(claim.request, claim.lowestKbps, state) - state.budgetKbps();
+            long wouldLackKbps = state.occupancy().without(lower, lack);
+            boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lackedKbps;
+            LongSupplier floor = () -> state.occupancy().costKbps(Squeeze.EVERYONE);
+            boolean addsUplink = floor.getAsLong() > state.occupancy().without(lower, floor);
+            if (cameFree && addsUplink && lack.getAsLong() > Math.max(0, wouldLackKbps) && couldEverFit(claim, state)) {
+                site.report(
+                        Promise.PRIORITY,
+                        viewer,
+                        commit.acceptedUs(),
+                        "at priority " + viewer.priority() + " its request for channel " + claim.request.channel()
+                                + " had failed under 10 s before, yet record " + commit.version()
+                                + " gave room that had come free to viewer "
+                                + lower.get(0).viewer().id());
+                return;
+            }
+        }
+    }
+
+    /** The viewer's next request takes its place. */
+    private static boolean stands(Claim claim, Commit commit) {
+        return claim.lowestKbps != 0
+                && commit.acceptedUs() <= claim.decidedAfterUs + KEPT_US
+                && claim.request.viewer().requestsSentBy(commit.acceptedUs()) == claim.requestsSent;
+    }
+
+    private static boolean couldEverFit(Claim claim, PassedOver state) {
+        Viewer viewer = claim.request.viewer();
+        Squeeze lowerOnesGone = new Squeeze(viewer.priority() - 1, viewer.priority());
+        return state.occupancy().costWithKbps(lowerOnesGone, viewer, claim.request.channel(), claim.lowestKbps)
+                <= state.budgetKbps();
+    }
+
+    private static long floorWithKbps(Refused request, int lowestKbps, PassedOver state) {
+        return state.occupancy().costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps);
+    }
+}

@@ -1,0 +1,69 @@
+package tv.tiercast.checker.replay;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a site's committed ledger, already applied. An install may deliver several as one {@link Step}.
+ *
+ * @param catalog the one that it was planned with; null if the history does not say
+ * @param decidedAfterUs it was planned between this time and {@code acceptedUs}, when the forwarder took it
+ * @param endsInstall no later record of its install can have taken it back
+ */
+public record Commit(
+        Kind kind,
+        long version,
+        long budgetKbps,
+        @Nullable Catalog catalog,
+        long decidedAfterUs,
+        long acceptedUs,
+        boolean endsInstall,
+        List<Placement> placements,
+        List<Refused> refusals) {
+    public enum Kind {
+        RECORD,
+        /** A record that plans again what expired on its way. */
+        MEND,
+        /** The net effect of an install whose records are not shown. */
+        INSTALL,
+        /** The net effect of a snapshot, or of a time in which the forwarder was not watched. */
+        JUMP;
+
+        public boolean isOneRecord() {
+            return this == RECORD || this == MEND;
+        }
+    }
+
+    /**
+     * One viewer's part in a commit.
+     *
+     * @param from its last committed place
+     * @param heldKbps what it was really receiving of that channel; {@link #NOT_HELD} if it was on another, or on none
+     * @param requested the commit carries out a request of its own, or may sum up one that did
+     */
+    public record Placement(Viewer viewer, Place from, Place to, int heldKbps, boolean requested) {
+        public static final int NOT_HELD = -1;
+
+        public boolean resumes() {
+            return isMove() && from.isParked() && to.kbps() > 0;
+        }
+
+        /** The lower of its committed tier and what it really had of that channel, if anything. */
+        public int leastKbps() {
+            return heldKbps == NOT_HELD ? from.kbps() : Math.min(heldKbps, from.kbps());
+        }
+
+        /** The viewer stays on its channel, and has not asked for this. */
+        public boolean isMove() {
+            return !requested && from.isMember() && from.channel() == to.channel();
+        }
+    }
+
+    /** A request that was refused for budget. */
+    public record Refused(Viewer viewer, int channel) {}
+
+    /** The tier that the viewer had when this was planned. A mend starts from what was really delivered. */
+    public int presentKbps(Placement move) {
+        return kind == Kind.MEND ? move.leastKbps() : move.from.kbps();
+    }
+}

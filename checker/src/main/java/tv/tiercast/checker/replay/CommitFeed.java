@@ -1,0 +1,155 @@
+package tv.tiercast.checker.replay;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import tv.tiercast.checker.replay.Commit.Kind;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.Commit.Refused;
+import tv.tiercast.protocol.forwarder.Decision;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/** Follows a site's committed ledger, record by record where the forwarder shows them, and else by net effects. */
+final class CommitFeed {
+    private final Site site;
+    private final List<Rule> rules;
+    private long version;
+    private long configVersion;
+    private long budgetKbps;
+    private long decidedAfterUs = Long.MIN_VALUE / 2;
+    private long acceptedUs;
+    private long atUs;
+    private long lastVersion;
+
+    CommitFeed(Site site, List<Rule> rules) {
+        this.site = site;
+        this.rules = rules;
+    }
+
+    /** Call before the table changes. {@code held} gives what the forwarder was delivering to a viewer. */
+    void beforeDelivery(Delivery delivery, long deliveredUs, Function<Viewer, Place> held) {
+        atUs = deliveredUs;
+        acceptedUs = deliveredUs - delivery.getSavingUs();
+        lastVersion = delivery.getVersion();
+        if (lastVersion > version) {
+            decidedAfterUs = Math.max(
+                    decidedAfterUs, site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs));
+        }
+        for (Decision decision : delivery.getDecisionsList()) {
+            if (decision.getSnapshot().getVersion() > version) {
+                budgetKbps = decision.getBudgetKbps();
+                onSnapshot(decision.getSnapshot());
+            } else if (decision.getRecord().getVersion() == version + 1) {
+                budgetKbps = decision.getBudgetKbps();
+                onRecord(decision.getRecord(), held);
+            }
+        }
+    }
+
+    /** Catches up with whatever the table has gained that was not shown. */
+    void afterStep(Delivery delivery, Step step) {
+        if (delivery.getVersion() <= version) {
+            return;
+        }
+        boolean inStep = !step.afterGap() && step.versionBefore() == version;
+        Kind kind = !inStep ? Kind.JUMP : delivery.getVersion() == version + 1 ? Kind.RECORD : Kind.INSTALL;
+        List<Placement> placements = new ArrayList<>();
+        List<Viewer> touched = inStep
+                ? step.moves().stream().map(Step.Move::viewer).toList()
+                : site.table().viewers();
+        touched.forEach(viewer -> placeIfNew(kind, viewer, viewer.place(), placements));
+        version = delivery.getVersion();
+        configVersion = delivery.getConfigVersion();
+        budgetKbps = delivery.getBudgetKbps();
+        commit(kind, placements, List.of());
+    }
+
+    private void onRecord(SiteRecord record, Function<Viewer, Place> held) {
+        version = record.getVersion();
+        configVersion = record.getConfigVersion() == 0 ? configVersion : record.getConfigVersion();
+        List<Placement> placements = new ArrayList<>(record.getChangesCount());
+        for (Change change : record.getChangesList()) {
+            Viewer viewer = site.table().viewer(change.getViewer());
+            int channel = change.getGone() ? 0 : change.getChannel();
+            Place to = new Place(version, channel, channel == 0 ? 0 : change.getKbps(), change.getReason(), atUs);
+            boolean requested = change.getRequestKey() != 0 && noteRequest(viewer, channel);
+            placements.add(place(viewer, to, held.apply(viewer), requested));
+        }
+        List<Refused> refusals = new ArrayList<>(0);
+        for (Refusal refusal : record.getRefusalsList()) {
+            Viewer viewer = site.table().viewer(refusal.getViewer());
+            noteRequest(viewer, refusal.getChannel());
+            if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
+                refusals.add(new Refused(viewer, refusal.getChannel()));
+            }
+        }
+        commit(record.getMendId() == 0 ? Kind.RECORD : Kind.MEND, placements, refusals);
+    }
+
+    private void onSnapshot(SiteSnapshot snapshot) {
+        version = snapshot.getVersion();
+        configVersion = snapshot.getConfigVersion();
+        List<Placement> placements = new ArrayList<>();
+        for (int row = 0; row < snapshot.getViewerCount(); row++) {
+            Place to = new Place(
+                    snapshot.getNumber(row),
+                    snapshot.getChannel(row),
+                    snapshot.getKbps(row),
+                    Reason.REASON_UNSPECIFIED,
+                    atUs);
+            placeIfNew(Kind.JUMP, site.table().viewer(snapshot.getViewer(row)), to, placements);
+        }
+        LongSet members = new LongOpenHashSet(snapshot.getViewerList());
+        for (Viewer viewer : site.table().viewers()) {
+            if (!members.contains(viewer.id())) {
+                placeIfNew(Kind.JUMP, viewer, Place.NOWHERE, placements);
+            }
+        }
+        commit(Kind.JUMP, placements, List.of());
+    }
+
+    private void placeIfNew(Kind kind, Viewer viewer, Place to, List<Placement> placements) {
+        Place from = viewer.committed();
+        if (!to.sameGroup(from) || (to.isMember() && to.number() != from.number())) {
+            boolean mayBeRequested = kind == Kind.JUMP || to.reason() == Reason.REQUESTED;
+            placements.add(
+                    place(viewer, to, from, mayBeRequested && viewer.hadRequestOpen(decidedAfterUs, acceptedUs)));
+        }
+    }
+
+    private static Placement place(Viewer viewer, Place to, Place held, boolean requested) {
+        Place from = viewer.committed();
+        viewer.commit(to);
+        return new Placement(
+                viewer, from, to, held.channel() == from.channel() ? held.kbps() : Placement.NOT_HELD, requested);
+    }
+
+    /** A record that settles a request was planned after that was sent. Returns whether there was such a request. */
+    private boolean noteRequest(Viewer viewer, int channel) {
+        long sentUs = viewer.firstSentUs(channel, decidedAfterUs);
+        boolean found = sentUs <= acceptedUs + Site.SLACK_US;
+        decidedAfterUs = found ? Math.max(decidedAfterUs, sentUs - Site.SLACK_US) : decidedAfterUs;
+        return found;
+    }
+
+    private void commit(Kind kind, List<Placement> placements, List<Refused> refusals) {
+        Commit commit = new Commit(
+                kind,
+                version,
+                budgetKbps,
+                site.catalog(configVersion, atUs),
+                decidedAfterUs,
+                acceptedUs,
+                version == lastVersion,
+                placements,
+                refusals);
+        rules.forEach(rule -> rule.onCommit(commit));
+    }
+}

@@ -1,0 +1,41 @@
+package tv.tiercast.checker.replay;
+
+import tv.tiercast.checker.history.ReportBounds;
+
+/**
+ * Bounds on all that a viewer reported in some span of time, as {@link ReportBounds} defines them.
+ *
+ * @param missed the most, of any three reports in a row, that were not sent on time
+ */
+public record LinkBounds(int leastKbps, int mostKbps, int lossPpm, int missed, boolean paced) {
+    /** For a viewer of whose reports the history says nothing. It proves neither a measurement nor the lack of one. */
+    static final LinkBounds UNKNOWN = new LinkBounds(Integer.MAX_VALUE, Integer.MAX_VALUE, 0, Integer.MAX_VALUE, false);
+
+    static LinkBounds of(ReportBounds bounds) {
+        return new LinkBounds(
+                bounds.getLeastKbps(),
+                bounds.hasMostKbps() ? bounds.getMostKbps() : Integer.MAX_VALUE,
+                bounds.getLossPpm(),
+                bounds.getMissed(),
+                bounds.getPaced());
+    }
+
+    /** Whether a report can have reached the agent while it was fresh. */
+    public boolean mayBeMeasured() {
+        return mostKbps > 0;
+    }
+
+    /** Whether a report shows loss, or less than this rate. */
+    public boolean showTroubleAt(long kbps) {
+        return lossPpm > 0 || leastKbps < kbps;
+    }
+
+    LinkBounds widen(LinkBounds other) {
+        return new LinkBounds(
+                Math.min(leastKbps, other.leastKbps),
+                Math.max(mostKbps, other.mostKbps),
+                Math.max(lossPpm, other.lossPpm),
+                Math.max(missed, other.missed),
+                paced || other.paced);
+    }
+}

@@ -1,0 +1,160 @@
+package tv.tiercast.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.checker.Story.holds;
+import static tv.tiercast.checker.Story.twoViewers;
+import static tv.tiercast.protocol.ledger.Reason.BUDGET;
+import static tv.tiercast.protocol.ledger.Reason.CATALOG;
+import static tv.tiercast.protocol.ledger.Reason.CONSOLIDATION;
+import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Reason;
+
+/** No record lowers or parks a viewer so that it is passed over. In each test the last story is not allowed. */
+class LoweringTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeepCutIsJudgedTierByTier(boolean showsDecisions) {
+        assertThat(cutTo(2_000, showsDecisions, 1_500, 400).broken()).isEmpty();
+        assertThat(cutTo(2_000, showsDecisions, 400, 1_500).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void aLowerPriorityIsNotRaisedWithWhatAHigherOneLost() {
+        Story story =
+                new Story().at(1).joins(1, 1, 4_500).joins(4, 2, 400).at(2).budget(2_000);
+        assertThat(story.delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 1_500, RECOVERY))
+                        .broken())
+                .containsOnly("priority");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void droppingEveryoneToTheLowestTierIsNoFit(boolean showsDecisions) {
+        assertThat(cutTo(4_800, showsDecisions, 1_500, 1_500).broken()).isEmpty();
+        assertThat(cutTo(4_800, showsDecisions, 400, 400).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void onePercentMayBeHeldBackButNotFromAPicture() {
+        assertThat(cutTo(1_919, true, 400, 400).broken()).isEmpty();
+        assertThat(cutTo(799, true, 400, 0).broken()).isEmpty();
+        assertThat(cutTo(1_920, true, 400, 400).broken()).containsOnly("priority");
+        assertThat(cutTo(800, true, 400, 0).broken()).containsExactly("priority");
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "REQUESTED",
+                "OWN_LINK",
+                "LOSS",
+                "BUDGET",
+                "PRIORITY",
+                "HOLD_DOWN",
+                "CONSOLIDATION",
+                "RECOVERY",
+                "TRIAL",
+                "CATALOG"
+            })
+    void onlyItsReportsExcuseALoweringAndNoReasonDoes(Reason reason) {
+        assertThat(twoViewers()
+                        .measures(1, 2_000)
+                        .at(9)
+                        .budget(6_000)
+                        .delivers(holds(1, 1, 1_500, reason))
+                        .broken())
+                .isEmpty();
+        assertThat(twoViewers()
+                        .measures(1, 50_000)
+                        .at(9)
+                        .budget(6_000)
+                        .delivers(holds(1, 1, 1_500, reason))
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @Test
+    void lossExcusesOnlyALoweringThatMayScoreBetter() {
+        assertThat(twoViewers()
+                        .measures(1, 50_000, 3_000)
+                        .at(9)
+                        .delivers(holds(1, 1, 1_500, OWN_LINK))
+                        .broken())
+                .isEmpty();
+        assertThat(twoViewers()
+                        .measures(1, 50_000, 100)
+                        .at(9)
+                        .delivers(holds(1, 1, 1_500, OWN_LINK))
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aParkingInsideAnInstallOfTwoRecordsIsJudged(boolean showsDecisions) {
+        Story story = twoViewers();
+        story.showsDecisions = showsDecisions;
+        assertThat(story.budget(4_600)
+                        .commits(holds(1, 1, 0, BUDGET))
+                        .delivers()
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @Test
+    void aRecordIsJudgedEvenIfTheNextTakesItBack() {
+        for (long victim : new long[] {4, 1}) {
+            int channel = victim == 1 ? 1 : 2;
+            Story story = twoViewers().budget(6_000).commits(holds(victim, channel, 1_500, BUDGET));
+            assertThat(story.budget(10_000)
+                            .delivers(holds(victim, channel, 4_500, RECOVERY))
+                            .broken())
+                    .isEqualTo(victim == 4 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
+    void theLowerPriorityIsParkedFirst() {
+        assertThat(cutTo(500, true, 400, 0).broken()).isEmpty();
+        assertThat(cutTo(500, true, 0, 400).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void silentViewersOfALowerPriorityHaveNoClaimToAChannelsGroups() {
+        for (long holder : new long[] {11, 14}) {
+            Story story =
+                    new Story().at(1).joins(1, 1, 4_500).joins(holder, 1, 1_500).fallsSilent(holder);
+            story.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(2);
+            story.at(9).asks(21, 1).delivers(holds(21, 1, 400, Reason.REQUESTED), holds(1, 1, 1_500, CONSOLIDATION));
+            assertThat(story.broken()).isEqualTo(holder == 11 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
+    void aRecordIsJudgedByTheCatalogThatItNames() {
+        for (int kbps : new int[] {1_500, 400}) {
+            Story story = twoViewers();
+            NetworkConfig.Builder network =
+                    story.header.getNetwork().toBuilder().setVersion(2);
+            network.getChannelsBuilder(0).removeTiers(2);
+            story.run(RunEvent.newBuilder().setNetwork(network)).at(3).configVersion = 2;
+            assertThat(story.delivers(holds(1, 1, kbps, CATALOG)).broken())
+                    .isEqualTo(kbps == 1_500 ? List.of() : List.of("priority"));
+        }
+    }
+
+    private static Story cutTo(long budgetKbps, boolean showsDecisions, int criticalKbps, int basicKbps) {
+        Story story = twoViewers();
+        story.showsDecisions = showsDecisions;
+        return story.budget(budgetKbps).delivers(holds(1, 1, criticalKbps, BUDGET), holds(4, 2, basicKbps, BUDGET));
+    }
+}

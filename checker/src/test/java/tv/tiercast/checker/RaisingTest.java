@@ -1,0 +1,144 @@
+package tv.tiercast.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.checker.Story.holds;
+import static tv.tiercast.checker.Story.twoViewers;
+import static tv.tiercast.protocol.ledger.Reason.BUDGET;
+import static tv.tiercast.protocol.ledger.Reason.CONSOLIDATION;
+import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
+import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.Fault;
+
+/** A passed-over viewer is raised in time, and its room is kept. In each test the last story is not allowed. */
+class RaisingTest {
+    private static final int AMPLE = 50_000;
+
+    @Test
+    void aViewerIsNotLeftLowWithAmpleBudget() {
+        assertThat(recovered(AMPLE).waitsUntil(16).broken()).isEmpty();
+        assertThat(recovered(1_900).waitsUntil(610).broken()).isEmpty();
+        assertThat(recovered(AMPLE).fallsSilent(1).waitsUntil(610).broken()).isEmpty();
+        assertThat(recovered(AMPLE).waitsUntil(18).broken()).containsExactly("priority");
+        assertThat(recovered(AMPLE).waitsUntil(610).broken()).containsOnly("priority");
+    }
+
+    @Test
+    void aFailoverStopsTheClockButDoesNotRestartIt() {
+        assertThat(recovered(AMPLE)
+                        .waitsUntil(15)
+                        .fault(Fault.Kind.PAUSE, Fault.Target.CONTROLLER, "", 0.1)
+                        .waitsUntil(19)
+                        .broken())
+                .isEmpty();
+        assertThat(recovered(AMPLE)
+                        .waitsUntil(15)
+                        .fault(Fault.Kind.PAUSE, Fault.Target.CONTROLLER, "", 0.1)
+                        .waitsUntil(22)
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @Test
+    void aFlappingUplinkHasALongerHold() {
+        assertThat(cutAgain().waitsUntil(53).broken()).isEmpty();
+        assertThat(cutAgain().waitsUntil(55).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void onlyAMoveDownOnABadReportEarnsAHoldDown() {
+        Story weak = twoViewers().measures(1, 2_000).at(9).delivers(holds(1, 1, 1_500, OWN_LINK));
+        assertThat(weak.measures(1, AMPLE).waitsUntil(28).broken()).isEmpty();
+
+        Story regrouped =
+                new Story().at(1).joins(1, 1, 4_500).measures(1, AMPLE).at(9);
+        regrouped.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(1);
+        regrouped.asks(11, 1).delivers(holds(11, 1, 400, REQUESTED), holds(1, 1, 400, CONSOLIDATION));
+        assertThat(regrouped.at(10).joins(11, 2, 400).waitsUntil(19).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void noLowerPriorityIsRaisedWithTheRoom() {
+        assertThat(lowered(AMPLE)
+                        .budget(10_000)
+                        .delivers(holds(4, 2, 4_500, RECOVERY))
+                        .broken())
+                .isEmpty();
+        assertThat(lowered(1_900)
+                        .budget(5_000)
+                        .delivers(holds(4, 2, 4_500, RECOVERY))
+                        .broken())
+                .isEmpty();
+        assertThat(lowered(AMPLE)
+                        .budget(5_000)
+                        .delivers(holds(4, 2, 4_500, RECOVERY))
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @Test
+    void aViewerThatIsBrieflyUnmeasuredKeepsItsClaim() {
+        assertThat(lowered(AMPLE)
+                        .fallsSilent(1)
+                        .at(30)
+                        .budget(2_000)
+                        .delivers()
+                        .joins(14, 3, 400)
+                        .broken())
+                .isEmpty();
+        assertThat(lowered(AMPLE)
+                        .fallsSilent(1)
+                        .at(14)
+                        .budget(2_000)
+                        .delivers()
+                        .joins(14, 3, 400)
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @Test
+    void theParkedResumeAtOnceAndInOrder() {
+        assertThat(parked().budget(799)
+                        .delivers(holds(1, 1, 400, RECOVERY))
+                        .waitsUntil(9)
+                        .broken())
+                .isEmpty();
+        assertThat(parked().budget(800)
+                        .delivers(holds(1, 1, 400, RECOVERY))
+                        .waitsUntil(5)
+                        .broken())
+                .containsExactly("priority");
+        assertThat(parked().budget(400).delivers(holds(4, 2, 400, RECOVERY)).broken())
+                .containsExactly("priority");
+    }
+
+    /** Both viewers have been cut to 400, and it is 10 s. */
+    private static Story lowered(int criticalLinkKbps) {
+        Story story = twoViewers().budget(800).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
+        return story.measures(1, criticalLinkKbps).waitsUntil(10);
+    }
+
+    private static Story recovered(int criticalLinkKbps) {
+        return lowered(criticalLinkKbps).budget(10_000).delivers();
+    }
+
+    /** The budget returns for good at 18 s. */
+    private static Story cutAgain() {
+        Story story = recovered(AMPLE).at(13).delivers(holds(1, 1, 4_500, RECOVERY));
+        return story.at(16)
+                .budget(800)
+                .delivers(holds(1, 1, 400, BUDGET))
+                .at(18)
+                .budget(10_000)
+                .delivers();
+    }
+
+    private static Story parked() {
+        return twoViewers()
+                .budget(0)
+                .delivers(holds(1, 1, 0, BUDGET), holds(4, 2, 0, BUDGET))
+                .at(3);
+    }
+}

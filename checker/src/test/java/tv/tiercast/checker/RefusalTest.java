@@ -1,0 +1,79 @@
+package tv.tiercast.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.checker.Story.holds;
+import static tv.tiercast.checker.Story.twoViewers;
+import static tv.tiercast.protocol.ledger.Reason.BUDGET;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
+
+import org.junit.jupiter.api.Test;
+
+/** When a request may be refused for budget, and what follows. In each test the last story is not allowed. */
+class RefusalTest {
+    @Test
+    void nobodyIsRefusedWhileItsOwnOrLowerPrioritiesCouldMakeRoom() {
+        assertThat(full(1, 2).refuses(4, 3).broken()).isEmpty();
+        assertThat(full(1, 4).refuses(2, 3).broken()).containsExactly("priority");
+        assertThat(full(1, 12).refuses(2, 3).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void aRefusalThatNoRecordShowsIsJudgedToo() {
+        assertThat(full(1, 2).asks(4, 3).hears(4, REFUSED, BUDGET).broken()).isEmpty();
+        assertThat(full(1, 4).asks(2, 3).hears(2, REFUSED, BUDGET).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void aHigherPriorityBlocksOnlyWithWhatItCouldReallyUse() {
+        assertThat(criticalAt400(2_000, 50_000).refuses(2, 3).broken()).isEmpty();
+        assertThat(criticalAt400(2_000, 600).refuses(2, 3).broken()).containsExactly("priority");
+        assertThat(criticalAt400(1_800, 50_000).refuses(2, 3).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void aParkedViewerWhoseChannelCannotFitBlocksNobody() {
+        Story story = new Story().at(1).joins(2, 1, 4_500);
+        story.header.getNetworkBuilder().getChannelsBuilder(0).removeTiers(0);
+        assertThat(story.budget(1_000)
+                        .delivers(holds(2, 1, 0, BUDGET))
+                        .at(20)
+                        .refuses(4, 2)
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @Test
+    void roomThatComesFreeIsKeptForTenSeconds() {
+        assertThat(freedAfterARefusal(1_200).at(21).joins(14, 3, 400).broken()).isEmpty();
+        assertThat(freedAfterARefusal(1_200).refuses(14, 3).broken()).isEmpty();
+        assertThat(freedAfterARefusal(1_200).at(22).refuses(14, 3).broken()).containsExactly("priority");
+        assertThat(freedAfterARefusal(1_200).joins(14, 3, 400).broken()).containsExactly("priority");
+    }
+
+    /** Two viewers at 4,500 use the whole budget. */
+    private static Story full(long one, long other) {
+        return new Story()
+                .at(1)
+                .joins(one, 1, 4_500)
+                .joins(other, 2, 4_500)
+                .budget(9_000)
+                .delivers()
+                .at(20);
+    }
+
+    private static Story criticalAt400(long budgetKbps, int linkKbps) {
+        Story story = new Story()
+                .budget(800)
+                .at(1)
+                .measures(1, linkKbps)
+                .joins(1, 1, 400)
+                .joins(4, 2, 400);
+        return story.at(40).budget(budgetKbps).delivers().at(41);
+    }
+
+    /** A premium viewer is refused channel 4 at 10 s, and the budget rises a second later. */
+    private static Story freedAfterARefusal(long budgetKbps) {
+        Story story = twoViewers().budget(800).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
+        return story.at(10).refuses(2, 4).at(11).budget(budgetKbps).delivers();
+    }
+}
