@@ -10,7 +10,7 @@ import tv.tiercast.runtime.SiteSet;
  * @param scenario in the format of {@code tiercast run}
  * @param twists what happens that a scenario cannot say
  */
-public record Plot(long seed, String scenario, int shards, List<Twist> twists) {
+public record Plot(long seed, String scenario, int shards, LadderShape ladders, List<Twist> twists) {
     /** Each host is a forwarder and its agents. */
     static final int HOSTS = 2;
 
@@ -20,7 +20,7 @@ public record Plot(long seed, String scenario, int shards, List<Twist> twists) {
 
     /** A given scenario, with no twists. */
     public static Plot of(long seed, String scenario) {
-        return new Plot(seed, scenario, 2, List.of());
+        return new Plot(seed, scenario, 2, LadderShape.BUILT_IN, List.of());
     }
 
     static SiteSet sitesOfHost(int host, int sites) {
@@ -29,8 +29,12 @@ public record Plot(long seed, String scenario, int shards, List<Twist> twists) {
 
     @Override
     public String toString() {
-        StringBuilder text =
-                new StringBuilder(scenario).append("# shards: ").append(shards).append('\n');
+        StringBuilder text = new StringBuilder(scenario)
+                .append("# shards: ")
+                .append(shards)
+                .append(", ")
+                .append(ladders)
+                .append('\n');
         twists.forEach(twist -> text.append("# ").append(twist).append('\n'));
         return text.toString();
     }

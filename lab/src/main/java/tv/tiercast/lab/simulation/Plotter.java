@@ -42,8 +42,13 @@ public final class Plotter {
         if (trapped) {
             Traps.addOne(script);
         }
+        // Much of `priority` is about what a healthy site does next, so some seeds are nearly free of faults.
+        boolean squeezed = !trapped && random.nextInt(3) == 0;
+        if (squeezed) {
+            Traps.addShortage(script);
+        }
         addSome(
-                trapped ? random.nextInt(3) : random.nextInt(1, 8),
+                trapped ? random.nextInt(3) : squeezed ? random.nextInt(2) : random.nextInt(1, 8),
                 List.of(
                         () -> "kill, node: " + script.controller() + ", disk: "
                                 + script.one("kept", "kept", "old", "empty"),
@@ -85,7 +90,7 @@ public final class Plotter {
         while (random.nextInt(5) == 0) {
             script.add(script.moment(), script.length(), clockFault());
         }
-        return new Plot(seed, fleet + script.toYaml(), shards, twists);
+        return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists);
     }
 
     /** Never a forwarder's: the checker dates deliveries by that clock. */
@@ -95,6 +100,10 @@ public final class Plotter {
                 "degrade, node: " + node + ", clock_rate_ppm: " + script.one(-83_333, -5_000, 5_000, 83_333),
                 "pause, node: " + node + ", clock_stops: true",
                 "sleep, sites: " + script.someSites() + ", share: 0.5");
+    }
+
+    private LadderShape ladders() {
+        return new LadderShape(script.one(0, 0, 0b1110, random.nextInt(32)), script.one(4, 4, 3, 2, 2, 1));
     }
 
     private String fleet(long seed) {
@@ -181,7 +190,8 @@ public final class Plotter {
     }
 
     private String delayReports() {
-        return "delay_reports, sites: " + script.someSites() + ", by_s: " + script.one(2.0, 4.5, 5.5, 9.0);
+        return "delay_reports, sites: " + script.someSites() + ", devices: " + script.one("all", "tv", "phone")
+                + ", by_s: " + script.one(2.0, 4.5, 5.5, 9.0);
     }
 
     private String degrade() {

@@ -101,7 +101,7 @@ public final class Simulation {
     }
 
     private NetworkConfig play() {
-        NetworkConfig network = new Population(scenario).network();
+        NetworkConfig network = plot.ladders().applyTo(new Population(scenario).network());
         Settings first = SettingsEdits.first(network, masterKey, ByteString.EMPTY);
         fleet.start(first);
         Platform runner = monitor("runner");

@@ -21,8 +21,35 @@ final class Traps {
                         () -> traps.leaderFailsWithRecordsInFlight(atS),
                         () -> traps.siteLosesItsTableAndItsAgent(atS),
                         () -> traps.moveHeldUpUntilStale(atS),
+                        () -> traps.siteForgetsWhileUnmeasured(atS),
                         () -> traps.siteRestartsWhileCutOff(atS))
                 .run();
+    }
+
+    /** Some viewers fall silent while others come and go, with the groups or the budget used up. */
+    static void addShortage(Script script) {
+        double cutS = script.random.nextDouble(0.2, 3);
+        double silentS = cutS + script.random.nextDouble(4, 8);
+        String silent = script.one("tv", "phone", "[phone, tablet]");
+        script.add(
+                0, "last_mile, devices: " + script.one("phone", "tablet") + ", scale: " + script.one(0.004, 0.02, 0.1));
+        script.add(cutS, "budget, to_share_of_need: " + script.one(0.05, 0.15, 0.3, 0.6, 3.0));
+        script.add(silentS, script.random.nextDouble(5, 10), "delay_reports, by_s: 9, devices: " + silent);
+        script.add(silentS + script.random.nextDouble(3, 5), "depart, share: 0.3, over_s: 1");
+        script.add(silentS + script.random.nextDouble(4, 6), "arrive, share: 0.4, over_s: 2");
+    }
+
+    /** Viewers have been lowered for their links, and then both of a site's nodes forget it. */
+    private void siteForgetsWhileUnmeasured(double atS) {
+        int site = script.site();
+        double crashS = atS + 5;
+        script.add(0, "last_mile, scale: 0.006");
+        script.add(crashS - 1, script.one(2, 8), "delay_reports, by_s: 9");
+        script.add(crashS, script.length(), "kill, node: agent-of-site-" + site);
+        script.add(
+                crashS,
+                script.spread(0.005, 2),
+                "kill, node: forwarder-of-site-" + site + ", disk: " + script.one("old", "empty"));
     }
 
     /** One replica lags, a second loses its disk, and the only one that has the records goes away. */
