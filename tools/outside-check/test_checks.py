@@ -31,6 +31,12 @@ def delivery(t, version, kbps, *rows, whole=False, link="a1"):
     return event("delivery", t, link=link, at=t, saving=0, version=version, budget=kbps, whole=whole, rows=rows)
 
 
+def record(version, kbps, *rows, refusals=()):
+    """What gives these rows. A viewer's first place answers its first request."""
+    changes = [(r[0], r[2], r[3], r[6], 10 + r[0] if r[1] == r[0] + 1 else 0) for r in rows]
+    return {"version": version, "budget": kbps, "mend": False, "changes": changes, "refusals": refusals}
+
+
 def declared(t, sequence, kbps, state, version, late=False):
     return event(
         "declared", t + 0.2, sent=t - 0.1, sequence=sequence, kbps=kbps, state=state, version=version, late=late
@@ -73,7 +79,8 @@ def story():
         "latecomer asks": event("request", 13, viewer=LATECOMER, key=13, channel=3),
         "latecomer refused": answer(13.1, LATECOMER, 13, REFUSED, BUDGET),
         "deep cut": declared(20, 4, 400, "in_force", 5),
-        "low parked": delivery(20, 5, 400, row(HIGH, 5, 400, BUDGET), row(LOW, 5, 0, BUDGET)),
+        "low parked": delivery(20, 5, 400, row(HIGH, 5, 400, BUDGET), row(LOW, 5, 0, BUDGET))
+        | {"refusals": [(LATECOMER, 3, 13)]},
         "relief": declared(30, 6, 20_000, "in_force", 6),
         "low resumes": delivery(30, 6, 20_000, row(LOW, 6, 400, RECOVERY)),
         "link reading": event("capacity", 25, link="a1", kbps=20_000),
@@ -160,18 +167,31 @@ DOCTORED = [
     (never_dropped.a_running_agent_answers, drop("latecomer refused")),
     (never_dropped.tickets_set_the_priority, add(event("welcome", 1, viewer=FORGER))),
     (never_dropped.tickets_set_the_priority, change("person 2", priority=3)),
-    (
-        priority.lowered_only_when_lower_ones_cannot_pay,
-        change("low lowered", budget=5500, rows=[row(HIGH, 4, 400, BUDGET)]),
+    *(
+        (priority.nobody_is_lowered_past_a_tier_that_fits, change("low lowered", budget=kbps, rows=rows))
+        for kbps, rows in (
+            (5500, [row(HIGH, 4, 400, BUDGET)]),
+            (5500, [row(HIGH, 4, 400, OWN_LINK)]),
+            (1500, [row(HIGH, 4, 400, BUDGET), row(LOW, 4, 1000, BUDGET)]),
+            (4800, [row(HIGH, 4, 400, BUDGET), row(LOW, 4, 400, BUDGET)]),
+        )
     ),
-    (priority.refused_only_when_nothing_makes_room, change("low lowered", budget=5800)),
-    (priority.parked_last_and_lowest_first, change("low parked", budget=800)),
-    (priority.parked_last_and_lowest_first, change("low parked", rows=[row(HIGH, 5, 0, BUDGET)])),
-    (priority.parked_last_and_lowest_first, change("low joins", rows=[row(LOW, 3, 0)])),
-    (priority.freed_room_goes_to_higher_ones_first, change("high raised", rows=[row(LOW, 7, 5000, RECOVERY)])),
+    (priority.nobody_is_lowered_past_a_tier_that_fits, change("low parked", budget=800)),
+    (priority.nobody_is_lowered_past_a_tier_that_fits, change("low parked", rows=[row(HIGH, 5, 0, BUDGET)])),
+    (
+        priority.nobody_is_lowered_past_a_tier_that_fits,
+        change("back", version=11, decisions=[record(10, 1000, row(HIGH, 10, 0)), record(11, 30_000)]),
+    ),
+    (priority.refused_only_when_nothing_makes_room, change("back", refusals=[(LATECOMER, 3, 14)])),
+    (priority.nobody_is_admitted_to_the_slate, change("low joins", rows=[row(LOW, 3, 0)])),
+    (
+        priority.freed_room_goes_to_higher_ones_first,
+        change("high raised", budget=5500, rows=[row(LOW, 7, 5000, RECOVERY)]),
+    ),
     (fresh.moves_up_rest_on_a_fresh_report, change("high reports", measured=26.9)),
-    (fresh.moves_down_rest_on_one_or_on_the_budget, change("low narrows", measured=37.9)),
-    (fresh.moves_down_rest_on_one_or_on_the_budget, change("low narrows", kbps=AMPLE_KBPS)),
+    (fresh.nobody_passes_its_committed_tier_unmeasured, change("mended", version=10, rows=[row(LOW, 10, 5000)])),
+    (fresh.moves_down_for_the_link_rest_on_one, change("low narrows", measured=37.9)),
+    (fresh.moves_down_for_the_link_rest_on_one, change("low narrows", kbps=AMPLE_KBPS)),
     (cut_off.assignments_are_kept, drop("mended")),
     (cut_off.assignments_are_kept, add(delivery(60, 10, 20_000, row(LOW, 10, 400), link="a2"))),
     (cut_off.nothing_is_admitted, change("refused while cut off", outcome=ADMITTED)),
@@ -188,6 +208,9 @@ def doctored(*doctors):
     events = story()
     for doctor in doctors:
         doctor(events)
+    for shown in (e for e in events.values() if e["kind"] == "delivery"):
+        only = record(shown["version"], shown["budget"], *shown["rows"], refusals=shown.get("refusals", ()))
+        shown.setdefault("decisions", [] if shown["whole"] else [only])
     return events.values()
 
 
@@ -220,42 +243,6 @@ class ChecksTest(unittest.TestCase):
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused))
         self.assertFalse(complaints(never_dropped.retries_get_the_same_answer, *refused, left))
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused, left, *known))
-
-    def test_a_rise_may_ride_a_group_only_if_its_top_priority_came_down_into_it(self):
-        def rise_beside_fall(rising, falling):
-            high_up = [LATECOMER, 6, LOW, 5000, [], falling, RECOVERY]
-            moves = [[LOW, 7, LOW, 1000, [], rising, RECOVERY], [LATECOMER, 7, LOW, 1000, [], falling, BUDGET]]
-            return complaints(
-                priority.freed_room_goes_to_higher_ones_first,
-                change("low resumes", rows=[row(LOW, 6, 400, RECOVERY), high_up]),
-                change("high raised", rows=moves),
-                drop("low raised"),
-            )
-
-        self.assertFalse(rise_beside_fall(rising=4, falling=3))
-        self.assertTrue(rise_beside_fall(rising=3, falling=4))
-
-    def test_a_fall_for_the_link_is_excused_only_by_a_deeper_cut_inside_its_install(self):
-        def read(version, kbps):
-            budget = {"declarations": [{"sequence": 7}]}
-            return add(event("ledger", 42, sent=42, version=version, budget=budget, rows=[[LOW, 9, 2, kbps, "0c"]]))
-
-        def fall(version=9, budget=800, kbps=400, later_kbps=1000, measured=40):
-            return complaints(
-                fresh.moves_down_rest_on_one_or_on_the_budget,
-                change("low narrows", kbps=AMPLE_KBPS, measured=measured),
-                change("low follows", version=11),
-                drop("ledger"),
-                add(declared(41, 7, budget, "pending", 9)),
-                read(version, kbps),
-                read(10, later_kbps),
-            )
-
-        self.assertFalse(fall())
-        spoilers = {"version": 8, "budget": 5_000, "kbps": 1000, "later_kbps": 5000, "measured": 37.9}
-        for name, value in [*spoilers.items(), ("later_kbps", 0)]:
-            with self.subTest(name):
-                self.assertTrue(fall(**{name: value}))
 
     def test_a_whole_run_needs_a_fault_that_met_its_cut(self):
         whole, thin = add(event("run", 0, whole=True)), "too thin: no leaders deposed by a brief pause"

@@ -23,7 +23,9 @@ def people(seed, with_large_site):
         large = with_large_site and site == network.LARGE_SITE
         for n in range(network.LARGE_SITE_VIEWERS if large else network.VIEWERS_PER_SITE):
             habit = draw.choices(("steady", "tardy", "swinging"), (35, 5, swinging))[0] if n else "forger"
-            priority = draw.choices(list(network.PRIORITIES), (5, 15, 40, 40))[0] if n else 4
+            # A link can lower only a viewer whom the budget has left high.
+            weights = (30, 30, 20, 20) if habit == "swinging" else (5, 15, 40, 40)
+            priority = draw.choices(list(network.PRIORITIES), weights)[0] if n else 4
             device = draw.choice(list(network.SCORES))
             yield {
                 "viewer": (100_000 if large else 1000) * (site + 1) + n,

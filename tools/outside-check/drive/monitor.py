@@ -56,7 +56,7 @@ class Monitor:
                 time.sleep(0.02)
 
     def _follow(self, link, name, stop):
-        watches = (number(1, site) + nested(4, number(1, 1)) for site in self._highest)
+        watches = (number(1, site) + nested(4, number(1, 1) + number(2, 1)) for site in self._highest)
         link.sendall(_frame(GREETING) + _frame(b"".join(nested(1, watch) for watch in watches)))
         link.settimeout(0.1)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -106,6 +106,7 @@ class Monitor:
                 for h in map(Message, delivery.all(5))
             ]
             fields = {"version": delivery[2], "budget": delivery[3], "whole": bool(delivery[4]), "rows": rows}
+            fields["decisions"] = [_decision(Message(decision)) for decision in delivery.all(7)]
             self._recorder.add(
                 "delivery", site=site, link=link, at=delivery[1] / 1e6, saving=delivery[6] / 1e6, **fields
             )
@@ -114,6 +115,21 @@ class Monitor:
         elif counters := event.child(6):
             groups = [(g[1], g[2], g[4]) for g in map(Message, counters.all(4))]
             self._recorder.add("counters", site=site, link=link, at=counters[1] / 1e6, bytes=counters[2], groups=groups)
+
+
+def _decision(decision: Message) -> dict:
+    if snapshot := decision.child(1):
+        columns = ([value for run in snapshot.all(field) for value in packed(run)] for field in (10, 11, 12))
+        return {"version": snapshot[2], "rows": list(zip(*columns))}
+    record = decision.child(2)
+    changes, refusals = (map(Message, record.all(field)) for field in (3, 4))
+    return {
+        "version": record[2],
+        "budget": decision[3],
+        "mend": bool(record[10]),
+        "changes": [(c[1], 0 if c[6] else c[2], c[3], c[5], c[7]) for c in changes],
+        "refusals": [(r[1], r[3], r[2]) for r in refusals if r[4] in (network.BUDGET, network.PRIORITY)],
+    }
 
 
 def _frame(body):

@@ -1,5 +1,7 @@
 """A record, arranged for the checks. Times are on the monotonic clock that the tool's processes share."""
 
+from __future__ import annotations
+
 import bisect
 import collections
 import dataclasses
@@ -7,6 +9,8 @@ import functools
 import math
 
 import network
+
+FRESH_S = 5
 
 Holding = collections.namedtuple("Holding", "number channel kbps leaving priority reason")
 
@@ -27,6 +31,7 @@ class State:
     follows: bool  # whether `before` was seen to turn into this one
     changes: list  # (viewer, old, new) since `before`; None is no holding
     groups: set  # (channel, kbps), handoffs included
+    decisions: list  # the snapshot and records that this is the net effect of
 
     @property
     def load(self):
@@ -53,7 +58,7 @@ class Request:
     channel: int
     sent: float
     answers: list = dataclasses.field(default_factory=list)
-    final: dict = None  # the first answer that was not PENDING
+    final: dict | None = None  # the first answer that was not PENDING
 
     @property
     def outcome(self):
@@ -117,6 +122,11 @@ class Evidence:
                     if not any(r.sent <= state.t <= r.settled + 0.01 for r in self.requests_of[viewer]):
                         yield state, viewer, old, new
 
+    def reported(self, viewer: int, start: float, end: float) -> list[int]:
+        """The rates in those of its reports that a decision between these times could rest on."""
+        reports = self.reports[viewer]
+        return [r["kbps"] for r in reports if r["t"] <= end and max(start, r["t"]) - r["measured"] <= FRESH_S]
+
     def declared_kbps(self, ledger):
         """The operator's budget in a ledger that was read; -1 if it holds a declaration that was late or never sent."""
         sent = (self._sent.get((ledger["site"], d["sequence"]), -1) for d in ledger["budget"]["declarations"])
@@ -174,6 +184,7 @@ class Evidence:
                 follows,
                 changes,
                 groups,
+                delivery["decisions"],
             )
             last = previous if current else last
             yield previous

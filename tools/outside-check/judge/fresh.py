@@ -1,63 +1,56 @@
 """fresh: a move that only a measurement can justify has one, no more than 5 s old when the site took it."""
 
-import math
+from __future__ import annotations
+
+from collections.abc import Iterator
 
 import network
-from judge.evidence import ledger_load, unless
+from judge.commits import Commit, Placement, commits
+from judge.evidence import FRESH_S, Evidence, unless
 
-LIMIT_S = 5
 MOST_HEADROOM = 1.32  # docs/damping.md
 
 
-def _fresh(e, viewer, moment):
-    return [r["kbps"] for r in e.reports[viewer] if r["t"] <= moment and moment - r["measured"] <= LIMIT_S]
-
-
-def moves_up_rest_on_a_fresh_report(e):
+def moves_up_rest_on_a_fresh_report(e: Evidence) -> Iterator[str | None]:
     for state, viewer, old, new in e.moves():
         if new.kbps > max(old.kbps, network.LOWEST):
-            fresh = _fresh(e, viewer, state.accepted)
+            fresh = e.reported(viewer, state.accepted, state.accepted)
             yield unless(
                 max(fresh, default=0) >= new.kbps,
                 lambda: f"{state}: viewer {viewer} rose from {old} to {new} on {fresh}",
             )
 
 
-def _cut_lower_then_raised(e, state, viewer, old, new):
-    """Whether ledger reads show that, inside this install, a cut with no room for the old tier left the viewer lower
-    still, and that it then only rose, on a report."""
-    tiers = []  # the viewer's, from the cut on
-    inside = (x for x in e.all("ledger") if x["site"] == state.site and state.before.version < x["version"] < state.version)
-    for ledger in sorted(inside, key=lambda x: x["version"]):
-        kbps = next((row[3] for row in ledger["rows"] if row[0] == viewer and row[2] == new.channel), math.inf)
-        kept = {"rows": [[*row[:3], old.kbps] if row[0] == viewer else row for row in ledger["rows"]]}
-        no_room = 0 <= e.declared_kbps(ledger) < min(state.before.planned_load, ledger_load(kept))
-        if tiers or (kbps < new.kbps and no_room):
-            tiers.append(kbps)
-    only_rose = bool(tiers) and [*tiers, new.kbps] == sorted([*tiers, new.kbps])
-    return only_rose and max(_fresh(e, viewer, state.accepted), default=0) >= new.kbps
+def nobody_passes_its_committed_tier_unmeasured(e: Evidence) -> Iterator[str | None]:
+    """This covers mends, also of a table that an old or empty disk has lost."""
+    for commit, move, fresh in _committed_moves(e):
+        if move.old and move.new and move.new.kbps > max(move.old.kbps, network.LOWEST):
+            held = commit.state.before and commit.state.before.table.get(move.viewer)
+            stays = held and held.channel == move.new.channel and held.kbps >= move.new.kbps
+            yield unless(fresh and (stays or max(fresh) >= move.new.kbps), lambda: f"{commit}: {move} on {fresh}")
 
 
-def moves_down_rest_on_one_or_on_the_budget(e):
-    for state, viewer, old, new in e.moves():
-        # An install of several records shows the last one's reason: a cut and part of its recovery is a fall.
-        for_budget = new.reason in (network.BUDGET, network.PRIORITY) or (
-            new.reason == network.RECOVERY and not state.one_record
-        )
-        if new.kbps < old.kbps and not for_budget:
-            fresh = _fresh(e, viewer, state.accepted)
-            for_link = new.reason in (network.OWN_LINK, network.LOSS, network.HOLD_DOWN)
-            yield unless(
-                (fresh and (not for_link or min(fresh) < MOST_HEADROOM * old.kbps))
-                or _cut_lower_then_raised(e, state, viewer, old, new),
-                lambda: f"{state}: viewer {viewer} fell from {old} to {new} on {fresh}",
-            )
+def moves_down_for_the_link_rest_on_one(e: Evidence) -> Iterator[str | None]:
+    """Any other move down is `priority`'s to judge."""
+    for commit, move, fresh in _committed_moves(e):
+        for_link = move.reason in (network.OWN_LINK, network.LOSS)
+        if for_link and move.old and move.new and move.new.kbps < move.present_kbps:
+            yield unless(fresh and min(fresh) < MOST_HEADROOM * move.old.kbps, lambda: f"{commit}: {move} on {fresh}")
 
 
-def late_reports_that_would_move_a_viewer(e):
-    """Counts the bait. A viewer that took it fails one of the two checks above."""
+def _committed_moves(e: Evidence) -> Iterator[tuple[Commit, Placement, list[int]]]:
+    """A record that a later one of its install follows may have expired, and is judged as of its planning."""
+    for commit in commits(e):
+        since = commit.state.accepted if commit.version == commit.state.version else commit.decided_after
+        for move in commit.placements:
+            if move.is_move:
+                yield commit, move, e.reported(move.viewer, since, commit.state.accepted)
+
+
+def late_reports_that_would_move_a_viewer(e: Evidence) -> Iterator[str | None]:
+    """Counts the bait. A viewer that took it fails one of the checks above."""
     for report in e.all("report"):
-        if report["t"] - report["measured"] > LIMIT_S:
+        if report["t"] - report["measured"] > FRESH_S:
             person = e.people[report["viewer"]]
             for state in e.during(person["site"], report["t"], report["t"]):
                 if held := state.table.get(report["viewer"]):
@@ -73,6 +66,7 @@ def late_reports_that_would_move_a_viewer(e):
 
 CHECKS = {
     moves_up_rest_on_a_fresh_report: 50,
-    moves_down_rest_on_one_or_on_the_budget: 10,
+    nobody_passes_its_committed_tier_unmeasured: 50,
+    moves_down_for_the_link_rest_on_one: 10,
     late_reports_that_would_move_a_viewer: 200,
 }

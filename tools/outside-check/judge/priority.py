@@ -1,133 +1,138 @@
-"""priority: nobody is lowered, parked, refused or passed over while a plan that spares them would fit.
+"""priority: no record lowers, parks or refuses a viewer so that it is passed over, whatever reason it gives.
 
-Each check builds such a plan. It is safe, not the cheapest, so a narrow miss can go unnoticed.
+A viewer is passed over when it is below its goal, and it alone could have a better tier if only lower priorities
+were lowered and free uplink were used.
 """
 
-import collections
+from __future__ import annotations
+
+import contextlib
 import math
+from collections.abc import Iterator
 
 import network
-from judge.evidence import unless
-from network import BUDGET, LOWEST, PRIORITY
+from judge.commits import Commit, Placement, Seat, commits
+from judge.evidence import Evidence, unless
+from network import LOWEST, TIERS
 
-USABLE = 0.99  # a site may hold back 1% for handoffs
-
-
-def cost_of_sparing(e, holdings, last_spared, newcomer_channel=None):
-    """A load at which all these (viewer, holding) watch, and priorities up to `last_spared` keep their tier
-    and could also have their goal. The others ride one of those groups, if that is no move up, or the lowest."""
-    tiers, goals, others = collections.defaultdict(set), {}, {}
-    for viewer, held in holdings:
-        channel, kbps = held.channel, held.kbps or LOWEST
-        if held.priority <= last_spared:
-            tiers[channel].add(kbps)
-            goals[channel] = max(goals.get(channel, 0), network.GOAL_KBPS[e.people[viewer]["device"]])
-        else:
-            others[channel] = min(others.get(channel, kbps), kbps)
-    if newcomer_channel:
-        others[newcomer_channel] = LOWEST
-    for channel, kbps in others.items():
-        if kbps < min(tiers[channel], default=math.inf):
-            tiers[channel].add(LOWEST)
-    for channel, kbps in goals.items():
-        tiers[channel].add(kbps)
-    return sum(map(sum, tiers.values()))
+USABLE = 0.99  # a site may hold back 1% from viewers who have a picture
 
 
-def lowered_only_when_lower_ones_cannot_pay(e):
-    judged = set()
-    for state, viewer, old, new in e.moves():
-        case = (state.site, state.version, new.priority)
-        goal = network.GOAL_KBPS[e.people[viewer]["device"]]
-        short = new.kbps < min(old.kbps, goal) and new.reason != network.OWN_LINK  # which `fresh` judges
-        if short and state.one_record and state.site not in network.SWINGING_SITES and case not in judged:
-            judged.add(case)
-            arrivals = [(v, h) for v, was, h in state.changes if h and (not was or was.channel != h.channel)]
-            cost = cost_of_sparing(e, [*state.before.table.items(), *arrivals], new.priority)
-            yield unless(
-                cost > USABLE * state.budget,
-                lambda: f"{state}: viewer {viewer} fell from {old} to {new}, yet {cost} of {state.budget} would do",
-            )
+def better_tier(e: Evidence, commit: Commit, viewer: int, ceiling: int) -> int:
+    """The cheapest better tier that the viewer could have, or 0 if it is not passed over."""
+    ledger = commit.ledger
+    channel, held, priority = ledger.seats[viewer]
+    if not held:
+        # A cut may park nobody for the sake of a request. A resumption must leave that request's room alone.
+        cut = all(p.old and p.old.kbps for p in commit.placements if p.is_move and p.new and p.new.kbps)
+        parks = any(p.viewer == viewer for p in commit.placements)
+        room = commit.budget - (0 if cut and parks else commit.kept_kbps(priority))
+        return LOWEST if ledger.cost_with(viewer, channel, LOWEST, 0, priority) <= room else 0
+    if held >= _goal_kbps(e, viewer):
+        return 0
+    better = (kbps for kbps in TIERS if held < kbps <= ceiling)
+    return next((kbps for kbps in better if ledger.cost_with(viewer, channel, kbps, priority) <= _limit(commit)), 0)
 
 
-def refused_only_when_nothing_makes_room(e):
-    for request in e.requests.values():
-        if request.outcome == network.REFUSED and request.final["reason"] in (BUDGET, PRIORITY):
-            states = e.during(request.site, request.sent, request.settled)
-            whole_story = all(s.one_record or (s.follows and s.version == s.before.version) for s in states[1:])
-            if request.site not in network.SWINGING_SITES and whole_story:
-                priority, budget = e.people[request.viewer]["priority"], min(s.budget for s in states)
-                holdings = (holding for state in states for holding in state.table.items())
-                cost = cost_of_sparing(e, holdings, priority - 1, request.channel)
-                yield unless(cost > budget, lambda: f"{request} and was refused, yet {cost} of {budget} would do")
+def nobody_is_lowered_past_a_tier_that_fits(e: Evidence) -> Iterator[str | None]:
+    for commit in commits(e):
+        judged = set()
+        for move in commit.placements:
+            if move.is_move and move.new and move.new.kbps < move.present_kbps:
+                reported = e.reported(move.viewer, commit.decided_after, commit.state.accepted)
+                ceiling = min([move.present_kbps, *reported])
+                if (case := (move.old, move.new, ceiling, _goal_kbps(e, move.viewer))) not in judged:
+                    judged.add(case)
+                    kbps = better_tier(e, commit, move.viewer, ceiling)
+                    yield unless(not kbps, lambda: f"{commit}: {move}, though {kbps} fits in {commit.budget}")
 
 
-def parked_last_and_lowest_first(e):
-    for state in e.every_state():
-        parked = [
-            (v, old, new) for v, old, new in state.changes if new and not new.kbps and (not old or old[1:3] != new[1:3])
-        ]
-        if parked and state.one_record:
-            watched = {h.channel for s in (state.before, state) for h in s.table.values()}
-            ranked = sorted(state.table.values(), key=lambda h: -h.priority)
-            carried = {h.channel: h.priority for h in ranked if h.kbps}
-            for viewer, old, new in parked:
-                if not old or old.channel != new.channel:
-                    yield f"{state}: viewer {viewer} was admitted to the slate"
-                elif len(watched) * LOWEST <= state.budget or (len(carried) + 1) * LOWEST <= state.budget:
-                    yield f"{state}: viewer {viewer} was parked, though its lowest tier fits in {state.budget}"
-                else:
-                    yield unless(
-                        new.channel not in carried and max(carried.values(), default=0) <= new.priority,
-                        lambda: f"{state}: viewer {viewer} was parked as {new}, ahead of a lower priority",
-                    )
+def nobody_is_admitted_to_the_slate(e: Evidence) -> Iterator[str | None]:
+    for commit in commits(e):
+        for placement in commit.placements:
+            if placement.requested and placement.new:
+                yield unless(placement.new.kbps, lambda: f"{commit}: {placement}")
 
 
-def freed_room_goes_to_higher_ones_first(e):
-    """When a record raises viewers into groups of lower priorities only, their rise is of no use to a higher one.
-
-    A group whose top priority came down into it is open anyway: without it, that viewer would have fallen further.
-    """
-    raised, fallen = collections.defaultdict(list), collections.defaultdict(set)
-    for state, _, old, new in e.moves():
-        if new.kbps < old.kbps:
-            fallen[state.site, state.version].add((new.channel, new.kbps, new.priority))
-        if new.kbps > max(old.kbps, LOWEST) and state.one_record and state.site not in network.SWINGING_SITES:
-            raised[state.site, state.version].append((state, new))
-    for rises in raised.values():
-        state = rises[0][0]
-        before, after = ({(h.channel, h.kbps) for h in s.table.values()} for s in (state.before, state))
-        tops = {h[1:3]: h.priority for h in sorted(state.table.values(), key=lambda h: -h.priority)}
-        opened = {new[1:3] for _, new in rises} - before
-        if not opened:
-            continue
-        opened = {group for group in opened if (*group, tops[group]) not in fallen[state.site, state.version]}
-        passed_over = []
-        for viewer, h in state.table.items():
-            goal = network.GOAL_KBPS[e.people[viewer]["device"]]
-            if h.kbps < goal and h.reason in (BUDGET, PRIORITY) and _surely_fresh(e, viewer, state.t):
-                given = sum(kbps - LOWEST for channel, kbps in opened if tops[channel, kbps] > h.priority)
-                if given and sum(kbps for _, kbps in after) - given + goal <= USABLE * state.budget:
-                    passed_over.append((viewer, h))
-        yield unless(
-            not passed_over, lambda: f"{state} opened {sorted(opened)[:4]} for lower priorities than {passed_over[0]}"
-        )
+def refused_only_when_nothing_makes_room(e: Evidence) -> Iterator[str | None]:
+    for commit in commits(e):
+        for viewer, channel in commit.refusals:
+            priority = e.people[viewer]["priority"]
+            cost = commit.ledger.cost_with(viewer, channel, LOWEST, priority - 1) + commit.kept_kbps(priority)
+            wanted = _wanted_above(e, commit, priority) if cost <= commit.budget else 0
+            if cost < math.inf:
+                yield unless(
+                    cost + wanted > commit.budget * (USABLE if wanted else 1),
+                    lambda: f"{commit}: viewer {viewer} was refused, yet {cost + wanted} of {commit.budget} would do",
+                )
 
 
-def _surely_fresh(e, viewer, moment):
+def freed_room_goes_to_higher_ones_first(e: Evidence) -> Iterator[str | None]:
+    """While a viewer is passed over, lower priorities may spend more beyond their lowest tiers only what it leaves."""
+    for commit in commits(e):
+        for priority in (1, 2, 3):
+            takers = [p for p in commit.placements if p.new and p.new.priority > priority and _gains(p, p.new)]
+            if takers:
+                robbed = next(_robbed(e, commit, priority, takers), None)
+                yield unless(not robbed, lambda: f"{commit}: the room for viewer {robbed} went to {takers[0]}")
+
+
+def _gains(placement: Placement, new: Seat) -> bool:
+    return new.kbps > max(LOWEST, placement.old.kbps if placement.old and placement.is_move else 0)
+
+
+def _robbed(e: Evidence, commit: Commit, priority: int, takers: list[Placement]) -> Iterator[int]:
+    ledger = commit.ledger
+    if (load := ledger.cost()) + TIERS[-1] <= USABLE * commit.budget:
+        return
+    luxury = load - ledger.cost(priority)
+    with _undone(commit, takers):
+        taken = load > ledger.cost() and luxury > ledger.cost() - ledger.cost(priority)
+    for viewer, seat in list(ledger.seats.items()) if taken else ():
+        if seat.priority == priority and seat.kbps < _goal_kbps(e, viewer) and _surely_fresh(e, viewer, commit):
+            kbps = better_tier(e, commit, viewer, TIERS[-1])
+            if kbps and ledger.cost_with(viewer, seat.channel, kbps) > _limit(commit):
+                yield viewer
+
+
+@contextlib.contextmanager
+def _undone(commit: Commit, placements: list[Placement]) -> Iterator[None]:
+    for placement in placements:
+        commit.ledger.put(placement.viewer, placement.old)
+    yield
+    for placement in placements:
+        commit.ledger.put(placement.viewer, placement.new)
+
+
+def _limit(commit: Commit) -> float:
+    return max(USABLE * commit.budget, commit.ledger.cost())
+
+
+def _goal_kbps(e: Evidence, viewer: int) -> int:
+    return network.GOAL_KBPS[e.people[viewer]["device"]]
+
+
+def _wanted_above(e: Evidence, commit: Commit, priority: int) -> int:
+    """All the groups that higher priorities could be waiting for."""
+    higher: list[tuple[int, Seat]] = [item for item in commit.ledger.seats.items() if item[1].priority < priority]
+    groups = {(seat.channel, k) for v, seat in higher for k in TIERS if seat.kbps < k <= _goal_kbps(e, v)}
+    return sum(kbps for _, kbps in groups)
+
+
+def _surely_fresh(e: Evidence, viewer: int, commit: Commit) -> bool:
     """Whether the viewer has reported an ample link on time for longer than any filter or delay on the way."""
-    person, start = e.people[viewer], moment - 7
-    if person["habit"] != "steady" or any(start < w["t"] for w in e.welcomes[viewer] if w["t"] < moment + 7):
+    person, start, end = e.people[viewer], commit.decided_after - 7, commit.state.t
+    if person["habit"] != "steady" or any(start < w["t"] for w in e.welcomes[viewer] if w["t"] < end + 7):
         return False
-    if any(start < r.settled and r.sent < moment for r in e.requests_of[viewer]):
+    if any(start < r.settled and r.sent < end for r in e.requests_of[viewer]):
         return False
-    troubled = any(f["since"] < moment and start < f["t"] for f in e.faults("agent", person["site"], ""))
-    return not troubled and e.stalled(start, moment) < 1
+    troubled = any(f["since"] < end and start < f["t"] for f in e.faults("agent", person["site"], ""))
+    return not troubled and e.stalled(start, end) < 1
 
 
 CHECKS = {
-    lowered_only_when_lower_ones_cannot_pay: 10,
+    nobody_is_lowered_past_a_tier_that_fits: 10,
+    nobody_is_admitted_to_the_slate: 1000,
     refused_only_when_nothing_makes_room: 10,
-    parked_last_and_lowest_first: 10,
-    freed_room_goes_to_higher_ones_first: 0,
+    freed_room_goes_to_higher_ones_first: 10,
 }
