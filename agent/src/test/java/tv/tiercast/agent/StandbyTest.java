@@ -140,6 +140,23 @@ class StandbyTest {
     }
 
     @Test
+    void twoStarvedAgentsDoNotKeepTakingTheSiteFromEachOther() {
+        for (int stall = 0; stall < 30; stall++) {
+            rig.run(2_000);
+            Machine starved = stall % 2 == 0 ? rig.agent : standby;
+            starved.pause();
+            rig.run(300);
+            starved.resume();
+        }
+        long settled = epoch();
+        assertThat(settled).isLessThanOrEqualTo(4);
+
+        rig.run(1_500);
+        (viewer.agent.getPort() == STANDBY.port() ? standby : rig.agent).powerLoss();
+        rig.await("a takeover from one that stays silent", 2_300, () -> epoch() > settled);
+    }
+
+    @Test
     void ofTwoStandbysOneTakesOverAtATime() {
         rig.startStandby("third", Address.loopback(7502));
         rig.run(3_000);

@@ -57,6 +57,7 @@ public final class ViewerSession {
     private long anchorSiteUs;
     private long resyncAtUs = NEVER;
     private long followedEpoch;
+    private boolean atStandIn;
     private long heldNumber;
 
     private long nonce;
@@ -192,7 +193,8 @@ public final class ViewerSession {
         if (message.hasAssignment()) {
             onAssignment(message.getAssignment());
         }
-        boolean leaving = message.getRedirect().getEpoch() > followedEpoch;
+        long epoch = message.getRedirect().getEpoch();
+        boolean leaving = message.hasRedirect() && (epoch > followedEpoch || (epoch == followedEpoch && atStandIn));
         if (welcomed && !leaving && (synced || message.hasAssignment())) {
             send(envelope().setConfirm(Confirm.newBuilder().setSentMs(siteMs(nowUs))));
         }
@@ -203,7 +205,7 @@ public final class ViewerSession {
             onAnswer(message.getAnswer(), nowUs);
         }
         if (leaving) {
-            moveTo(message.getRedirect().getAddress(), message.getRedirect().getEpoch(), nowUs);
+            moveTo(message.getRedirect().getAddress(), epoch, false, nowUs);
         }
         if (message.hasStandby()) {
             onStandby(message.getStandby(), nowUs);
@@ -223,6 +225,11 @@ public final class ViewerSession {
         anchorUs = nowUs;
         clockId = welcome.getClockId();
         welcomed = true;
+        if (welcome.getEpoch() != 0) {
+            // An agent that has been replaced, and does not know it yet, must not call us back.
+            followedEpoch = welcome.getEpoch();
+            atStandIn = false;
+        }
         helloAtUs = NEVER;
         long pauseUs = slow ? RESYNC_AFTER_SLOW_WELCOME_US : RESYNC_US;
         resyncAtUs = nowUs + pauseUs + Math.floorMod(nonce, pauseUs);
@@ -264,13 +271,14 @@ public final class ViewerSession {
                 parse(standby.getAddress()).ifPresent(host::onStandby);
             }
         } else if (checkIns.onAnswer(standby, nowUs) && standby.getStandsIn()) {
-            moveTo(standby.getAddress(), 0, nowUs); // from there, any owner is worth following
+            moveTo(standby.getAddress(), followedEpoch, true, nowUs);
         }
     }
 
-    private void moveTo(String address, long epoch, long nowUs) {
+    private void moveTo(String address, long epoch, boolean standIn, long nowUs) {
         parse(address).ifPresent(agent -> {
             followedEpoch = epoch;
+            atStandIn = standIn;
             host.onRedirect(agent);
             checkIns.restart();
             helloAtUs = NEVER;

@@ -11,11 +11,13 @@ import tv.tiercast.protocol.standby.Attendance;
  *
  * @param alive those whose pulses the forwarder hears, this agent among them
  * @param owner another agent that is alive and owns the site
+ * @param ownerIsSilent the owner still has its link, but its pulses have stopped
  * @param nextInLine the one that takes over if the owner fails; it may be this agent
  */
 record Colleagues(
         List<Attendance> alive,
         @Nullable Attendance owner,
+        boolean ownerIsSilent,
         @Nullable Attendance nextInLine) {
 
     /** @param epoch the highest that this agent knows of */
@@ -32,7 +34,9 @@ record Colleagues(
                 .filter(agent -> agent.getEpoch() == 0)
                 .min(Comparator.comparing(agent -> !agent.getInTouch()))
                 .orElse(null);
-        return new Colleagues(alive, owner, nextInLine);
+        boolean ownerIsSilent = roster.getEntriesList().stream()
+                .anyMatch(entry -> entry.getSilent() && entry.getAttendance().getEpoch() >= Math.max(1, epoch));
+        return new Colleagues(alive, owner, ownerIsSilent, nextInLine);
     }
 
     boolean isAlive(long laneId) {

@@ -28,6 +28,11 @@ final class Takeover implements Whereabouts {
     /** Time for the owner to take its complaint back, if the controllers have just found their voice. */
     private static final long CROSSING_MS = 25;
 
+    /** If our own pulses have failed twice in this time, the machines are starved, and we would do no better. */
+    private static final long SHAKY_MS = 20_000;
+    /** The owner then has this long to speak again, unless its link has closed. */
+    private static final long PATIENCE_MS = 2_000;
+
     private static final long NEVER = Long.MAX_VALUE / 2;
 
     private final int site;
@@ -46,6 +51,9 @@ final class Takeover implements Whereabouts {
     private long epochSinceMs;
     private boolean ownerSeen;
     private long aliveSinceMs = NEVER;
+    private long lastSilentMs = -NEVER;
+    private long shakyUntilMs;
+    private long ownerSilentSinceMs = NEVER;
     private long complaintMs = NEVER;
     private long answeredMs;
 
@@ -78,7 +86,14 @@ final class Takeover implements Whereabouts {
         Attendance next = colleagues == null ? null : colleagues.nextInLine();
         ownerSeen |= owner != null;
         complaintMs = owner == null || owner.getInTouch() ? NEVER : Math.min(complaintMs, nowMs);
-        aliveSinceMs = colleagues != null && colleagues.isAlive(lane.id()) ? Math.min(aliveSinceMs, nowMs) : NEVER;
+        boolean silent = colleagues != null && colleagues.ownerIsSilent();
+        ownerSilentSinceMs = silent ? Math.min(ownerSilentSinceMs, nowMs) : NEVER;
+        boolean alive = colleagues != null && colleagues.isAlive(lane.id());
+        if (colleagues != null && !alive && aliveSinceMs != NEVER) {
+            shakyUntilMs = lastSilentMs + SHAKY_MS;
+            lastSilentMs = nowMs;
+        }
+        aliveSinceMs = alive ? Math.min(aliveSinceMs, nowMs) : NEVER;
         toUs = claim.owned() ? redirect(lane.viewerAddress(), claim.epoch()) : null;
         Owner known = claim.other();
         toOwner = owner != null
@@ -135,6 +150,9 @@ final class Takeover implements Whereabouts {
                 || epoch == 0
                 || !colleagues.isNextInLine(lane.id())
                 || nowMs - Math.max(aliveSinceMs, hearing.forwarderSinceMs()) < STEADY_MS) {
+            return null;
+        }
+        if (nowMs < shakyUntilMs && colleagues.ownerIsSilent() && nowMs - ownerSilentSinceMs < PATIENCE_MS) {
             return null;
         }
         if (!ownerIsAlive()) {
