@@ -66,6 +66,11 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     }
 
     @Override
+    public long sleptUntilMs() {
+        return clock.sleptUntilMs();
+    }
+
+    @Override
     public long siteTimeUs() {
         return clock.nowUs();
     }

@@ -112,6 +112,17 @@ class ClocksTest {
         assertThat(viewer.hints).hasSizeLessThan(15);
     }
 
+    @Test
+    void lateReportsCannotHideBehindTheAgentsSleep() {
+        viewer.reportDelayMs = 9_000;
+        rig.run(6_000);
+        sleep(rig.agent, 9);
+        for (int i = 0; i < 80; i++) {
+            rig.run(250);
+            assertThat(isMeasured()).isFalse();
+        }
+    }
+
     private void sleep(Machine machine, int seconds) {
         machine.sleep();
         rig.run(seconds * 1_000L);

@@ -17,6 +17,7 @@ public final class SiteClock {
     private final long offsetUs;
     private long tickedMs = ORIGIN_MS;
     private long wokeMs;
+    private long sleptUntilMs;
 
     public SiteClock(Platform platform, Loop loop) {
         this.sleepWatch = new SleepWatch(platform, loop);
@@ -35,7 +36,7 @@ public final class SiteClock {
     /** Call far more often than a stall lasts. */
     public long tick() {
         long nowMs = nowMs();
-        sleepWatch.hasJustWoken();
+        sleptUntilMs();
         if (nowMs - tickedMs > STALL_MS) {
             wokeMs = nowMs;
         }
@@ -43,9 +44,15 @@ public final class SiteClock {
         return nowMs;
     }
 
+    /** When the machine last woke from a sleep; 0 if it never has. */
+    public long sleptUntilMs() {
+        sleptUntilMs = sleepWatch.hasJustWoken() ? nowMs() : sleptUntilMs;
+        return sleptUntilMs;
+    }
+
     /** If so, more time has passed since then than site time shows. */
     public boolean hasSleptSince(long siteMs) {
-        return sleepWatch.hasSleptWithin(nowMs() - siteMs);
+        return sleptUntilMs() >= siteMs;
     }
 
     /** After a pause, the others' silence says nothing until we have read what waits in our sockets. */

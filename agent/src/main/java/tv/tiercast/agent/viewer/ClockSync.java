@@ -38,7 +38,9 @@ final class ClockSync {
     private long readMs = LONG_AGO;
     private long aheadMs = LONG_AGO;
     private long doubtedMs = LONG_AGO;
+    private long toldMs;
     private boolean doubted;
+    private boolean stale;
     private boolean mayHaveSlept;
     private long recallAtMs;
     private byte recalls;
@@ -52,7 +54,7 @@ final class ClockSync {
     /** A Hello in a datagram. It may be a replay, so it starts a new reading only if the last one is in doubt. */
     void onHello(long nowMs) {
         if (inStepMs == LONG_AGO) {
-            inStepMs = nowMs;
+            onTold(nowMs);
         } else if (doubted || (recalls == 0 && nowMs - inStepMs > SETTLE_MS)) {
             reading++;
             formerInStepMs = inStepMs;
@@ -65,10 +67,21 @@ final class ClockSync {
         mayHaveSlept = false;
     }
 
+    /** After our own sleep every estimate is ahead by its length, which a delay as long would hide. */
+    void noteSleep(long sleptUntilMs) {
+        if (toldMs <= sleptUntilMs && sleptUntilMs > 0) {
+            doubted = true;
+            stale = true;
+            inStepMs = sleptUntilMs - SLEW_DIVISOR * LinkFilter.WINDOW_MS; // no report on this reading can count
+        }
+    }
+
     /** The viewer surely hears the time now, and takes it as it is. */
     void onTold(long nowMs) {
         inStepMs = nowMs;
+        toldMs = nowMs;
         doubted = false;
+        stale = false;
         recalls = 0;
     }
 
@@ -110,7 +123,7 @@ final class ClockSync {
         if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
             if (nowMs - stampMs >= LATE_MS) {
                 mayHaveSlept |= recall(nowMs) && nowMs - stampMs > LinkFilter.WINDOW_MS;
-            } else if (recalls > 0 && sinceInStepMs > SETTLE_MS) {
+            } else if (stale || (recalls > 0 && sinceInStepMs > SETTLE_MS)) {
                 doubt(nowMs); // its delay has ended, or its lead has caught up with it
             } else {
                 inStepMs = nowMs;

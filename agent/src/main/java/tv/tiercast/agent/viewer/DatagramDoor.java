@@ -19,6 +19,9 @@ public final class DatagramDoor implements ViewerLane.Door {
 
     private static final long WARN_EVERY_MS = 60_000;
 
+    /** Datagrams in a row. The first is always checked, as it may have waited while the machine slept. */
+    private static final int SLEEP_CHECK_EVERY = 64;
+
     /** The size of an Identify. A shorter datagram gets none, so that a forged source address gains nothing. */
     private static final int IDENTIFY_BYTES = 25;
 
@@ -29,6 +32,7 @@ public final class DatagramDoor implements ViewerLane.Door {
     private final FlatReport report = new FlatReport();
     private boolean open;
     private long quietUntilMs;
+    private long sleptUntilMs;
 
     public DatagramDoor(Network network, Address listen, Entrance lane) {
         this.lane = lane;
@@ -54,6 +58,9 @@ public final class DatagramDoor implements ViewerLane.Door {
             return;
         }
         long nowMs = lane.siteTimeUs() / 1_000;
+        if (port.readInARow() % SLEEP_CHECK_EVERY == 1) {
+            sleptUntilMs = lane.sleptUntilMs();
+        }
         long viewer = Datagrams.viewer(data);
         boolean flat = data[0] == Datagrams.FROM_VIEWER && report.read(data, length);
         if (!flat && !triage.wantsMessage(from, viewer, nowMs)) {
@@ -99,6 +106,7 @@ public final class DatagramDoor implements ViewerLane.Door {
         Credential ticket = session == null ? null : session.sealerOf(data, length);
         if (session != null && ticket != null) {
             Sender sender = new Sender(from, site, viewer, ticket);
+            session.clock.noteSleep(sleptUntilMs);
             boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)
                     : reception.onMessage(session, ticket, message, sender, nowMs);

@@ -13,6 +13,9 @@ public interface Entrance {
 
     long siteTimeUs();
 
+    /** The site time at which this machine last woke from a sleep; 0 if it never has. */
+    long sleptUntilMs();
+
     /** Null if the lane does not have the site. */
     @Nullable
     Reception reception(int site);
