@@ -47,5 +47,9 @@ share at goal was back at 94.6% two seconds after the agent was.
 
 ## Still open
 
+With all 80,000 viewers on those two cores no promise was broken, but the run did not recover: the lab's viewers ran 74 s late,
+and 279,000 requests were never settled. Every viewer had a request open and repeated it each second, so the client now waits up
+to 4 s while a request stays pending.
+
 A viewer whose reports are shed, or are late, has no measurement and cannot be raised, while a lower priority that has one can.
 The checker knows only that the reports were sent, and counts that against `priority`.

@@ -43,7 +43,10 @@ they would have taken every digest for stale for a quarter of an hour. Agents di
 With an agent's sleep added to 119 seeds, six broke `fresh`: a record had waited in the socket, and was within its deadline
 on a clock that had stood still. Agents and forwarders now compare the wall clock with the monotonic one, and void deadlines
 when it has run ahead (`SleepWatch`); 299 seeds then passed. Adding the gap to site time would have been neater, but a wall
-clock that is merely set forward would then send a whole lane's viewers to say Hello.
+clock that is merely set forward would then look like a silence of every peer.
+
+We had thought that viewers would show the sleep by being ahead. A later seed made their reports as late as the sleep was long,
+and they looked prompt. So after a sleep no report counts until its viewer has taken a new reading.
 
 ## Still open
 
