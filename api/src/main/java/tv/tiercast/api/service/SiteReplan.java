@@ -8,15 +8,17 @@ import tv.tiercast.api.model.Move;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.controller.query.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Offline;
+import tv.tiercast.protocol.ledger.Reason;
 
 /**
- * One site, planned twice: as things are, and under a change. A live site trails the plan to avoid moves,
- * so a viewer counts as moved only if the change is what moves it.
+ * One site, rehearsed twice with the live planner: as things are, and under a change. A viewer counts as moved only if
+ * the change is what moves it. A cut is judged by its first record, and a rise once its hold has passed.
  */
 final class SiteReplan {
     private static final int LISTED_MOVES = 10;
@@ -28,21 +30,27 @@ final class SiteReplan {
 
     SiteReplan(SiteSummary site, SiteCopy copy, Lineup present, Lineup next, Replanner.NextBudget nextBudget) {
         Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
-        int[] links = SiteCalls.linksBySlot(copy, ledger);
         long budgetKbps = nextBudget.kbps(site.getSite(), ledger.budget());
-        Offline asNow = Offline.of(present, ledger, links);
-        Offline changed = next.equals(present) ? asNow : Offline.of(next, ledger, links);
-        Offline.Plan before = asNow.plan(ledger.budgetKbps());
-        Offline.Plan after = changed.plan(budgetKbps);
-        // A site that no longer fits is refitted, and then goes to the plan itself.
-        boolean refit = ledger.loadKbps() > budgetKbps;
+        boolean rise = budgetKbps > ledger.budgetKbps();
+        Ledger without = Rehearsal.of(copy, present, ledger.budgetKbps(), rise);
+        Ledger after = Rehearsal.of(copy, next, budgetKbps, rise);
+        int[] links = SiteCalls.linksBySlot(copy, ledger);
         List<Move> moves = new ArrayList<>();
+        int raised = 0;
         for (int slot = 0; slot < ledger.size(); slot++) {
             viewers[ledger.rank(slot)]++;
-            int kbps = after.kbps(slot);
-            boolean forced = isOffAir(next, ledger, slot);
-            if (forced || (kbps != ledger.kbps(slot) && (refit || kbps != before.kbps(slot)))) {
+            int afterSlot = after.slotOf(ledger.viewer(slot));
+            int kbps = after.kbps(afterSlot);
+            int anywayKbps = without.kbps(without.slotOf(ledger.viewer(slot)));
+            if (isOffAir(next, ledger, slot) || (kbps != ledger.kbps(slot) && kbps != anywayKbps)) {
                 moves.add(move(ledger, slot, kbps));
+                raised += kbps > Math.max(ledger.kbps(slot), anywayKbps) ? 1 : 0;
+                // Giving up a better tier than its goal needs, to save uplink, is no harm.
+                boolean harmless = after.reason(afterSlot) == Reason.CONSOLIDATION
+                        && ViewerFit.of(next, after, afterSlot, links[slot]).obstacle() == ViewerFit.Obstacle.NONE;
+                if (kbps < Math.min(ledger.kbps(slot), anywayKbps) && !harmless) {
+                    (kbps == 0 ? parked : lowered)[ledger.rank(slot)]++;
+                }
             }
         }
         impact = SiteImpact.newBuilder()
@@ -52,13 +60,11 @@ final class SiteReplan {
                 .setMoved(moves.size())
                 .setLowered(Arrays.stream(lowered).sum())
                 .setParked(Arrays.stream(parked).sum())
-                .setRaised(moves.stream()
-                        .filter(move -> move.getToKbps() > move.getFromKbps())
-                        .count())
+                .setRaised(raised)
                 .setBudgetKbps(budgetKbps)
                 .setCommittedNowKbps(ledger.loadKbps())
                 .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
-                .setNeedKbps(changed.needKbps())
+                .setNeedKbps(Offline.of(next, ledger, links).needKbps())
                 .addAllMoves(moves.stream()
                         .sorted(Comparator.comparingInt(Move::getPriorityValue))
                         .limit(LISTED_MOVES)
@@ -89,10 +95,7 @@ final class SiteReplan {
         return ledger.kbps(slot) > 0 && (ladder == null || tier < 0 || !ladder.hasAddressOf(tier, ledger, slot));
     }
 
-    private Move move(Ledger ledger, int slot, int toKbps) {
-        if (toKbps < ledger.kbps(slot)) {
-            (toKbps == 0 ? parked : lowered)[ledger.rank(slot)]++;
-        }
+    private static Move move(Ledger ledger, int slot, int toKbps) {
         return Move.newBuilder()
                 .setViewer(ledger.viewer(slot))
                 .setPriority(ledger.priority(slot))

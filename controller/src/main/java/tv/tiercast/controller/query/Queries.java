@@ -160,6 +160,7 @@ public final class Queries implements QueryHandler {
         SiteCopy.Builder copy = SiteCopy.newBuilder()
                 .setState(state(shard, site))
                 .setLedger(ledger)
+                .setSiteNowMs(site.siteNowMs())
                 .addAllSeries(withSeries ? site.series() : List.of());
         boolean fresh = isFresh(site);
         for (int i = 0; i < ledger.getViewerCount(); i++) {

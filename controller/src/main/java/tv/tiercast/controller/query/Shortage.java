@@ -31,7 +31,7 @@ record Shortage(int lowered, boolean binding) {
                     blocked++;
                 } else if (obstacle == ViewerFit.Obstacle.DELAY) {
                     delayed++;
-                    recovering |= ViewerFit.wasLoweredForBudget(ledger, slot);
+                    recovering |= ledger.isRationed(slot);
                 }
             }
         }

@@ -6,7 +6,6 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.quality.Quality;
-import tv.tiercast.protocol.ledger.Reason;
 
 /**
  * How one viewer fares at present, and what keeps it from its goal.
@@ -55,7 +54,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
             }
         }
         Obstacle obstacle;
-        if (!LinkState.isFresh(link) && !wasLoweredForBudget(ledger, slot)) {
+        if (!LinkState.isFresh(link) && !ledger.isRationed(slot)) {
             obstacle = Obstacle.UNMEASURED;
         } else if (carried) {
             obstacle = Obstacle.DELAY;
@@ -80,10 +79,6 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
     /** The free uplink, less the hundredth of the budget that a site may hold back. */
     public static long roomKbps(Ledger ledger) {
         return Math.max(0, ledger.budgetKbps() - ledger.budgetKbps() / 100 - ledger.loadKbps());
-    }
-
-    static boolean wasLoweredForBudget(Ledger ledger, int slot) {
-        return ledger.reason(slot) == Reason.BUDGET || ledger.reason(slot) == Reason.PRIORITY;
     }
 
     private static int carriedTiers(Groups groups, int channel) {

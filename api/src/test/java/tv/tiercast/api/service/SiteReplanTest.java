@@ -1,0 +1,96 @@
+package tv.tiercast.api.service;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.api.model.SiteImpact;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.SitePlanner;
+import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/** The site's viewers joined one by one during a cut, so it is not where a fresh plan would put it. */
+class SiteReplanTest {
+    private static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
+    private static final long BUDGET_KBPS = 90_000;
+
+    private final Lineup lineup = Lineup.builtIn();
+    private final Ledger ledger = new Ledger(0);
+    private final Measurements measurements = new Measurements();
+    private final SitePlanner planner = new SitePlanner();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void aRiseLowersNobodyAndACutMovesExactlyThoseForeseen(int seed) {
+        gather(new Random(seed));
+        assertThat(foresee(BUDGET_KBPS).getMoved()).isZero();
+        assertThat(foresee(ledger.loadKbps()).getLowered()).isZero();
+        for (long kbps : List.of(BUDGET_KBPS + 2000, BUDGET_KBPS + 20_000, 10 * BUDGET_KBPS)) {
+            assertThat(foresee(kbps).getLowered()).isZero();
+        }
+        assertThat(foresee(10 * BUDGET_KBPS).getRaised()).isPositive();
+        assertThat(foresee(10 * BUDGET_KBPS).getCommittedKbps())
+                .isGreaterThanOrEqualTo(foresee(BUDGET_KBPS).getNeedKbps());
+
+        SiteImpact cut = foresee(BUDGET_KBPS * 3 / 4);
+        int[] before = IntStream.range(0, ledger.size()).map(ledger::kbps).toArray();
+        commit(Work.of(Budgets.of(BUDGET_KBPS * 3 / 4)));
+        assertThat(cut.getCommittedKbps()).isEqualTo(ledger.loadKbps());
+        assertThat(cut.getLowered() + cut.getParked())
+                .isPositive()
+                .isEqualTo(IntStream.range(0, before.length)
+                        .filter(slot -> ledger.kbps(slot) < before[slot] && ledger.reason(slot) != Reason.CONSOLIDATION)
+                        .count());
+    }
+
+    private void gather(Random random) {
+        List<Long> viewers = new ArrayList<>();
+        commit(Work.of(Budgets.of(BUDGET_KBPS)));
+        for (long viewer = 1; viewer <= 320; viewer++) {
+            viewers.add(viewer);
+            measurements.accept(
+                    0,
+                    Digest.newBuilder()
+                            .setSeq(viewer)
+                            .setFull(true)
+                            .addAllViewer(viewers)
+                            .addAllLink(viewers.stream().map(each -> FAST).toList())
+                            .build());
+            commit(Work.of(List.of(SiteRequest.newBuilder()
+                    .setSeq(viewer)
+                    .setViewer(viewer)
+                    .setChannel(1 + random.nextInt(1 + random.nextInt(60)))
+                    .setDevice(lineup.deviceNames().get(random.nextInt(3)))
+                    .setPriority(Priority.STANDARD)
+                    .setLink(FAST)
+                    .build())));
+        }
+    }
+
+    private void commit(Work work) {
+        ledger.apply(requireNonNull(planner.plan(ledger, lineup, measurements, work, 0))
+                .build());
+    }
+
+    private SiteImpact foresee(long kbps) {
+        SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger.snapshot());
+        IntStream.range(0, ledger.size()).forEach(slot -> copy.addLinks(FAST));
+        return new SiteReplan(SiteSummary.getDefaultInstance(), copy.build(), lineup, lineup, (site, now) -> kbps)
+                .impact();
+    }
+}
