@@ -31,8 +31,10 @@ public final class ConfigCalls {
     private final Fleet fleet;
     private final Replanner replanner;
     private final AuditLog audit;
+    private final StatusCalls status;
 
-    public ConfigCalls(Backend backend, Fleet fleet, Replanner replanner, AuditLog audit) {
+    public ConfigCalls(Backend backend, Fleet fleet, Replanner replanner, AuditLog audit, StatusCalls status) {
+        this.status = status;
         this.backend = backend;
         this.fleet = fleet;
         this.replanner = replanner;
@@ -56,7 +58,8 @@ public final class ConfigCalls {
     public ConfigPreview preview(ConfigChange change) {
         Settings settings = backend.settings();
         SiteIndex present = new SiteIndex(settings.getConfig());
-        SiteIndex next = new SiteIndex(target(change, settings));
+        SiteIndex next = new SiteIndex(
+                SettingsEdits.withConfig(settings, target(change, settings)).getConfig());
         boolean sameLineup = withoutSites(present.config()).equals(withoutSites(next.config()));
         Set<Integer> affected = new HashSet<>();
         for (SiteConfig site : present.all()) {
@@ -91,6 +94,7 @@ public final class ConfigCalls {
         if (changes.isEmpty()) {
             return describe(before.getConfig(), before);
         }
+        OldNodes.requireAbleToRun(next, before.getConfig(), status.status());
         String action = change.hasRollBackTo() ? "config rollback to " + change.getRollBackTo() : "config apply";
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
         Settings after = audit.change(who, action, detail, settings -> {

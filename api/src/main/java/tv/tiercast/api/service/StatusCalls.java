@@ -122,7 +122,10 @@ public final class StatusCalls {
                 row.setDiskFreeBytes(heard.getDiskFreeBytes());
             }
         }
-        return status.addAllAlarms(Alarms.of(status.build(), view, vitals)).build();
+        Status facts = status.build();
+        return status.addAllAlarms(Alarms.of(facts, view, vitals))
+                .addAllAlarms(OldNodes.alarms(backend.index().config(), facts))
+                .build();
     }
 
     private static List<SiteNodes> siteNodes(List<SiteState> sites, String role) {
