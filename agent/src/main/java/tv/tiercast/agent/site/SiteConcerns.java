@@ -26,6 +26,7 @@ final class SiteConcerns {
     private int mostExpired;
     private long expiryUntilMs;
     private long standbyDueMs;
+    private boolean hadSecondAgent;
 
     SiteConcerns(int site, SilenceWatch silence, SiteLogLines log) {
         this.site = site;
@@ -34,14 +35,18 @@ final class SiteConcerns {
     }
 
     void onGained(boolean tookOver, long nowMs) {
+        hadSecondAgent |= tookOver;
         standbyDueMs = nowMs + (tookOver ? NO_STANDBY_MS : FIRST_STANDBY_MS);
     }
 
     List<Concern> review(boolean hasStandby, long nowMs) {
         List<Concern> concerns = new ArrayList<>();
         standbyDueMs = hasStandby ? nowMs + NO_STANDBY_MS : standbyDueMs;
+        hadSecondAgent |= hasStandby;
         if (nowMs >= standbyDueMs) {
-            concerns.add(concern("no_standby", false, "no standby is ready to take over from it"));
+            concerns.add(concern("no_standby", false, "no standby is ready to take over from it").toBuilder()
+                    .setAdvice(!hadSecondAgent)
+                    .build());
         }
         if (isMany(silence.silent(), silence.members())) {
             concerns.add(concern(

@@ -158,18 +158,21 @@ final class Alarms {
                         .flatMap(node -> concerns(node, LOW_SITE_DISK_BYTES).stream()
                                 .map(concern -> new Raised(site.getSite(), node.getRole(), concern))))
                 .collect(Collectors.groupingBy(
-                        raised -> raised.concern.getName() + " " + raised.role + " " + raised.concern.getCritical(),
+                        raised -> raised.concern.getName() + " " + raised.role + " " + raised.concern.getCritical()
+                                + " " + raised.concern.getAdvice(),
                         TreeMap::new,
                         Collectors.toList()));
         for (List<Raised> alike : byKind.values()) {
             Raised first = alike.get(0);
             SiteSet sites = SiteSet.of(alike.stream().mapToInt(Raised::site));
-            add(
-                    first.concern.getName(),
-                    first.concern.getCritical(),
-                    "the " + first.role + " of site " + first.site + ": " + first.concern.getDetail()
-                            + (sites.size() == 1 ? "" : "; likewise at " + (sites.size() - 1) + " more"),
-                    sites.toString());
+            alarms.add(Alarm.newBuilder()
+                    .setName(first.concern.getName())
+                    .setCritical(first.concern.getCritical())
+                    .setAdvice(first.concern.getAdvice())
+                    .setDetail("the " + first.role + " of site " + first.site + ": " + first.concern.getDetail()
+                            + (sites.size() == 1 ? "" : "; likewise at " + (sites.size() - 1) + " more"))
+                    .setSites(sites.toString())
+                    .build());
         }
     }
 

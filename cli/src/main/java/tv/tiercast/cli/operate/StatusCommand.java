@@ -45,13 +45,13 @@ public final class StatusCommand extends ClientCommand {
         screen.gap();
         printControllers(status, screen);
         screen.gap();
-        if (status.getAlarmsCount() == 0) {
+        if (status.getAlarmsList().stream().allMatch(Alarm::getAdvice)) {
             screen.line("No alarms.");
         }
         for (Alarm alarm : status.getAlarmsList()) {
             String sites = alarm.getSites().length() > SHOWN_SITES_CHARS ? "see 'tiercast sites'" : alarm.getSites();
-            screen.line((alarm.getCritical() ? "CRITICAL " : "warning  ") + alarm.getName() + ": " + alarm.getDetail()
-                    + (sites.isEmpty() ? "" : " [" + sites + "]"));
+            screen.line((alarm.getCritical() ? "CRITICAL " : alarm.getAdvice() ? "advice   " : "warning  ")
+                    + alarm.getName() + ": " + alarm.getDetail() + (sites.isEmpty() ? "" : " [" + sites + "]"));
         }
     }
 

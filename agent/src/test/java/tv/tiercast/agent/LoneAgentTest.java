@@ -1,0 +1,31 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
+
+class LoneAgentTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void aStandbyThatNeverWasIsAdviceAndOneThatIsLostIsAWarning() {
+        rig.watching(1, 5);
+        assertThat(noStandbyAfter(70_000).getAdvice()).isTrue();
+
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        standby.kill();
+        assertThat(noStandbyAfter(15_000).getAdvice()).isFalse();
+    }
+
+    private Concern noStandbyAfter(int ms) {
+        rig.run(ms);
+        rig.await("vitals", 3_000, () -> rig.controllers.lastDigest.getVitalsCount() > 0);
+        Concern concern = rig.controllers.lastDigest.getVitals(0).getConcerns(0);
+        assertThat(concern.getName()).isEqualTo("no_standby");
+        return concern;
+    }
+}
