@@ -19,8 +19,8 @@ public final class TextFile {
             throw new BadInputException(file + ": is a folder, not a file");
         }
         try (InputStream in = Files.newInputStream(file)) {
-            byte[] bytes = in.readNBytes((maxMib << 20) + 1);
-            if (bytes.length > maxMib << 20) {
+            byte[] bytes = Files.size(file) > maxMib << 20 ? new byte[0] : in.readNBytes(maxMib << 20);
+            if (in.read() >= 0) {
                 throw new BadInputException(file + ": is larger than " + maxMib + " MiB");
             }
             String text = StandardCharsets.UTF_8

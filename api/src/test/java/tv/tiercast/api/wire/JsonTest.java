@@ -3,11 +3,15 @@ package tv.tiercast.api.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.model.Backup;
 import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -44,6 +48,21 @@ class JsonTest {
                         "\"address_text\":\"232.1.1.1:5004\"",
                         "\"source\":\"192.0.2.1\"");
         assertThat(JsonReader.read("x", json, TierConfig.newBuilder()).build()).isEqualTo(tier);
+    }
+
+    @Test
+    void aFileOrAValueThatIsTooLongIsRefused(@TempDir Path folder) throws IOException {
+        Path huge = folder.resolve("backup.json");
+        try (RandomAccessFile sparse = new RandomAccessFile(huge.toFile(), "rw")) {
+            sparse.setLength((256 << 20) + 1);
+        }
+        assertThatThrownBy(() -> JsonFiles.read(huge, Backup.newBuilder()))
+                .hasMessage(huge + ": is larger than 256 MiB");
+        assertThatThrownBy(() ->
+                        JsonReader.read("x", "{\"kbps\": " + "9".repeat(3_000_000) + "}", TierConfig.newBuilder()))
+                .isInstanceOf(BadInputException.class)
+                .message()
+                .hasSizeLessThan(300);
     }
 
     @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +73,26 @@ class TraceLinksTest {
         assertThatThrownBy(() -> TraceLinks.load(folder))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void aTraceThatIsTooLargeOrTooLongOrHasAnEndlessNumberIsRefused() throws IOException {
+        Path file = folder.resolve("trace");
+        String digits = "9".repeat(3_000_000);
+        for (String text :
+                List.of("0 " + digits, "time_s,bandwidth_kbps\n0," + digits, "[{\"duration_ms\": " + digits + "}]")) {
+            assertThatThrownBy(() -> TraceFile.read(Files.writeString(file, text)))
+                    .isInstanceOf(BadInputException.class)
+                    .message()
+                    .startsWith(file + ":")
+                    .hasSizeLessThan(400);
+        }
+        assertThatThrownBy(() -> TraceFile.read(Files.writeString(file, "0 1\n604801 1")))
+                .hasMessageEndingWith("is longer than 604800 s");
+        try (RandomAccessFile sparse = new RandomAccessFile(file.toFile(), "rw")) {
+            sparse.setLength((64 << 20) + 1);
+        }
+        assertThatThrownBy(() -> TraceFile.read(file)).hasMessageEndingWith("is larger than 64 MiB");
     }
 
     private static Stream<Integer> drawnRates(Path path) {
