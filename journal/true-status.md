@@ -22,7 +22,7 @@ wait. I had guessed 50. With all 3,000 sites short that is half a second of CPU 
 four times a second. So a site with room for its highest tier and no viewer last moved for budget is not looked at, a page
 ends after 10,000 viewers, and an overview reuses a count for 2 s unless the budget has changed.
 
-A last reason is still used twice, where the present says nothing: for a viewer without a measurement, and to tell a site that
+The ledger's mark that a viewer is rationed is used twice, where the present says nothing: for a viewer without a measurement, and to tell a site that
 is recovering from one where a viewer's link has just improved.
 
 ## The cap at the uplink
@@ -56,9 +56,23 @@ because a call is hedged: its second copy would otherwise always find nothing.
 
 Every replica reads the entries off the records that it applies. A list for each shard would be smaller than one for each site,
 but a shard's snapshot is a series of site images, which old controllers must still read. Each controller copies the entries
-into the settings once a minute, so a site needs to keep only its last 16, and up to 500 from the last 15 minutes. What can
-still be lost: more than 16 declarations at one site while no copy succeeds for 15 minutes; an entry that is held only in a
-snapshot written by 0.1.0; and a change of membership whose controller dies before it has answered.
+into the settings once a minute.
+
+The first version let a site forget all but 16 entries after 15 minutes, copied or not. Refusing declarations while the copy
+lags would have made a cut depend on the settings' quorum. Instead the settings say when the last complete copy began, and a
+site forgets only what is 15 minutes older than that. It keeps at most 500, as the trail does.
+
+A snapshot written by 0.1.0 has only each source's newest declaration. Those are recovered; earlier ones cannot be, so the trail
+gets an `incomplete` entry for those sites. A change of membership is in another log than the settings, so it is listed first
+as unconfirmed. `controller gone` must work without a quorum and cannot wait for that, so the copy also lists any gone
+controller that has no entry.
+
+## Previews
+
+`whatif` compared two fresh plans, and took any viewer on whom they differed for moved from its live tier. A live site in
+shortage is not where a fresh plan would put it, so a rise "lowered" 8 of 323. Hiding moves down on a rise would be wrong too:
+more room can let a higher priority's step fit at the cost of a lower one. It now runs the live planner twice on a copy, with
+and without the change. `SiteReplanTest` holds a foreseen cut to the real one.
 
 ## Refusals that no record holds
 

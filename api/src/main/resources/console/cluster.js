@@ -64,7 +64,7 @@ export function auditPage() {
   async function refresh() {
     const {entries, incomplete} = await call('/v1/audit');
     show(trail,
-      incomplete && el('p', {}, badge('warning', 'Part of the cluster has no quorum, so the newest entries may be missing.')),
+      incomplete && el('p', {}, badge('warning', 'Some shards gave no sure answer, so the newest entries may be missing.')),
       entries.length === 0
         ? muted('Nothing has been changed yet.')
         : table(['When', 'Who', 'Action', 'Detail'], entries.reverse(), entry => [dateTime(entry.wall_ms), entry.who, entry.action, entry.detail]));

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -31,6 +31,11 @@ import tv.tiercast.runtime.OperationFailedException;
 public final class AuditLog {
     static final int KEPT_ENTRIES = 500;
 
+    /** In place of a token's name, for what nobody is known to have asked. */
+    static final String NOBODY = "(cluster)";
+
+    static final String GONE = "controller gone";
+
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final int MAX_DETAIL_CHARS = 300;
     private static final int MAX_TRIES = 20;
@@ -40,8 +45,11 @@ public final class AuditLog {
     private final Backend backend;
     private final Shards shards;
 
-    /** Entries that found no quorum. */
-    private final Queue<AuditEntry> waiting = new ConcurrentLinkedQueue<>();
+    /** Adds an entry, or takes it out again. */
+    private record Note(AuditEntry entry, boolean struck) {}
+
+    /** Notes that have found no quorum yet. */
+    private final Queue<Note> waiting = new ConcurrentLinkedQueue<>();
 
     @SuppressWarnings("FutureReturnValueIgnored") // copyBudgets() catches what it can throw
     public AuditLog(Backend backend, ScheduledExecutorService timer) {
@@ -54,12 +62,10 @@ public final class AuditLog {
 
     public AuditTrail trail() {
         Collection<Shards.Answer> answers = sweep();
-        List<AuditEntry> entries = merged(backend.access().getAuditList(), List.copyOf(waiting));
+        List<AuditEntry> entries = withNotes(backend.access().getAuditList(), List.copyOf(waiting));
         return AuditTrail.newBuilder()
                 .addAllEntries(merged(entries, BudgetAudit.entries(answers)))
-                .setIncomplete(
-                        answers.stream().filter(answer -> !answer.stale()).count()
-                                < backend.operator().shardCount())
+                .setIncomplete(!isComplete(answers))
                 .build();
     }
 
@@ -80,15 +86,39 @@ public final class AuditLog {
         return changed;
     }
 
-    /** Records what has happened outside the settings, before its caller is answered if there is a quorum. */
+    /** Records what is about to happen outside the settings: at once if there is a quorum, or else when there is one. */
     void note(String who, String action, String detail) {
         AuditEntry entry = entry(who, action, detail);
         log(entry);
-        if (waiting.size() < KEPT_ENTRIES) {
-            waiting.add(entry);
+        save(new Note(entry, false));
+    }
+
+    /**
+     * Records a change that cannot be committed with its entry. It is listed as unconfirmed first, and stays so if this
+     * controller dies or never learns the outcome. {@code change} returns whether it changed anything.
+     */
+    void around(String who, String action, String detail, BooleanSupplier change) {
+        AuditEntry entry = entry(who, action, detail);
+        AuditEntry asked =
+                entry.toBuilder().setAction(action + " (unconfirmed)").build();
+        if (action.equals(GONE)) {
+            log(asked);
+            save(new Note(asked, false)); // it must work without a quorum
+        } else {
+            update(settings -> withEntries(settings, List.of(asked)));
         }
-        if (backend.cluster().status().directory().served()) {
-            save(List::of);
+        boolean changed;
+        try {
+            changed = change.getAsBoolean();
+        } catch (BadInputException refused) {
+            save(new Note(asked, true));
+            throw refused;
+        }
+        if (changed) {
+            log(entry);
+            save(new Note(asked, true), new Note(entry, false));
+        } else {
+            save(new Note(asked, true));
         }
     }
 
@@ -102,20 +132,77 @@ public final class AuditLog {
         return shards.sweep(page -> Query.newBuilder().setDeclared(page)).values();
     }
 
-    private void copyBudgets() {
-        save(() -> BudgetAudit.entries(sweep()));
+    private boolean isComplete(Collection<Shards.Answer> answers) {
+        return answers.stream().filter(answer -> !answer.stale()).count()
+                == backend.operator().shardCount();
     }
 
-    private void save(Supplier<List<AuditEntry>> budgets) {
-        try {
-            List<AuditEntry> noted = List.copyOf(waiting);
-            List<AuditEntry> declared = budgets.get();
+    private void copyBudgets() {
+        tryTo(() -> {
+            saveWaiting();
+            long startWallMs = backend.wallMs();
+            Collection<Shards.Answer> answers = sweep();
+            List<AuditEntry> declared = BudgetAudit.entries(answers);
             Set<AuditEntry> known = Set.copyOf(backend.access().getAuditList());
-            Settings saved = update(settings -> withEntries(withEntries(settings, noted), declared));
+            Settings saved = update(before -> {
+                Settings after = withAccess(
+                        withEntries(before, declared),
+                        access -> accountFor(backend.directory().gone(), access));
+                return after.equals(before) || !isComplete(answers)
+                        ? after
+                        : after.toBuilder().setAuditCopiedWallMs(startWallMs).build();
+            });
             Backend.accessOf(saved).getAuditList().stream()
                     .filter(entry -> entry.getCall() != 0 && !known.contains(entry))
                     .forEach(AuditLog::log);
-            waiting.removeAll(noted);
+        });
+    }
+
+    /** A controller can be given up with no entry: unasked, or through one that died before it had a quorum. */
+    static void accountFor(Collection<Integer> gone, Access.Builder access) {
+        List<AuditEntry> missing = gone.stream()
+                .filter(id -> !access.getAuditedGoneList().contains(id))
+                .filter(id -> access.getAuditList().stream()
+                        .noneMatch(entry -> entry.getAction().equals(GONE)
+                                && entry.getDetail().equals("" + id)))
+                .map(id -> entry(NOBODY, GONE, id + ", by the cluster itself or by a call that was never confirmed"))
+                .toList();
+        List<AuditEntry> all = merged(access.getAuditList(), missing);
+        access.clearAudit().addAllAudit(all).clearAuditedGone().addAllAuditedGone(gone);
+    }
+
+    private void save(Note... notes) {
+        if (waiting.size() >= KEPT_ENTRIES) {
+            waiting.poll(); // the trail would push it out too
+        }
+        waiting.addAll(List.of(notes));
+        if (backend.cluster().status().directory().served()) {
+            tryTo(this::saveWaiting);
+        }
+    }
+
+    private synchronized void saveWaiting() {
+        List<Note> notes = List.copyOf(waiting);
+        update(settings -> withAccess(settings, access -> {
+            List<AuditEntry> all = withNotes(access.getAuditList(), notes);
+            access.clearAudit().addAllAudit(all);
+        }));
+        waiting.removeAll(notes);
+    }
+
+    private static List<AuditEntry> withNotes(List<AuditEntry> kept, List<Note> notes) {
+        List<AuditEntry> all = kept;
+        for (Note note : notes) {
+            all = note.struck
+                    ? all.stream().filter(entry -> !entry.equals(note.entry)).toList()
+                    : merged(all, List.of(note.entry));
+        }
+        return all;
+    }
+
+    private static void tryTo(Runnable save) {
+        try {
+            save.run();
         } catch (ApiException | OperationFailedException | BadInputException e) {
             LOG.debug("The audit trail will be tried again: {}", e.getMessage());
         }

@@ -36,6 +36,11 @@ public final class Backend {
         return node.operator();
     }
 
+    /** The controllers' common time, which one wrong clock does not upset. */
+    long wallMs() {
+        return operator().expiryAfter(0);
+    }
+
     Cluster cluster() {
         return node.cluster();
     }

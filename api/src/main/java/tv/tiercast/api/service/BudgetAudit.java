@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.query.DeclaredAt;
+import tv.tiercast.controller.site.DeclarationHistory;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.SiteSet;
 
@@ -30,6 +31,22 @@ final class BudgetAudit {
                 .toList();
     }
 
+    private static AuditEntry gap(List<DeclaredAt> parts, SiteSet sites) {
+        long wallMs = parts.stream()
+                .mapToLong(part -> part.getFirst().getMadeWallMs())
+                .max()
+                .orElseThrow();
+        return AuditLog.entry(
+                        AuditLog.NOBODY,
+                        "incomplete",
+                        "budgets declared during or before the upgrade from 0.1.0 may be missing, at sites " + sites)
+                .toBuilder()
+                .setWallMs(wallMs)
+                .setCall(DeclarationHistory.GAP_CALL)
+                .setSites(sites.size())
+                .build();
+    }
+
     private static AuditEntry entry(List<DeclaredAt> parts) {
         Declaration first = parts.stream()
                 .map(DeclaredAt::getFirst)
@@ -37,6 +54,9 @@ final class BudgetAudit {
                 .orElseThrow();
         SiteSet sites = SiteSet.of(
                 parts.stream().flatMap(part -> part.getSitesList().stream()).mapToInt(site -> site));
+        if (first.getCall() == DeclarationHistory.GAP_CALL) {
+            return gap(parts, sites);
+        }
         LongSummaryStatistics kbps = parts.stream()
                 .flatMapToLong(part -> LongStream.of(part.getLeastKbps(), part.getMostKbps()))
                 .summaryStatistics();

@@ -44,10 +44,8 @@ public final class BudgetCalls {
                         .build()
                         .toByteArray())
                 .asLong();
-        Declaration signed = common.toBuilder()
-                .setWho(who)
-                .setMadeWallMs(System.currentTimeMillis())
-                .build();
+        Declaration signed =
+                common.toBuilder().setWho(who).setMadeWallMs(backend.wallMs()).build();
         SiteIndex index = backend.index();
         Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();

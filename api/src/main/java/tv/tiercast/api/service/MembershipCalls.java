@@ -46,7 +46,7 @@ public final class MembershipCalls {
 
     public Empty gone(ControllerId request, String who) {
         requireOther(request);
-        return done(() -> backend.cluster().declareGone(request.getId()), who, "controller gone", "" + request.getId());
+        return done(() -> backend.cluster().declareGone(request.getId()), who, AuditLog.GONE, "" + request.getId());
     }
 
     public Empty remove(ControllerId request, String who) {
@@ -98,13 +98,13 @@ public final class MembershipCalls {
     }
 
     private Empty done(Supplier<CompletableFuture<Directory>> change, String who, String action, String detail) {
-        Directory before = backend.directory();
-        Directory after = Backend.await(change.get());
-        if (!after.members().equals(before.members())
-                || !after.draining().equals(before.draining())
-                || !after.gone().equals(before.gone())) {
-            audit.note(who, action, detail);
-        }
+        audit.around(who, action, detail, () -> {
+            Directory before = backend.directory();
+            Directory after = Backend.await(change.get());
+            return !after.members().equals(before.members())
+                    || !after.draining().equals(before.draining())
+                    || !after.gone().equals(before.gone());
+        });
         return Empty.getDefaultInstance();
     }
 }

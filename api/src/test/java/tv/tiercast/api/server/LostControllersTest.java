@@ -18,6 +18,9 @@ class LostControllersTest {
                     new OperatorClient(cluster.profile().withControllers(cluster.members.subList(2, 3)))) {
                 assertThat(client.declare("noc", 1, Map.of(3, 5000L)).join()).containsKey(3);
             }
+            assertThat(cluster.call("POST", "/v1/controllers/9/drain", "{}").status())
+                    .isEqualTo(400);
+            assertThat(cluster.get("/v1/audit").body()).doesNotContain("drain");
             cluster.stop(2);
             ThreeControllers.await(() -> cluster.get("/v1/audit").body().contains("noc #1: 5 Mbit/s at sites 3"));
 
@@ -33,6 +36,10 @@ class LostControllersTest {
             assertThat(cluster.get("/v1/viewers/5").body()).contains("it may be watching");
             assertThat(cluster.get("/v1/audit").json().get("incomplete").asBoolean())
                     .isTrue();
+            assertThat(cluster.call("POST", "/v1/controllers/2/gone", "{}").status())
+                    .isEqualTo(503);
+            assertThat(cluster.get("/v1/audit").json().findValuesAsText("action"))
+                    .endsWith("controller gone (unconfirmed)");
             assertThat(cluster.call("POST", "/v1/whatif", "{'budgets': [{'site': 0, 'kbps': 5}]}")
                             .status())
                     .isEqualTo(503);

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.AuditEntry;
+import tv.tiercast.controller.query.Reply;
+import tv.tiercast.controller.site.DeclarationHistory;
 
 class AuditLogTest {
     @Test
@@ -22,6 +25,27 @@ class AuditLogTest {
                 IntStream.rangeClosed(1, 700).mapToObj(call -> budget(call, 1)).toList();
         List<AuditEntry> trail = AuditLog.merged(List.of(), atShards);
         assertThat(trail).isEqualTo(atShards.subList(200, 700)).isEqualTo(AuditLog.merged(trail, atShards));
+    }
+
+    @Test
+    void aControllerThatWasGivenUpWithoutAnEntryGetsOneOnce() {
+        Access.Builder access = Access.newBuilder().addAudit(AuditLog.entry("noc", AuditLog.GONE, "1"));
+        AuditLog.accountFor(List.of(1, 2), access);
+        assertThat(access.getAuditList())
+                .extracting(entry -> entry.getWho() + " " + entry.getDetail().charAt(0))
+                .containsExactly("noc 1", "(cluster) 2");
+        AuditLog.accountFor(List.of(1, 2), access.clearAudit());
+        assertThat(access.getAuditList()).isEmpty();
+    }
+
+    @Test
+    void theTrailSaysAtWhichSitesAnOldSnapshotLeftAGap() {
+        Reply.Builder reply = Reply.newBuilder();
+        reply.addDeclaredBuilder().addSites(3).addSites(7).getFirstBuilder().setCall(DeclarationHistory.GAP_CALL);
+        assertThat(BudgetAudit.entries(List.of(new Shards.Answer(reply.build(), 0, false))))
+                .singleElement()
+                .matches(entry -> entry.getAction().equals("incomplete")
+                        && entry.getDetail().endsWith("may be missing, at sites 3,7"));
     }
 
     private static AuditEntry budget(int call, int sites) {

@@ -75,7 +75,8 @@ final class ShardSites implements ShardView {
         sites.clear();
         configVersion = -1;
         for (ByteString chunk : chunks) {
-            Site site = new Site(new SiteLog(Formats.image(chunk)), host);
+            Site site = new Site(
+                    new SiteLog(Formats.image(chunk), host.node().wallMs().getAsLong()), host);
             sites.put(site.id(), site);
         }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
+import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -12,12 +13,18 @@ import tv.tiercast.protocol.ledger.Declaration;
  * The operators' declarations that took effect at a site. They are read off the committed records, so the audit trail
  * has a declaration exactly if the ledger had it. They wait here until the trail is next copied into the settings.
  */
-final class DeclarationHistory {
+public final class DeclarationHistory {
+    /** The call of the marker that stands for whatever a snapshot of 0.1.0 left out. */
+    public static final long GAP_CALL = 1;
+
     /** As many as the whole trail keeps. */
     private static final int MOST_KEPT = 500;
 
+    /** A declaration is committed within seconds of being made, or never. The rest allows for clocks and pauses. */
+    private static final long COMMITTED_WITHIN_MS = TimeUnit.MINUTES.toMillis(15);
+
+    /** These outlast the copy, in case one was committed even later. */
     private static final int ALWAYS_KEPT = 16;
-    private static final long OTHERS_KEPT_MS = TimeUnit.MINUTES.toMillis(15);
 
     private final ArrayDeque<Declaration> declared = new ArrayDeque<>(0);
 
@@ -32,10 +39,33 @@ final class DeclarationHistory {
         }
     }
 
-    void keep(Declaration declaration) {
+    /**
+     * A snapshot of 0.1.0 has no history, only each source's newest declaration. Those are recovered, and a marker says
+     * that earlier ones may be missing.
+     */
+    void load(SiteImage image, long wallMs) {
+        image.getDeclaredList().forEach(this::keep);
+        Budget budget = image.getLedger().getBudget();
+        if (!image.getListsDeclared() && !budget.getDeclarationsList().stream().allMatch(Declaration::getLinkReading)) {
+            add(Budget.getDefaultInstance(), budget);
+            keep(Declaration.newBuilder()
+                    .setCall(GAP_CALL)
+                    .setMadeWallMs(wallMs)
+                    .build());
+        }
+    }
+
+    /** Nothing is forgotten for its age alone: only once the trail in the settings has it. */
+    void forgetCopied(long copiedWallMs) {
+        while (declared.size() > ALWAYS_KEPT
+                && declared.getFirst().getMadeWallMs() < copiedWallMs - COMMITTED_WITHIN_MS) {
+            declared.removeFirst();
+        }
+    }
+
+    private void keep(Declaration declaration) {
         declared.add(declaration);
-        long oldMs = declaration.getMadeWallMs() - OTHERS_KEPT_MS;
-        while (declared.size() > (declared.getFirst().getMadeWallMs() < oldMs ? ALWAYS_KEPT : MOST_KEPT)) {
+        if (declared.size() > MOST_KEPT) {
             declared.removeFirst();
         }
     }

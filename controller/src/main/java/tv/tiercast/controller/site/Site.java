@@ -111,6 +111,7 @@ public final class Site implements SiteView {
             nextSampleMs += ((host.nowMs() - nextSampleMs) / LoadSeries.PERIOD_MS + 1) * LoadSeries.PERIOD_MS;
             long sentKbps = isConnected() ? session.contact.sentKbps() : 0;
             series.sample(host.node().wallMs().getAsLong(), ledger(), sentKbps);
+            log.declared.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
         }
     }
 

@@ -29,7 +29,7 @@ public final class SiteLog {
         ledger = new Ledger(site);
     }
 
-    public SiteLog(SiteImage image) {
+    public SiteLog(SiteImage image, long wallMs) {
         ledger = Ledger.fromSnapshot(image.getLedger());
         logIndex = image.getLogIndex();
         budgetVersion = image.getBudgetVersion();
@@ -37,7 +37,7 @@ public final class SiteLog {
         formerClockIds.addAll(image.getFormerClockIdsList());
         image.getTailList().forEach(tail::add);
         history.load(image);
-        image.getDeclaredList().forEach(declared::keep);
+        declared.load(image, wallMs);
     }
 
     /** Returns false if a snapshot already held the step. Throws what {@link Ledger#apply} throws. */
@@ -81,6 +81,7 @@ public final class SiteLog {
                 .setBudgetVersion(budgetVersion)
                 .setMendId(mendId)
                 .addAllDeclared(declared.all())
+                .setListsDeclared(true)
                 .addAllFormerClockIds(formerClockIds)
                 .addAllTail(tail.toSave());
         history.save(image);

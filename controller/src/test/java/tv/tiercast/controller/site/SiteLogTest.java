@@ -25,7 +25,7 @@ class SiteLogTest {
         List<Step> steps = List.of(join(1, 1, 400), join(2, 2, 400), join(3, 3, 400));
         log.apply(10, steps.get(0));
         log.apply(11, steps.get(1));
-        SiteLog restored = new SiteLog(Formats.image(log.encode()));
+        SiteLog restored = new SiteLog(Formats.image(log.encode()), 0);
         log.apply(12, steps.get(2));
         for (int i = 0; i < steps.size(); i++) {
             restored.apply(10 + i, steps.get(i));
@@ -85,18 +85,41 @@ class SiteLogTest {
     }
 
     @Test
-    void declarationsOutliveASnapshotAndOnlyOldOnesAreThinnedOut() {
+    void declarationsOutliveASnapshotAndAreThinnedOutOnlyOnceTheTrailHasThem() {
         SiteLog log = new SiteLog(0);
         for (int version = 1; version <= 100; version++) {
             log.apply(version, declared(version, version));
         }
-        SiteLog restored = new SiteLog(Formats.image(log.encode()));
+        SiteLog restored = new SiteLog(Formats.image(log.encode()), 0);
         assertThat(restored.declared.all()).hasSize(100);
         restored.apply(101, declared(101, 3_600_000));
+        restored.declared.forgetCopied(100);
+        assertThat(restored.declared.all()).hasSize(101);
+        restored.declared.forgetCopied(3_600_000);
         assertThat(restored.declared.all())
                 .extracting(Declaration::getCall)
                 .hasSize(16)
                 .endsWith(100L, 101L);
+    }
+
+    @Test
+    void aSnapshotOfTheFirstReleaseYieldsItsNewestDeclarationsAndAMarkForTheRest() {
+        assertThat(fromFirstRelease(log).declared.all()).isEmpty();
+        log.apply(1, declared(1, 1));
+        log.apply(2, declared(2, 2));
+        SiteLog restarted = new SiteLog(Formats.image(fromFirstRelease(log).encode()), 0);
+        assertThat(restarted.declared.all())
+                .extracting(Declaration::getCall)
+                .containsExactly(2L, DeclarationHistory.GAP_CALL);
+    }
+
+    private static SiteLog fromFirstRelease(SiteLog log) {
+        return new SiteLog(
+                Formats.image(log.encode()).toBuilder()
+                        .clearDeclared()
+                        .clearListsDeclared()
+                        .build(),
+                5000);
     }
 
     private static Step declared(long version, long wallMs) {
