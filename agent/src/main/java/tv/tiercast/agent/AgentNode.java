@@ -12,10 +12,9 @@ public final class AgentNode {
     private final List<Lane> lanes = new ArrayList<>();
 
     public AgentNode(Platform platform, AgentSettings settings) {
-
+        Loop pulses = platform.newLoop("pulses");
         for (LaneSettings lane : settings.lanes()) {
-            Loop loop = platform.newLoop("lane-" + lanes.size());
-            lanes.add(new Lane(platform, loop, loop, lane, settings));
+            lanes.add(new Lane(platform, platform.newLoop("lane-" + lanes.size()), pulses, lane, settings));
         }
     }
 
