@@ -25,5 +25,7 @@ The options below were weighed on paper; only the chosen ones were built.
   link of a renewed node. That would have ended a monitor's watch when the forwarder was renewed, which an existing test
   forbids. Now only links that a `Redialer` keeps are closed, a tenth each second. Because of that, new files that could
   open no link (another authority, not yet valid) are no longer taken up.
+- Closing first and dialling second was still wrong: on a real cluster, `keys renew` made the standby take over every site,
+  as a closed link is how an agent's death shows. The new link now opens first, and the old one closes 2 s later.
 - The new roles have negative numbers. 0.1 compares roles by size, so a poller numbered 3 would have been an operator on
   any controller not yet upgraded.

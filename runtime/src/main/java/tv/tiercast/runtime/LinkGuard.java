@@ -1,15 +1,15 @@
 package tv.tiercast.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,7 +29,7 @@ public final class LinkGuard {
 
     private static final Logger LOG = LoggerFactory.getLogger(LinkGuard.class);
 
-    /** After a renewal, each sweep closes one in this many of the redialled links that show the old certificate. */
+    /** After a renewal, each sweep replaces one in this many of the redialled links that show the old certificate. */
     private static final int REOPENED_ONE_IN = 10;
 
     private record Ends(Identity own, Identity peer) {}
@@ -37,7 +37,7 @@ public final class LinkGuard {
     private final Predicate<Revocation> genuine;
     private final Map<Link, Ends> links = new LinkedHashMap<>();
     private final Map<Link, Function<List<String>, byte[]>> informed = new HashMap<>();
-    private final Set<Link> redialled = new HashSet<>();
+    private final Map<Link, Runnable> redialled = new HashMap<>();
     private final Map<String, Revocation> byName = new TreeMap<>();
 
     /** Peers that were shut out at their expiry, and have neither come back nor been revoked. */
@@ -66,10 +66,10 @@ public final class LinkGuard {
         redialled.remove(link);
     }
 
-    /** This link will be dialled again if it closes, so a renewal may close it to show the peer the new certificate. */
-    synchronized void reopenOnRenewal(Link link) {
+    /** After a renewal, {@code redial} is run once, on any thread, to replace this link with one that shows the new certificate. */
+    synchronized void onRenewal(Link link, Runnable redial) {
         if (links.containsKey(link)) {
-            redialled.add(link);
+            redialled.put(link, redial);
         }
     }
 
@@ -114,7 +114,7 @@ public final class LinkGuard {
         return expiring;
     }
 
-    /** Closes the links whose certificates have expired, and a few of those from before {@code own}, to be redialled. */
+    /** Closes the links whose certificates have expired, and has a few of those from before {@code own} replaced. */
     public synchronized void sweep(Identity own, Instant now) {
         int reopenings = Math.max(1, redialled.size() / REOPENED_ONE_IN);
         for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
@@ -125,11 +125,10 @@ public final class LinkGuard {
             }
             if (objection != null) {
                 close(open.getKey(), objection);
-            } else if (redialled.contains(open.getKey())
+            } else if (redialled.containsKey(open.getKey())
                     && !ends.own.serial().equals(own.serial())
                     && reopenings-- > 0) {
-                onClosed(open.getKey());
-                open.getKey().close();
+                requireNonNull(redialled.remove(open.getKey())).run();
             }
         }
         lapsed.values().removeIf(this::isRevoked);

@@ -8,12 +8,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one link to an address open. It dials again after a failure or a close, and closes a link on
- * which nothing has arrived for too long. Create it anywhere; use it on its loop.
+ * which nothing has arrived for too long. After a renewal it opens the next link before it closes the last, so that
+ * the peer does not take this node for dead. Create it anywhere; use it on its loop.
  */
 public final class Redialer {
     private static final Logger LOG = LoggerFactory.getLogger(Redialer.class);
     private static final long FIRST_RETRY_MS = 20;
     private static final long LONGEST_RETRY_MS = 250;
+    /** Time for the peer to learn that the new link has taken the old one's place. */
+    private static final long OVERLAP_MS = 2_000;
 
     private final Network network;
     private final Address address;
@@ -24,6 +27,7 @@ public final class Redialer {
     private String lastFailure = "";
     private long retryMs = FIRST_RETRY_MS;
     private int silentChecks;
+    private boolean dialling = true;
     private boolean closed;
 
     public Redialer(Network network, Address address, Loop loop, long silenceMs, LinkHandler handler) {
@@ -60,7 +64,15 @@ public final class Redialer {
         }
     }
 
+    private void renew() {
+        if (!dialling) {
+            dialling = true;
+            dial();
+        }
+    }
+
     private void retry() {
+        dialling = true;
         loop.schedule(retryMs, MILLISECONDS, this::dial);
         retryMs = Math.min(LONGEST_RETRY_MS, retryMs * 2);
     }
@@ -68,8 +80,15 @@ public final class Redialer {
     private final class Attempt implements LinkHandler {
         @Override
         public void onOpen(Link opened) {
+            dialling = false;
+            Link replaced = link;
+            if (replaced != null) {
+                link = null;
+                handler.onClose(replaced);
+                loop.schedule(OVERLAP_MS, MILLISECONDS, replaced::close);
+            }
             link = opened;
-            network.guard().reopenOnRenewal(opened);
+            network.guard().onRenewal(opened, () -> loop.execute(Redialer.this::renew));
             silentChecks = 0;
             handler.onOpen(opened);
             if (closed) {
@@ -79,6 +98,9 @@ public final class Redialer {
 
         @Override
         public void onFrame(Link from, byte[] frame) {
+            if (!from.equals(link)) {
+                return;
+            }
             silentChecks = 0;
             retryMs = FIRST_RETRY_MS;
             lastFailure = "";
@@ -87,9 +109,13 @@ public final class Redialer {
 
         @Override
         public void onClose(Link gone) {
-            link = null;
-            handler.onClose(gone);
-            retry();
+            if (gone.equals(link)) {
+                link = null;
+                handler.onClose(gone);
+                if (!dialling) {
+                    retry();
+                }
+            }
         }
 
         @Override
@@ -98,7 +124,9 @@ public final class Redialer {
                 LOG.info("Cannot reach {}: {}", address, cause);
                 lastFailure = cause;
             }
-            handler.onDialFailed(cause);
+            if (link == null) {
+                handler.onDialFailed(cause);
+            }
             retry();
         }
     }

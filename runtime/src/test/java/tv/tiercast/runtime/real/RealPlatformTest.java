@@ -145,14 +145,15 @@ class RealPlatformTest {
     }
 
     @Test
-    void aRenewedNodeDialsAgainToShowItsNewCertificate() throws Exception {
+    void aRenewedNodeShowsItsNewCertificateBeforeItClosesTheOldLink() throws Exception {
         Pki pki = Pki.create(folder);
         Address address = listen(node(pki, "hub", "all"));
         RealPlatform dialer = node(pki, "edge", "1");
         new Redialer(dialer.network(), address, dialer.newLoop("dial"), 600_000, client);
         assertThat(server.next()).isEqualTo("open edge 1");
         pki.issue(new Identity(Identity.Role.AGENT, "edge", SiteSet.parse("2")), List.of(), 1, folder.resolve("edge"));
-        assertThat(List.of(server.next(), server.next())).containsExactlyInAnyOrder("closed", "open edge 2");
+        assertThat(List.of(server.next(), server.next())).containsExactly("open edge 2", "closed");
+        assertThat(client.queue).containsExactly("open hub all", "closed", "open hub all");
     }
 
     @Test
