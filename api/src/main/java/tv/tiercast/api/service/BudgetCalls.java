@@ -99,13 +99,12 @@ public final class BudgetCalls {
             if (site == null) {
                 outcomes.put(number, refused(number, index.noSite(number)));
             } else if (!reading.getDown() && (!reading.hasUplinkKbps() || reading.getUplinkKbps() < 0)) {
-                outcomes.put(number, refused(number, "a reading needs uplink_kbps, or \"down\": true"));
+                outcomes.put(number, refused(number, "a reading needs uplink_kbps of 0 or more, or \"down\": true"));
             } else {
                 // A bare zero is taken for a fault of the poller: it would park a whole site that may be well.
                 outcomes.put(number, outcome(number, State.IGNORED).build());
                 if (reading.getDown() || reading.getUplinkKbps() > 0) {
-                    long kbps =
-                            reading.getDown() ? 0 : Math.round((double) reading.getUplinkKbps() * site.getTvShare());
+                    long kbps = reading.getDown() ? 0 : Math.round(reading.getUplinkKbps() * site.getTvShare());
                     lowestKbps.merge(number, kbps, Math::min);
                 }
             }

@@ -196,6 +196,15 @@ class ApiServerTest {
     }
 
     @Test
+    void aNegativeReadingIsRefusedAloneAndAFractionCounts() throws Exception {
+        String batch =
+                "{'source': 'odd', 'readings': [{'site': 1, 'uplink_kbps': -1}, {'site': 2, 'uplink_kbps': 8000.25}]}";
+        assertThat(states("/v1/link-readings", batch)).containsExactly("refused", "pending");
+        assertThat(budgetKbps(2)).isEqualTo(4000);
+        states("/v1/budgets", "{'source': 'odd', 'budgets': [{'site': 2, 'withdraw': true}]}");
+    }
+
+    @Test
     void aDeadPollersReadingStandsWithAnAlarmUntilItIsWithdrawn() throws Exception {
         String batch =
                 "{'source': 'snmp', 'valid_s': 1, 'readings': [{'site': 77, 'uplink_kbps': 5}, {'site': 1}, {'site': 2, 'down': true}]}";
