@@ -87,7 +87,7 @@ class ConsoleIT {
         browser.click("nav a");
         browser.shows("#sites tbody tr", "old-town.*Short of budget");
         browser.find("#find-viewer input").sendKeys("13\n");
-        browser.shows("#why", "below its goal, .*for lack of budget");
+        browser.shows("#why", "below its goal, for lack of budget");
         browser.shows("main", "down to \\d+ kbit/s");
 
         browser.click("a[href='#/site/1']");

@@ -141,7 +141,7 @@ class OwnNetworkIT {
         assertThat(site.at("/summary/committed_kbps").asInt())
                 .isLessThanOrEqualTo(4000)
                 .isEqualTo(foreseen.at("/by_site/0/committed_kbps").asInt());
-        tiercast.run("why", 25).says("below its goal, .*for lack of budget");
+        tiercast.run("why", 25).says("below its goal, for lack of budget");
         tiercast.run("status").says("(?s)Version .*: the forwarder of sites 0-3.*site_short: 2 sites are short");
         tiercast.start("budget", "--region", "south", "--withdraw", "--source", "nobody")
                 .ends(1)
