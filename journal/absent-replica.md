@@ -46,6 +46,15 @@ a stale pledge from outliving the bad disk that brought it back. Five of the mod
 **A wrong guess.** I expected an empty disk to need nothing more. But an empty replica had no vote, so the shards that it had led stayed vacant. It now votes
 if a running holder vouches for it. Two empty disks still stop a shard.
 
+## On real processes
+
+With 24,000 viewers on an overloaded machine, the shards served 3.8 s after the restart began, most of it the JVM's start, and the later cuts had a p99 of 166 and 116 ms.
+A cluster with one controller still at `4f030bc` served again after that one was killed and another came back from an old copy.
+
+One random scenario killed the second controller 0.37 s after the first, before any pledge. The shards waited 15 s for the first, as designed, and the checker reported
+three viewers as not raised in time, since it takes two running controllers for a quorum. The generator now leaves 1.5 s. No design closes that window: two
+failures at once leave no time to record anything.
+
 ## Replacing a lost replica
 
 Removing C first would have needed no new rule for the newcomer. It passes through two voters, though, where one bad disk is not covered, and
