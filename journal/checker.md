@@ -1,5 +1,7 @@
 # The checker
 
+The witness for `priority` described here proved too weak; [passed-over.md](passed-over.md) tells what replaced it.
+
 ## The problem
 
 Seven promises must be judged from outside, for 2 million viewers, without the planner's or the ledger's code. A checker can fail in two
