@@ -69,6 +69,9 @@ Each of these was first a failing seed on the new planner, and the checker was t
 
 ## Wrong guesses
 
+- That the 1% counts as held back only while it is really free. A review leaves 1% beyond a priority's needs, and lower priorities
+  that are already there keep it. At sites of 667 viewers who zap, that reading failed two seeds of four, and none of 3,000 small
+  ones. The promise says "less the 1%", so the limit is a plain 99%.
 - That one report in three shows a viewer to be measured. A lone report raises nobody, so it takes two.
 - That the last record of an install is fresh. Expired records that cancel out are installed with no mend.
 - That a viewer in a mend may keep its committed tier without headroom. If it never received that tier, its filter treats it as a rise.

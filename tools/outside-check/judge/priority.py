@@ -31,7 +31,8 @@ def better_tier(e: Evidence, commit: Commit, viewer: int, ceiling: int) -> int:
     if held >= _goal_kbps(e, viewer):
         return 0
     better = (kbps for kbps in TIERS if held < kbps <= ceiling)
-    return next((kbps for kbps in better if ledger.cost_with(viewer, channel, kbps, priority) <= _limit(commit)), 0)
+    limit = USABLE * commit.budget
+    return next((kbps for kbps in better if ledger.cost_with(viewer, channel, kbps, priority) <= limit), 0)
 
 
 def nobody_is_lowered_past_a_tier_that_fits(e: Evidence) -> Iterator[str | None]:
@@ -91,7 +92,7 @@ def _robbed(e: Evidence, commit: Commit, priority: int, takers: list[Placement])
     for viewer, seat in list(ledger.seats.items()) if taken else ():
         if seat.priority == priority and seat.kbps < _goal_kbps(e, viewer) and _surely_fresh(e, viewer, commit):
             kbps = better_tier(e, commit, viewer, TIERS[-1])
-            if kbps and ledger.cost_with(viewer, seat.channel, kbps) > _limit(commit):
+            if kbps and ledger.cost_with(viewer, seat.channel, kbps) > max(USABLE * commit.budget, load):
                 yield viewer
 
 
@@ -102,10 +103,6 @@ def _undone(commit: Commit, placements: list[Placement]) -> Iterator[None]:
     yield
     for placement in placements:
         commit.ledger.put(placement.viewer, placement.new)
-
-
-def _limit(commit: Commit) -> float:
-    return max(USABLE * commit.budget, commit.ledger.cost())
 
 
 def _goal_kbps(e: Evidence, viewer: int) -> int:

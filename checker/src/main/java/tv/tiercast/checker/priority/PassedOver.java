@@ -50,7 +50,7 @@ record PassedOver(Occupancy occupancy, long budgetKbps) {
             boolean worse = isShort(viewer, menu, otherKbps) && isBetter(menu, ceiling.kbps(), otherKbps, ceiling);
             if (!worse
                     && occupancy.costWithKbps(squeeze, viewer, channel, otherKbps, Integer.MAX_VALUE)
-                            <= limitKbps(viewer)) {
+                            <= Math.max(limitKbps(viewer), occupancy.costKbps(Squeeze.NOBODY))) {
                 return true;
             }
         }
@@ -86,11 +86,8 @@ record PassedOver(Occupancy occupancy, long budgetKbps) {
                 && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps;
     }
 
-    /** Uplink that is already in use is not held back. */
-    long limitKbps(Viewer viewer) {
-        return viewer.committed().isParked()
-                ? budgetKbps
-                : Math.min(budgetKbps, Math.max(usableKbps(), occupancy.costKbps(Squeeze.NOBODY)));
+    private long limitKbps(Viewer viewer) {
+        return viewer.committed().isParked() ? budgetKbps : usableKbps();
     }
 
     long usableKbps() {

@@ -47,7 +47,9 @@ public final class Outages {
         return !any(
                 fromUs - FAILOVER_US,
                 untilUs,
-                span -> !isFailover(span) || span.fromUs() >= fromUs - FAILOVER_US || span.untilUs() <= untilUs);
+                span -> !isFailover(span, untilUs)
+                        || span.fromUs() >= fromUs - FAILOVER_US
+                        || span.untilUs() <= untilUs);
     }
 
     /** Whether the site's agent had all the reports that were sent for a decision between these times. */
@@ -74,8 +76,13 @@ public final class Outages {
         return afterUs;
     }
 
-    private static boolean isFailover(FaultSpan span) {
-        return !span.fault().getMajority()
+    /** A second fault can leave a shard waiting for the first controller to return. */
+    private boolean isFailover(FaultSpan span, long untilUs) {
+        return !any(
+                        span.fromUs() - FAILOVER_US,
+                        untilUs,
+                        other -> !other.equals(span) && other.hits(Fault.Target.CONTROLLER))
+                && !span.fault().getMajority()
                 && (span.is(Fault.Kind.KILL, Fault.Target.CONTROLLER)
                         || span.is(Fault.Kind.PAUSE, Fault.Target.CONTROLLER));
     }
