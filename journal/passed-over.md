@@ -77,3 +77,11 @@ Each of these was first a failing seed on the new planner, and the checker was t
 - That a viewer in a mend may keep its committed tier without headroom. If it never received that tier, its filter treats it as a rise.
 - That only a higher tier can be what a viewer waits for. Under heavy loss it is a lower one.
 - That the first better tier is the one to protect. It may be shut out by `max_groups` while a higher, open group is free.
+
+## Left open
+
+On real processes, `shortage-zapping.yaml` gave 4 findings in 1.4 million cases at 60 sites, and 1 at 24 sites. All say that a lower
+priority's admission opened a lowest tier, after which a waiting viewer's tier no longer fitted. Overload was the first guess, but
+the second run had none. Seven simulated runs of four such sites showed nothing. In the one case worked through, the viewer's tier
+had fitted by less than 400 kbit/s of 525,750, so planner and checker may differ slightly on how far lower priorities can fall. Which
+of them is wrong is not known.
