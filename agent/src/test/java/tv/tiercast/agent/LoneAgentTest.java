@@ -15,6 +15,11 @@ class LoneAgentTest {
         rig.watching(1, 5);
         assertThat(noStandbyAfter(70_000).getAdvice()).isTrue();
 
+        rig.controllers.replaced = "its own certificate from before a renewal";
+        rig.agent.kill();
+        rig.agent.restart();
+        assertThat(noStandbyAfter(70_000).getAdvice()).isTrue();
+
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
         standby.kill();

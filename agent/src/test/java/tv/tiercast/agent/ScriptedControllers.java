@@ -66,6 +66,7 @@ final class ScriptedControllers {
     boolean snapshotsOnly;
     boolean withholding;
     boolean deafToStrangers;
+    String replaced = "";
     boolean mendsAreStale;
     Digest lastDigest = Digest.getDefaultInstance();
     List<NodeVitals> vitals = List.of();
@@ -182,6 +183,7 @@ final class ScriptedControllers {
                                             attach.getForwarderEpoch(),
                                             ledger.owner().getEpoch())
                                     + 1)
+                            .setReplaced(replaced)
                             .setClockId(message.getClockId())
                             .setViewerAddress(attach.getViewerAddress())));
         }

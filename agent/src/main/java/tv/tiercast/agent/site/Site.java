@@ -308,7 +308,9 @@ public final class Site implements Standing {
             installer.readTable(claim.epoch());
             digests.restart(nowMs);
             audience.onGained(before.getViewerAddress(), nowMs);
-            concerns.onGained(!owner.getReplaced().isEmpty(), nowMs);
+            // An agent that restarts with a renewed certificate also counts as replacing its former self.
+            boolean elsewhere = !before.getViewerAddress().equals(lane.viewerAddress());
+            concerns.onGained(elsewhere && !owner.getReplaced().isEmpty(), nowMs);
             String cause = bidder.onGained();
             if (!owner.getReplaced().isEmpty()) {
                 lane.log().warn(id, "taken over from " + owner.getReplaced() + ", because " + cause);
