@@ -78,7 +78,7 @@ final class ChannelClaims {
                 for (int rest = (wish & 3) == rank ? (int) (wish >> 8) : 0; rest != 0; rest &= rest - 1) {
                     int tiers = withFallen(others | Integer.lowestOneBit(rest), rank);
                     if (tiers != NO_SET) {
-                        long extraKbps = ChannelSurvey.costKbps(ladder, tiers) - stayKbps[rank];
+                        long extraKbps = (long) ChannelSurvey.costKbps(ladder, tiers) - stayKbps[rank];
                         steps.add(extraKbps << 32
                                 | (long) ChannelSurvey.costKbps(ladder, Integer.lowestOneBit(rest) & ~others) << 2
                                 | rank);
