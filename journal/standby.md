@@ -85,8 +85,17 @@ guessed at cold code, and a warm-up is kept, but it did not lower that figure by
 - Every table was read again, though the standby had it.
 
 A lane of 75 sites then had all its tables after 110 to 220 ms of CPU, against 170 to 290 before. Both are inflated several times by the load.
-We had no quiet machine, so the wall-clock figures are left to [docs/performance.md](../docs/performance.md).
+When the machine's load fell to about 40, it took 30 ms. These are single runs at that load, with the nodes' disks in memory, and with the lab itself up to 33 ms late:
+
+| | Time-to-fit p50 / p99 at the failed agent's sites, ms |
+|---|---|
+| Killed as all its 30 sites are cut | 205 / 247; in another run 236 / 295 |
+| Paused, with 150 sites and 100,000 viewers, as 4 of them are cut | 221 / 260 |
+
+In the second, about 110 ms went on noticing, 30 on the grant, 30 on the fence, and 50 on the refit. Sending the link's reading with the
+claim would save that refit a round trip. We had no quiet machine.
 
 Standing by for 100,000 viewers cost 0.30 of a core in the lanes, beside 0.66 for the whole active agent on the same loaded machine. Most was
 wake-ups and ticket checks. Check-ins now share 50 ms slots, a known ticket is not derived again, and the forwarder sends a standby's installs with
-its next frame: 0.21, beside 0.71. Collections add 0.05.
+its next frame: 0.21, beside 0.71. Collections and compiling bring the process to 0.33. That was 12% of that run's controllers, agent and
+forwarder, but controllers weigh less at full peak, where it may well be over the quarter.

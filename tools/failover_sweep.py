@@ -3,7 +3,8 @@
 
 Each storm cuts 60 other sites to a share of their need. The fault's offset from the cut sweeps from 10 ms
 before it to 8 ms after it, by when a healthy leader has about finished. 'lose' is the loss of a machine: the node dies,
-and its connections stay open and silent. With --node agent, storms must be 14 s apart, for the failed agent to stand by again.
+and its connections stay open and silent. With --node agent, storms are 14 s apart, so that the failed agent is a
+warm standby again.
 """
 
 import argparse
