@@ -89,6 +89,10 @@ final class SiteContact {
         return heard ? nowMs + offsetMs : 0;
     }
 
+    boolean isHeard() {
+        return heard;
+    }
+
     long silentMs(long nowMs) {
         return heard ? nowMs - heardMs : Long.MAX_VALUE;
     }

@@ -184,7 +184,8 @@ public final class SiteLead {
                 inFlight.throughSeq(), urgency == Urgency.BUDGET ? REQUESTS_WITH_A_CUT : REQUESTS_PER_RECORD);
         requests.replaceAll(request -> usable(request, commitMs));
         Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
-        return planner.plan(inFlight.ledger(), fleet.lineup(), measurements(commitMs), work, site.siteNowMs());
+        long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
+        return planner.plan(inFlight.ledger(), fleet.lineup(), measurements(commitMs), work, siteNowMs);
     }
 
     private Budget wantedBudget(Fleet fleet, long wallMs) {
@@ -214,7 +215,8 @@ public final class SiteLead {
         Budget budget = Budgets.withBase(declareAll(adopted.budget(), ours), fleet.baseKbps(site.id()));
         budget = Budgets.withUplink(budget, fleet.uplinkKbps(site.id()));
         planner = new SitePlanner();
-        SiteRecord.Builder record = planner.plan(adopted, fleet.lineup(), unmeasured, Work.of(budget), 0);
+        SiteRecord.Builder record =
+                planner.plan(adopted, fleet.lineup(), unmeasured, Work.of(budget), SitePlanner.NO_SITE_TIME);
         if (record == null) {
             return null;
         }

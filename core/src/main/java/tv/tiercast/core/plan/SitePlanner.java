@@ -3,6 +3,7 @@ package tv.tiercast.core.plan;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -27,6 +28,9 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 public final class SitePlanner {
     /** Joins past this many viewers are refused. */
     public static final int MAX_VIEWERS = Ledger.MAX_VIEWERS;
+
+    /** In place of the site time, before the site's agent has been heard. Nothing is then fresh. */
+    public static final long NO_SITE_TIME = Long.MAX_VALUE;
 
     /** Enough of a ledger, and of what it is planned with, to tell whether it is the one that was expected. */
     private record Basis(long version, long loadKbps, int size, long budgetKbps, long lineupVersion) {}
@@ -61,17 +65,18 @@ public final class SitePlanner {
         boolean cut = ledger.loadKbps() > budgetKbps;
         boolean newLineup = ledger.configVersion() != lineup.version();
         boolean upheaval = newLineup || work.mend() != null;
-        boolean fresh = measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
+        boolean timed = siteNowMs != NO_SITE_TIME;
+        boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
         LinkSource links = measurements.asSource(fresh, siteNowMs);
 
         boolean asExpected = basisOf(ledger, lineup).equals(expected);
-        SiteHolds holds = holdsFor(ledger, asExpected, siteNowMs);
-        holds.observe(ledger, budgetKbps, siteNowMs);
+        SiteHolds holds = holdsFor(ledger, asExpected);
+        holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty());
         LongList listed = measurements.takeChanges();
         LongList changed = asExpected && fresh == wasFresh ? listed : null;
         noteChanges(ledger, holds, fresh ? measurements : null, upheaval ? null : changed);
         boolean scarce = holds.wasScarce();
-        boolean review = fresh && !cut && holds.isReviewDue(ledger);
+        boolean review = fresh && !cut && holds.startReview(ledger);
         boolean recovering = holds.isWave();
 
         Draft draft = new Draft(ledger, lineup, links, cut);
@@ -97,20 +102,24 @@ public final class SitePlanner {
                 work = new Work(List.of(), work.budget(), work.mend());
             }
             rationing.receive(ample ? List.of() : work.requests());
-            if (review || newLineup || (!ample && !scarce && !cut && changed == null)) {
+            if (review
+                    || newLineup
+                    || (fresh && !cut && holds.isRaiseDue())
+                    || (!ample && !scarce && !cut && changed == null)) {
                 rationing.review();
             } else if (!ample && !scarce && !cut && changed != null) {
                 rationing.raiseChanged(new LongLinkedOpenHashSet(changed));
             }
             boolean wasteLeft = review && rationing.consolidate();
             rationing.admit();
-            rationing.finish();
+
             favouredRank = cut ? Priorities.COUNT : rationing.favouredRank();
             if (review) {
                 holds.reviewed(ledger, rationing.denied(), wasteLeft);
             } else if (rationing.denied()) {
                 holds.noteShortage();
             }
+            rationing.finish();
         }
         survey = (holds.wasScarce() || !ample) && !exhaustive ? survey : null;
 
@@ -142,6 +151,7 @@ public final class SitePlanner {
         }
         if (holds == null
                 || !holds.isFor(ledger)
+                || !basisOf(ledger, lineup).equals(expected)
                 || ledger.configVersion() != lineup.version()
                 || measurements.hasChanges()
                 || (mayResume && ledger.parked() > 0)
@@ -151,9 +161,9 @@ public final class SitePlanner {
         return holds.dueAtMs(ledger, wasFresh);
     }
 
-    private SiteHolds holdsFor(Ledger ledger, boolean asExpected, long siteNowMs) {
+    private SiteHolds holdsFor(Ledger ledger, boolean asExpected) {
         if (holds == null || !holds.isFor(ledger)) {
-            holds = new SiteHolds(ledger, siteNowMs);
+            holds = new SiteHolds(ledger);
         } else if (!asExpected) {
             holds.reload(ledger);
         }
@@ -171,14 +181,15 @@ public final class SitePlanner {
         if (kept != null && changed != null) {
             changed.forEach((long viewer) -> kept.noteChange(ledger, viewer));
         }
-        if (holds.wasScarce()) {
-            holds.lookForSilence(
-                    ledger, viewer -> measurements != null && LinkState.isFresh(measurements.link(viewer)), viewer -> {
-                        if (kept != null) {
-                            kept.noteChange(ledger, viewer);
-                        }
-                    });
-        }
+        holds.followSilences(
+                ledger,
+                changed,
+                viewer -> measurements != null && LinkState.isFresh(measurements.link(viewer)),
+                viewer -> {
+                    if (kept != null) {
+                        kept.noteChange(ledger, viewer);
+                    }
+                });
     }
 
     private static Basis basisOf(Ledger ledger, Lineup lineup) {

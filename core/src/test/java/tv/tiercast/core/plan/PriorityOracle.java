@@ -187,7 +187,9 @@ final class PriorityOracle {
             Watcher now = after.find(viewer.id());
             rest = now == null ? rest.without(viewer.id()) : rest;
             if (now != null && now.kbps() > 0 && viewer.kbps() == 0) {
-                judgeKeptRoom(held, after, bestChanged);
+                if (after.loadKbps() > held.loadKbps()) {
+                    judgeKeptRoom(held, after, bestChanged);
+                }
                 return; // pictures come before anyone's quality
             }
         }
@@ -204,8 +206,7 @@ final class PriorityOracle {
                 onlyFreeRiders = onlyFreeRiders.with(newcomer);
             }
         }
-        if (after.loadKbps() > rest.loadKbps()
-                || admitted.stream().anyMatch(id -> after.without(id).loadKbps() < after.loadKbps())) {
+        if (needsMore) {
             judgeKeptRoom(rest, after, bestChanged);
         }
         for (Watcher viewer : after.viewers()) {
@@ -213,8 +214,12 @@ final class PriorityOracle {
             int tiers = viewer.rank() < bestChanged && viewer.kbps() > 0
                     ? rest.passedOverFor(claimant, 0) & rest.worthwhile(claimant)
                     : 0;
-            // Of several requests, one that needs no uplink may have ended the claim.
-            tiers &= admitted.size() > 1 ? onlyFreeRiders.passedOverFor(claimant, 0) : tiers;
+            for (int left = admitted.size() > 1 ? tiers : 0; left != 0; left &= left - 1) {
+                // Of several requests, one that needs no uplink may have ended the claim.
+                boolean ended =
+                        onlyFreeRiders.loadWith(claimant, Integer.numberOfTrailingZeros(left)) > rest.limitKbps();
+                tiers &= ended ? ~Integer.lowestOneBit(left) : tiers;
+            }
             if (tiers != 0
                     && Integer.bitCount(after.openTiers(after.ladder(viewer), v -> true))
                             < after.lineup().maxGroups()) {
@@ -248,7 +253,13 @@ final class PriorityOracle {
                     && couldFit
                     && !displaces
                     && floorKbps > rest.floorKbps(viewer -> true)) {
-                require(floorKbps + refusal.neededKbps <= after.budgetKbps(), "its kept room was taken", refusal);
+                SiteState admitted =
+                        after.with(refusal.viewer.at(Integer.MAX_VALUE).withLink(LinkState.of(1, 0)));
+                require(
+                        Math.min(floorKbps + refusal.neededKbps, admitted.floorKbps(viewer -> true))
+                                <= after.budgetKbps(),
+                        "its kept room was taken",
+                        refusal);
             }
         }
     }
@@ -257,7 +268,12 @@ final class PriorityOracle {
         for (Watcher viewer : after.viewers()) {
             Ladder ladder = after.ladder(viewer);
             int tier = ladder.bitOf(viewer.kbps());
-            if ((tier & ~held.openTiers(ladder, v -> true) & ~Integer.lowestOneBit(ladder.playable(viewer.device())))
+            Watcher before = held.find(viewer.id());
+            boolean lowered = before != null && before.channel() == viewer.channel() && before.kbps() > viewer.kbps();
+            if (!lowered
+                    && (tier
+                                    & ~held.openTiers(ladder, v -> true)
+                                    & ~Integer.lowestOneBit(ladder.playable(viewer.device())))
                             != 0
                     && after.loadKbps() > held.loadKbps()) {
                 return true;

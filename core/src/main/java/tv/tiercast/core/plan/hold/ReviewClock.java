@@ -1,5 +1,8 @@
 package tv.tiercast.core.plan.hold;
 
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Reason;
+
 /** When a site's plan is next looked over as a whole, and which of its records are no longer recent. */
 final class ReviewClock {
     private static final long PERIOD_MS = 5_000;
@@ -7,14 +10,22 @@ final class ReviewClock {
     /** A record is no longer recent once it is this many reviews old. */
     private static final int REVIEWS_TO_SETTLE = 2;
 
+    private static final long NOT_STARTED = Long.MAX_VALUE - 1;
+
+    private final double phase;
     private final long[] versionAtReview = new long[REVIEWS_TO_SETTLE];
     private long settledAtLastReview;
-    private long dueMs;
+    private long dueMs = NOT_STARTED;
     private boolean linksChanged = true;
 
     /** {@code phase}, from 0 to 1, spreads the reviews of sites that start together. */
-    ReviewClock(double phase, long nowMs) {
-        dueMs = nowMs + (long) (PERIOD_MS * (0.2 + phase));
+    ReviewClock(double phase) {
+        this.phase = phase;
+    }
+
+    /** Only the first call counts. */
+    void startAt(long nowMs) {
+        dueMs = dueMs == NOT_STARTED ? nowMs + (long) (PERIOD_MS * (0.2 + 0.8 * phase)) : dueMs;
     }
 
     long dueMs(long version) {
@@ -33,6 +44,16 @@ final class ReviewClock {
     /** The ledger's version at least two periods ago. */
     long settledVersion() {
         return versionAtReview[0];
+    }
+
+    /** Whether over a seventh of the viewers were placed at their own request since the last review. */
+    boolean isRestless(Ledger ledger) {
+        long lastVersion = versionAtReview[REVIEWS_TO_SETTLE - 1];
+        int placed = 0;
+        for (int slot = 0; slot < ledger.size() && lastVersion > 0; slot++) {
+            placed += ledger.number(slot) > lastVersion && ledger.reason(slot) == Reason.REQUESTED ? 1 : 0;
+        }
+        return placed > ledger.size() / 7;
     }
 
     /** {@code wasteLeft} says that some regrouping waits for its viewers to settle. */

@@ -5,45 +5,40 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import tv.tiercast.core.ledger.Ledger;
 
 /** How long each viewer that was lowered for budget has been unmeasured, since it keeps its claim only for a while. */
 final class SilentViewers {
     private static final long CLAIM_MS = 15_000;
-    private static final long LOOK_EVERY_MS = 1_000;
 
-    private Long2LongOpenHashMap sinceMs = new Long2LongOpenHashMap(0);
+    private final Long2LongOpenHashMap sinceMs = new Long2LongOpenHashMap(0);
     private final LongSet lapsed = new LongOpenHashSet(0);
-    private long nextLookMs;
 
-    boolean keepsClaim(long viewer) {
-        return !lapsed.contains(viewer);
+    /** Takes a viewer that is silent now, and says whether it still has its claim. */
+    boolean note(long viewer, long nowMs) {
+        if (lapsed.contains(viewer)) {
+            return false;
+        }
+        sinceMs.putIfAbsent(viewer, nowMs);
+        return true;
     }
 
     boolean anyKeepsClaim() {
-        return sinceMs.size() > lapsed.size();
+        return !sinceMs.isEmpty();
     }
 
-    /** Tells {@code lapses} of each viewer whose claim has just ended. */
-    void look(Ledger ledger, LongPredicate measured, long nowMs, LongConsumer lapses) {
-        sinceMs.keySet().removeIf(measured);
-        lapsed.removeIf(measured);
-        if (nowMs < nextLookMs) {
+    /** Forgets those that are no longer {@code silent}, and tells {@code lapses} of each claim that has just ended. */
+    void update(LongPredicate silent, long nowMs, LongConsumer lapses) {
+        if (sinceMs.isEmpty() && lapsed.isEmpty()) {
             return;
         }
-        nextLookMs = nowMs + LOOK_EVERY_MS;
-        Long2LongOpenHashMap silent = new Long2LongOpenHashMap(sinceMs.size());
-        for (int slot = 0; slot < ledger.size(); slot++) {
-            long viewer = ledger.viewer(slot);
-            if (ledger.isRationed(slot) && !measured.test(viewer)) {
-                long since = sinceMs.getOrDefault(viewer, nowMs);
-                silent.put(viewer, since);
-                if (nowMs - since >= CLAIM_MS && lapsed.add(viewer)) {
-                    lapses.accept(viewer);
-                }
+        lapsed.removeIf(silent.negate());
+        sinceMs.keySet().removeIf(silent.negate());
+        for (long viewer : sinceMs.keySet().toLongArray()) {
+            if (nowMs - sinceMs.get(viewer) >= CLAIM_MS) {
+                sinceMs.remove(viewer);
+                lapsed.add(viewer);
+                lapses.accept(viewer);
             }
         }
-        sinceMs = silent;
-        lapsed.retainAll(silent.keySet());
     }
 }

@@ -9,7 +9,7 @@ import tv.tiercast.protocol.ledger.UplinkHold;
  */
 final class UplinkDamper {
     /** This rank and the lower priorities recover in the second wave. */
-    private static final int FIRST_LATE_RANK = 2;
+    static final int FIRST_LATE_RANK = 2;
 
     private static final long[] HOLD_MS = {2_000, 30_000, 120_000};
     private static final long SPREAD_MS = 4_000;

@@ -77,7 +77,7 @@ final class Admission {
                 .forEach(refusal -> SavedHolds.reservationFor(refusal, 0).ifPresent(reservations::add));
         long reservedKbps = claims.reservedKbps(reservations, rank);
 
-        long unclaimedKbps = claims.limitKbps(budgetKbps) - above.stayKbps() - above.keptKbps() - reservedKbps;
+        long unclaimedKbps = WaitingClaims.limitKbps(budgetKbps) - above.stayKbps() - above.keptKbps() - reservedKbps;
         for (SiteRequest request : requests) {
             Seat present = draft.seatOf(request.getViewer());
             refusals.remove(request.getViewer());
@@ -87,10 +87,11 @@ final class Admission {
             Seat seat = draft.seatFor(request);
             boolean closesGroup = draft.isAlone(present);
             long extraKbps = -keptKbps(present, seat, level);
+            long enteredKbps = keptKbps(seat.channel, level);
             swap(present, seat);
             extraKbps += keptKbps(present, seat, level);
-            long takenKbps =
-                    above.keptKbps() > 0 && (extraKbps > 0 || closesGroup) ? takenKbps(present, seat, rank) : 0;
+            boolean opensGroup = keptKbps(seat.channel, level) > enteredKbps;
+            long takenKbps = above.keptKbps() > 0 && (opensGroup || closesGroup) ? takenKbps(present, seat, rank) : 0;
             Menu menu = site.surveyOf(seat.channel).menu;
             Refusal.Builder refusal;
             if (!menu.parksNobody(menu.last())) {

@@ -55,7 +55,7 @@ final class ChannelClaims {
                 int better = betterTiers(claim.apply(seat), tier, openTiers);
                 if (better != 0) {
                     wanting |= 1 << seat.rank;
-                    wishes.add((long) better << 8 | tier << 2 | seat.rank);
+                    wishes.add((long) better << 8 | (long) tier << 2 | seat.rank);
                 }
             } else if (options != 0) {
                 int kbps = ladder.kbps(Integer.numberOfTrailingZeros(options));

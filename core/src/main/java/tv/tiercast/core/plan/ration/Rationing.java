@@ -1,19 +1,26 @@
 package tv.tiercast.core.plan.ration;
 
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.hold.SiteHolds;
+import tv.tiercast.core.plan.solve.Census;
 import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.Menu;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -22,6 +29,8 @@ import tv.tiercast.protocol.site.SiteRequest;
  * with a {@link SurveyedDraft#fit}. Nothing else places a viewer, so the record inherits what the last fit guarantees.
  */
 public final class Rationing {
+    private static final int MAX_ROUNDS = 8;
+
     private final SurveyedDraft site;
     private final Draft draft;
     private final SiteHolds holds;
@@ -29,7 +38,9 @@ public final class Rationing {
     private final Admission admission;
     private final long budgetKbps;
     private final Collection<Reservation> reservations;
+    private int fits;
     private boolean denied;
+    private boolean offered;
     private boolean resumedAnyone;
     private int favouredRank = Priorities.COUNT;
 
@@ -84,15 +95,26 @@ public final class Rationing {
 
     /** Offers what is free to everyone below its goal, in priority order. */
     public void review() {
-        // Moves into open groups come first, so that what they free goes to the highest priority.
+        offered = true;
+        rideOpenGroups(site.survey.channels);
+        int fitsBefore = fits;
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            if (holds.raisingCapKbps(rank) == budgetKbps && UplinkOffer.grantOpenGroups(site, wanting(rank), rank)) {
-                fit();
+            List<ChannelSurvey> wanting = wanting(site.survey.channels, rank);
+            if (!wanting.isEmpty()) {
+                holds.setPrice(rank, raise(rank, wanting, seat -> true, claims.above(rank), true));
+            } else if (!holds.isRestless()) {
+                holds.setPrice(rank, 0);
             }
         }
-        for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            List<ChannelSurvey> wanting = wanting(rank);
-            holds.setPrice(rank, wanting.isEmpty() ? 0 : raise(rank, wanting, seat -> true, claims.above(rank), true));
+        // A lower priority's moves can make a higher one's step cheaper. Each grant improves the plan, so this ends.
+        for (int round = 0; round < MAX_ROUNDS && fits > fitsBefore; round++) {
+            fitsBefore = fits;
+            for (int rank = 0; rank < Priorities.COUNT; rank++) {
+                List<ChannelSurvey> wanting = wanting(claims.passedOver(rank), rank);
+                if (!wanting.isEmpty()) {
+                    raise(rank, wanting, seat -> true, claims.above(rank), true);
+                }
+            }
         }
     }
 
@@ -144,14 +166,44 @@ public final class Rationing {
 
     /** Leaves the survey ready for the next record. */
     public void finish() {
+        if (holds.isRestless()) {
+            holds.notePassedOver(
+                    IntStream.range(0, Priorities.COUNT)
+                            .mapToObj(rank -> (IntList) IntArrayList.toList(
+                                    claims.passedOver(rank).stream().mapToInt(channel -> channel.ladder.number())))
+                            .toList(),
+                    offered);
+        }
         site.survey.outdated.clear();
         site.survey.outdated.addAll(draft.editedChannels());
     }
 
-    private List<ChannelSurvey> wanting(int rank) {
-        return site.survey.channels.stream()
-                .filter(channel -> (claims.of(channel).wantingRanks >> rank & 1) != 0)
-                .toList();
+    /** Moves into open groups cost nothing. They come before any offer, so that what they free goes to the highest priority. */
+    private void rideOpenGroups(List<ChannelSurvey> channels) {
+        boolean any = false;
+        for (int rank = 0; rank < Priorities.COUNT && holds.raisingCapKbps(rank) == budgetKbps; rank++) {
+            any |= UplinkOffer.grantOpenGroups(site, wanting(channels, rank), rank);
+        }
+        if (any) {
+            fit();
+        }
+    }
+
+    /** Those of these channels in which viewers of a rank are below their goal, and may be raised now. */
+    private List<ChannelSurvey> wanting(List<ChannelSurvey> channels, int rank) {
+        List<ChannelSurvey> wanting = new ArrayList<>();
+        for (ChannelSurvey earlier : channels) {
+            int number = earlier.ladder.number();
+            ChannelSurvey channel = site.surveyOf(number);
+            if ((claims.of(channel).wantingRanks >> rank & 1) != 0) {
+                if (holds.mayRaise(number, rank)) {
+                    wanting.add(channel);
+                } else {
+                    denied = true;
+                }
+            }
+        }
+        return wanting;
     }
 
     private void refresh(int channel) {
@@ -176,12 +228,12 @@ public final class Rationing {
                 .filter(channel -> channel.openTiers != 0 || claims.of(channel).resumeKbps[rank] <= roomKbps)
                 .toList();
         UplinkOffer offer = new UplinkOffer(site, level, hopeful, seat -> seat.rank == rank && seat.kbps() == 0);
-        offer.choose(roomKbps, 0, 0, false);
+        offer.choose(roomKbps, roomKbps, 0, false);
         if (offer.grant(Long.MAX_VALUE)) {
             resumedAnyone = true;
             favouredRank = Math.min(favouredRank, rank);
             long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
-            if (capKbps < Math.min(budgetKbps, floorKbps) && floorKbps + parkedKbps() > budgetKbps) {
+            if (capKbps < Math.min(budgetKbps, floorKbps) && lowestTiersKbps() > budgetKbps) {
                 site.fit(capKbps, false); // only to choose who is parked: the kept room stays free of lowest tiers
             }
             fit();
@@ -189,11 +241,17 @@ public final class Rationing {
         denied |= hopeful.size() < parked.size() || !offer.served();
     }
 
-    /** What the lowest tiers of the parked would add. */
-    private long parkedKbps() {
+    /** The least uplink that would give everyone a picture. */
+    private long lowestTiersKbps() {
         long kbps = 0;
         for (ChannelSurvey channel : site.survey.channels) {
-            kbps += channel.openTiers == 0 ? channel.ladder.kbps(0) : 0;
+            Menu menu = channel.menu;
+            if (Arrays.stream(claims.of(channel).resumeKbps).anyMatch(resumeKbps -> resumeKbps > 0)) {
+                Census wishes = new Census(1);
+                site.audience(channel.ladder).seats.forEach(seat -> wishes.add(seat.wish()));
+                menu = site.menu(channel.ladder, wishes);
+            }
+            kbps += menu.kbps(menu.stripped(menu.last(), Levels.LAST_PARKING));
         }
         return kbps;
     }
@@ -208,6 +266,9 @@ public final class Rationing {
                 .toList();
         if (!channels.isEmpty()) {
             raise(rank, channels, eligible, claims.above(rank).or(earlier), false);
+            if (!holds.isRestless()) {
+                rideOpenGroups(channels);
+            }
         }
     }
 
@@ -218,24 +279,32 @@ public final class Rationing {
             Predicate<Seat> eligible,
             WaitingClaims.Above above,
             boolean review) {
-        int level = Levels.shortfall(rank);
         long capKbps = review ? holds.raisingCapKbps(rank) : holds.placingCapKbps(rank);
-        long roomKbps = capKbps - site.survey.keptKbps(level);
-        long maxLoadKbps = above.any() ? claims.limitKbps(capKbps) - above.keptKbps() : Long.MAX_VALUE;
+        long reserveKbps = capKbps / 100;
+        long roomKbps = capKbps - site.survey.keptKbps(Levels.shortfall(rank));
         if (review && capKbps < budgetKbps) {
             denied = true;
-            if (above.any() || roomKbps <= capKbps / 100) {
+            if (above.any() || roomKbps <= reserveKbps) {
                 return 0; // the rank waits out the uplink's hold
             }
         }
+        // Whoever is passed over must be raised. Any room beyond that takes regrouping, which a restless audience soon
+        // undoes.
+        long owedKbps = claims.roomKbps(rank, capKbps);
+        long shortRoomKbps = holds.isRestless() ? owedKbps : Math.max(owedKbps, roomKbps - reserveKbps);
+        boolean rankIsShort = holds.isRestless() || (!review && holds.price(rank) > 0);
+
         UplinkOffer offer = new UplinkOffer(
-                site, level, channels, seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat));
+                site,
+                Levels.shortfall(rank),
+                channels,
+                seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat));
         offer.choose(
-                roomKbps,
-                review ? capKbps - claims.limitKbps(capKbps) : 0,
+                rankIsShort ? shortRoomKbps : roomKbps,
+                shortRoomKbps,
                 review ? 0 : holds.price(rank),
-                review && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
-        if (offer.grant(maxLoadKbps)) {
+                review && !holds.isRestless() && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
+        if (offer.grant(above.any() ? WaitingClaims.limitKbps(capKbps) - above.keptKbps() : Long.MAX_VALUE)) {
             favouredRank = Math.min(favouredRank, rank);
             fit();
         }
@@ -244,6 +313,7 @@ public final class Rationing {
     }
 
     private void fit() {
+        fits++;
         denied |= !site.fit(budgetKbps, false);
     }
 }

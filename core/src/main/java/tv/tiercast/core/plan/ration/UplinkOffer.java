@@ -25,7 +25,7 @@ final class UplinkOffer {
     private final MenuPosition[] positions;
     private final int[] items;
 
-    private boolean regroupFull;
+    private boolean regroup;
     private boolean anyCouldRide;
 
     private boolean served = true;
@@ -44,21 +44,21 @@ final class UplinkOffer {
     /**
      * Chooses who gets the room.
      *
-     * @param reserveKbps of the room, which is left unspent unless all can be served
+     * @param shortRoomKbps the room instead, if not all can be served
      * @param leastPrice steps that gain less per kbit/s are not taken
-     * @param regroupFull whether viewers on the lowest tier may be moved up to free one of max_groups
+     * @param regroup whether viewers on the lowest tier may be moved up, to save uplink or to free one of max_groups
      */
-    void choose(long roomKbps, long reserveKbps, double leastPrice, boolean regroupFull) {
-        this.regroupFull = regroupFull;
+    void choose(long roomKbps, long shortRoomKbps, double leastPrice, boolean regroup) {
+        this.regroup = regroup;
         int maxGroups = site.draft.lineup.maxGroups();
         choose(
                 roomKbps,
-                reserveKbps,
+                shortRoomKbps,
                 leastPrice,
-                channel -> regroupFull && Integer.bitCount(channel.openTiers) >= maxGroups);
-        if (!served && anyCouldRide) {
+                channel -> regroup && Integer.bitCount(channel.openTiers) >= maxGroups);
+        if (!served && anyCouldRide && regroup) {
             // A gain is cheaper if those on the lowest tier move up with it.
-            choose(roomKbps, reserveKbps, leastPrice, channel -> true);
+            choose(roomKbps, shortRoomKbps, leastPrice, channel -> true);
         }
     }
 
@@ -85,9 +85,7 @@ final class UplinkOffer {
                 site.refresh(audience);
                 ChannelSurvey granted = site.surveyOf(audience.ladder.number());
                 if (chosen
-                        && (regroupFull
-                                || granted.crowded
-                                || granted.position.keptKbps(level) > menus[c].kbps(items[c]))) {
+                        && (regroup || granted.crowded || granted.position.keptKbps(level) > menus[c].kbps(items[c]))) {
                     // The gain was worked out with others giving way, or they would be moved later anyway.
                     site.carry(granted, tiers);
                 }
@@ -119,7 +117,7 @@ final class UplinkOffer {
         return price;
     }
 
-    private void choose(long roomKbps, long reserveKbps, double leastPrice, Predicate<ChannelSurvey> withRides) {
+    private void choose(long roomKbps, long shortRoomKbps, double leastPrice, Predicate<ChannelSurvey> withRides) {
         int[] limits = new int[menus.length];
         long savedKbps = 0;
         for (int c = 0; c < menus.length; c++) {
@@ -129,7 +127,7 @@ final class UplinkOffer {
         Knapsack knapsack = new Knapsack(menus, limits);
         long allKbps = Math.max(0, roomKbps) + savedKbps;
         served = knapsack.wantedKbps(level, items) <= allKbps;
-        knapsack.climb(level, items, served ? allKbps : Math.max(0, roomKbps - reserveKbps) + savedKbps);
+        knapsack.climb(level, items, served ? allKbps : Math.max(0, shortRoomKbps) + savedKbps);
         price = knapsack.price();
     }
 

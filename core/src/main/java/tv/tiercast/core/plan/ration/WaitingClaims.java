@@ -54,9 +54,9 @@ final class WaitingClaims {
         return claims;
     }
 
-    /** The load up to which viewers with a picture are raised: 1% is held back, unless it is in use already. */
-    long limitKbps(long capKbps) {
-        return Math.max(capKbps - capKbps / 100, Math.min(capKbps, draft.loadKbps()));
+    /** The load up to which viewers with a picture are raised: 1% is held back. */
+    static long limitKbps(long capKbps) {
+        return capKbps - capKbps / 100;
     }
 
     /** The claims of viewers that are passed over. A tier that cannot fit anyway is no claim. */
@@ -96,6 +96,23 @@ final class WaitingClaims {
             keptKbps += Math.max(0, largest);
         }
         return new Above(any, keptKbps, rank == 0 ? 0 : stayKbps[rank - 1]);
+    }
+
+    /** The room by which a rank's viewers are judged to be passed over. */
+    long roomKbps(int rank, long capKbps) {
+        long roomKbps = limitKbps(capKbps);
+        for (ChannelSurvey channel : site.survey.channels) {
+            roomKbps -= of(channel).stayKbps[rank];
+        }
+        return roomKbps;
+    }
+
+    /** The channels in which a viewer of a rank has a picture, and is passed over. */
+    List<ChannelSurvey> passedOver(int rank) {
+        long roomKbps = Math.max(0, roomKbps(rank, budgetKbps)); // a move that costs nothing always fits
+        return site.survey.channels.stream()
+                .filter(channel -> of(channel).claimKbps(rank, roomKbps) >= 0)
+                .toList();
     }
 
     /** What these refused requests keep for the ranks above one: a group for each channel, if it could fit at all. */
