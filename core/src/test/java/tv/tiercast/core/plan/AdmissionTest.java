@@ -91,7 +91,7 @@ class AdmissionTest {
         site.tune(2, 4, "tv", BASIC);
         assertThat(List.of(site.kbps(1), site.kbps(2)))
                 .as("4,500 cannot fit anyway")
-                .containsExactly(2500, 1500);
+                .containsExactly(2500, 800);
         site.leave(2);
 
         site.budget(4600);

@@ -198,7 +198,11 @@ final class PriorityOracle {
                 .mapToInt(Watcher::rank)
                 .min()
                 .orElse(bestChanged);
-        boolean needsMore = after.stayKbps(bestAdmitted) > rest.stayKbps(bestAdmitted);
+        boolean needsMore = after.stayKbps(bestAdmitted) > rest.stayKbps(bestAdmitted)
+                && after.viewers().stream()
+                        .anyMatch(v -> admitted.contains(v.id())
+                                && after.stayKbps(v.rank())
+                                        > after.without(v.id()).stayKbps(v.rank()));
         SiteState onlyFreeRiders = rest;
         for (long id : admitted) {
             Watcher newcomer = after.find(id);
@@ -227,7 +231,7 @@ final class PriorityOracle {
                     long loadKbps = after.loadWith(claimant, Integer.numberOfTrailingZeros(left));
 
                     require(
-                            !needsMore || loadKbps <= Math.max(after.limitKbps(), rest.limitKbps()),
+                            !needsMore || loadKbps <= after.limitKbps(),
                             "its room was taken",
                             List.of(viewer, after.ladder(viewer).kbps(Integer.numberOfTrailingZeros(left))));
                 }
@@ -245,7 +249,7 @@ final class PriorityOracle {
         for (Refused refusal : refused.values()) {
             int rank = refusal.viewer.rank();
             boolean couldFit =
-                    after.floorKbps(viewer -> viewer.rank() <= rank) + refusal.neededKbps <= after.budgetKbps();
+                    after.fallenKbps(viewer -> viewer.rank() <= rank) + refusal.neededKbps <= after.budgetKbps();
             boolean displaces = after.lowestTiersKbps() <= after.budgetKbps()
                     && after.floorKbps(viewer -> viewer.rank() <= bestChanged) < floorKbps;
             if (rank < bestChanged
@@ -268,8 +272,14 @@ final class PriorityOracle {
         for (Watcher viewer : after.viewers()) {
             Ladder ladder = after.ladder(viewer);
             int tier = ladder.bitOf(viewer.kbps());
-            Watcher before = held.find(viewer.id());
-            boolean lowered = before != null && before.channel() == viewer.channel() && before.kbps() > viewer.kbps();
+            boolean lowered = after.viewers().stream().anyMatch(member -> {
+                Watcher before = held.find(member.id());
+                return member.channel() == viewer.channel()
+                        && member.kbps() == viewer.kbps()
+                        && before != null
+                        && before.channel() == member.channel()
+                        && before.kbps() > member.kbps();
+            });
             if (!lowered
                     && (tier
                                     & ~held.openTiers(ladder, v -> true)

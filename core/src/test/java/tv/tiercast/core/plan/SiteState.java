@@ -87,7 +87,7 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
 
     /** The load that a viewer with a picture may bring about: 1% may be held back. */
     long limitKbps() {
-        return Math.max(budgetKbps - budgetKbps / 100, loadKbps());
+        return budgetKbps - budgetKbps / 100;
     }
 
     /** The better tiers that a viewer alone could have, as bits, if so much more is kept for others. */
@@ -134,6 +134,11 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     /** The least load if the ranks above this one stay, and all others fall. */
     long stayKbps(int rank) {
         return leastLoad(null, 0, other -> other.rank < rank, other -> true);
+    }
+
+    /** The least load that keeps a picture for these viewers, without moving any of them up. */
+    long fallenKbps(Predicate<Watcher> who) {
+        return leastLoad(null, 0, other -> false, who);
     }
 
     /** The least load that keeps a picture for these viewers, if they have one. */

@@ -90,17 +90,19 @@ final class Admission {
             long enteredKbps = keptKbps(seat.channel, level);
             swap(present, seat);
             extraKbps += keptKbps(present, seat, level);
-            boolean opensGroup = keptKbps(seat.channel, level) > enteredKbps;
-            long takenKbps = above.keptKbps() > 0 && (opensGroup || closesGroup) ? takenKbps(present, seat, rank) : 0;
+            long neededKbps = Math.max(extraKbps, keptKbps(seat.channel, level) - enteredKbps);
+            long freedKbps = neededKbps - extraKbps;
+            long takenKbps =
+                    above.keptKbps() > 0 && (neededKbps > 0 || closesGroup) ? takenKbps(present, seat, rank) : 0;
             Menu menu = site.surveyOf(seat.channel).menu;
             Refusal.Builder refusal;
             if (!menu.parksNobody(menu.last())) {
                 // Its device shares no tier with the others', and the channel may have no more groups.
                 refusal = Screening.refusal(request, Reason.UNPLAYABLE);
             } else if (extraKbps > roomKbps) {
-                refusal = refusal(request, Reason.BUDGET, extraKbps, roomKbps);
+                refusal = refusal(request, Reason.BUDGET, neededKbps, roomKbps + freedKbps);
             } else if (extraKbps > Math.max(0, roomKbps - reservedKbps)) {
-                refusal = refusal(request, Reason.PRIORITY, extraKbps, roomKbps - reservedKbps);
+                refusal = refusal(request, Reason.PRIORITY, neededKbps, roomKbps + freedKbps - reservedKbps);
             } else if (takenKbps > Math.max(0, unclaimedKbps)) {
                 refusal = refusal(request, Reason.PRIORITY, takenKbps, unclaimedKbps);
             } else {

@@ -288,10 +288,14 @@ public final class Rationing {
                 return 0; // the rank waits out the uplink's hold
             }
         }
-        // Whoever is passed over must be raised. Any room beyond that takes regrouping, which a restless audience soon
-        // undoes.
-        long owedKbps = claims.roomKbps(rank, capKbps);
-        long shortRoomKbps = holds.isRestless() ? owedKbps : Math.max(owedKbps, roomKbps - reserveKbps);
+        long shortRoomKbps = roomKbps - reserveKbps;
+        if (holds.isRestless()) {
+            // Not what regrouping other channels would free, since a restless audience soon undoes that.
+            shortRoomKbps = claims.roomKbps(rank, capKbps);
+            for (ChannelSurvey channel : channels) {
+                shortRoomKbps += claims.of(channel).stayKbps[rank] - channel.position.keptKbps(Levels.shortfall(rank));
+            }
+        }
         boolean rankIsShort = holds.isRestless() || (!review && holds.price(rank) > 0);
 
         UplinkOffer offer = new UplinkOffer(
