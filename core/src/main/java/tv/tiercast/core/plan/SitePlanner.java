@@ -14,6 +14,7 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.RecordWriter;
+import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.draft.Upheavals;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.ration.AmplePlan;
@@ -89,7 +90,7 @@ public final class SitePlanner {
         int favouredRank = Priorities.COUNT;
         if (!ample || review || exhaustive) {
             if (work.mend() != null) {
-                Upheavals.mend(draft, work.mend());
+                Upheavals.mend(draft, work.mend(), scarce);
             }
             if (newLineup) {
                 Upheavals.followLineup(draft);
@@ -136,6 +137,11 @@ public final class SitePlanner {
         work.describeIn(record);
         if (newLineup) {
             record.setConfigVersion(lineup.version());
+        }
+        for (Seat seat : holds.wasScarce() ? draft.edited() : List.<Seat>of()) {
+            if (!seat.isMeasured()) {
+                holds.noteSilent(seat.viewer);
+            }
         }
         holds.save(ledger, record);
         return record;

@@ -115,10 +115,10 @@ final class PriorityOracle {
             if (before == null || viewer.kbps() != before.kbps()) {
                 bestChanged = Math.min(bestChanged, viewer.rank());
                 passedOverSinceMs.remove(viewer.id());
-                movedMs.put(viewer.id(), nowMs);
             }
         }
         refused.keySet().removeAll(admitted);
+        record.getChangesList().forEach(change -> movedMs.put(change.getViewer(), nowMs));
         if (!record.hasBudget() && record.getMendId() == 0) {
             judgeTakenRoom(held, after, bestChanged, anyFell, admitted);
         }
@@ -161,7 +161,11 @@ final class PriorityOracle {
             require(admitted.isEmpty(), "parked in a record that admits", viewer);
             require(after.lowestTiersKbps() > after.budgetKbps(), "parked while all lowest tiers fit", viewer);
         }
-        if ((forced || worse) && (viewer.kbps() > 0 || committed.kbps() > 0)) {
+        // A lowering that a mend only delivers was judged when it was decided.
+        if ((forced || worse)
+                && viewer.kbps() != committed.kbps()
+                && (committed.kbps() == before.kbps()
+                        || after.shortfall(judged, viewer.kbps()) > after.shortfall(judged, committed.kbps()))) {
             long keptKbps = viewer.kbps() == 0 ? reservedAbove(viewer.rank()) : 0;
             require(after.passedOverFor(judged, keptKbps) == 0, "lowered and passed over", viewer);
         }
@@ -218,8 +222,8 @@ final class PriorityOracle {
             int tiers = viewer.rank() < bestChanged && viewer.kbps() > 0
                     ? rest.passedOverFor(claimant, 0) & rest.worthwhile(claimant)
                     : 0;
-            for (int left = admitted.size() > 1 ? tiers : 0; left != 0; left &= left - 1) {
-                // Of several requests, one that needs no uplink may have ended the claim.
+            for (int left = tiers; left != 0; left &= left - 1) {
+                // A request that needs no uplink may have ended the claim, by keeping a group open.
                 boolean ended =
                         onlyFreeRiders.loadWith(claimant, Integer.numberOfTrailingZeros(left)) > rest.limitKbps();
                 tiers &= ended ? ~Integer.lowestOneBit(left) : tiers;
@@ -230,8 +234,11 @@ final class PriorityOracle {
                 for (int left = tiers; left != 0; left &= left - 1) {
                     long loadKbps = after.loadWith(claimant, Integer.numberOfTrailingZeros(left));
 
+                    boolean isOpen = (after.openTiers(after.ladder(viewer), v -> v.rank() <= viewer.rank())
+                                    & Integer.lowestOneBit(left))
+                            != 0;
                     require(
-                            !needsMore || loadKbps <= after.limitKbps(),
+                            !needsMore || isOpen || loadKbps <= after.limitKbps(),
                             "its room was taken",
                             List.of(viewer, after.ladder(viewer).kbps(Integer.numberOfTrailingZeros(left))));
                 }
@@ -272,20 +279,14 @@ final class PriorityOracle {
         for (Watcher viewer : after.viewers()) {
             Ladder ladder = after.ladder(viewer);
             int tier = ladder.bitOf(viewer.kbps());
-            boolean lowered = after.viewers().stream().anyMatch(member -> {
+            boolean needed = after.viewers().stream().anyMatch(member -> {
                 Watcher before = held.find(member.id());
+                boolean fell = before != null && before.channel() == member.channel() && before.kbps() > member.kbps();
                 return member.channel() == viewer.channel()
                         && member.kbps() == viewer.kbps()
-                        && before != null
-                        && before.channel() == member.channel()
-                        && before.kbps() > member.kbps();
+                        && (fell || Integer.lowestOneBit(ladder.playable(member.device())) == tier);
             });
-            if (!lowered
-                    && (tier
-                                    & ~held.openTiers(ladder, v -> true)
-                                    & ~Integer.lowestOneBit(ladder.playable(viewer.device())))
-                            != 0
-                    && after.loadKbps() > held.loadKbps()) {
+            if (!needed && (tier & ~held.openTiers(ladder, v -> true)) != 0 && after.loadKbps() > held.loadKbps()) {
                 return true;
             }
         }

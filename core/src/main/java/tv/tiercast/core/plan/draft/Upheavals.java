@@ -11,9 +11,9 @@ public final class Upheavals {
 
     /**
      * Starts the viewers of records that the agent holds back from what they really hold. Their admissions stand. Without a
-     * fresh measurement, a viewer gets no more than it holds and no more than it was last assigned.
+     * fresh measurement, a viewer gets no more than it holds and no more than it was last assigned. At a {@code scarce} site it has no right to more than that either, since the room may be owed to another.
      */
-    public static void mend(Draft draft, Mend mend) {
+    public static void mend(Draft draft, Mend mend, boolean scarce) {
         Ledger ledger = draft.ledger;
         int count = Math.min(mend.getViewerCount(), Math.min(mend.getChannelCount(), mend.getKbpsCount()));
         for (int i = 0; i < count; i++) {
@@ -27,8 +27,10 @@ public final class Upheavals {
             if (!seat.isMeasured()) {
                 seat.ceilingKbps = arriving ? committedKbps : Math.min(seat.heldKbps, committedKbps);
             }
-            seat.kbps = seat.isMeasured() && committedKbps > 0 && seat.heldKbps > 0 ? seat.heldKbps : committedKbps;
-            seat.entitledKbps = betterOf(draft, seat, committedKbps);
+            seat.kbps = !scarce && seat.isMeasured() && committedKbps > 0 && seat.heldKbps > 0
+                    ? seat.heldKbps
+                    : committedKbps;
+            seat.entitledKbps = scarce ? committedKbps : betterOf(draft, seat, committedKbps);
             draft.replace(draft.seatOf(seat.viewer), seat);
         }
     }

@@ -207,6 +207,11 @@ public final class SiteHolds {
         prices[rank] = gainPerKbps;
     }
 
+    /** A viewer has been placed without a fresh measurement. */
+    public void noteSilent(long viewer) {
+        silent.note(viewer, nowMs);
+    }
+
     /** For a viewer that was lowered for budget, and is unmeasured. */
     public boolean keepsClaim(long viewer) {
         return silent.note(viewer, nowMs);

@@ -55,6 +55,10 @@ final class Admission {
         return waiting.size() < requests.size();
     }
 
+    boolean isWaiting() {
+        return !waiting.isEmpty();
+    }
+
     boolean isWaiting(int rank) {
         return waiting.stream().anyMatch(request -> rankOf(request) == rank);
     }
@@ -77,6 +81,7 @@ final class Admission {
                 .forEach(refusal -> SavedHolds.reservationFor(refusal, 0).ifPresent(reservations::add));
         long reservedKbps = claims.reservedKbps(reservations, rank);
 
+        boolean freedAny = false;
         long unclaimedKbps = WaitingClaims.limitKbps(budgetKbps) - above.stayKbps() - above.keptKbps() - reservedKbps;
         for (SiteRequest request : requests) {
             Seat present = draft.seatOf(request.getViewer());
@@ -92,9 +97,16 @@ final class Admission {
             extraKbps += keptKbps(present, seat, level);
             long neededKbps = Math.max(extraKbps, keptKbps(seat.channel, level) - enteredKbps);
             long freedKbps = neededKbps - extraKbps;
-            long takenKbps =
-                    above.keptKbps() > 0 && (neededKbps > 0 || closesGroup) ? takenKbps(present, seat, rank) : 0;
+            long takenKbps = above.keptKbps() > 0 && (neededKbps > 0 || closesGroup || draft.isAlone(seat))
+                    ? takenKbps(present, seat, rank)
+                    : 0;
             Menu menu = site.surveyOf(seat.channel).menu;
+            if (freedAny && neededKbps > 0) {
+                // A higher priority may have a claim to what was freed, which the next round will know.
+                swap(seat, present);
+                waiting.add(request);
+                continue;
+            }
             Refusal.Builder refusal;
             if (!menu.parksNobody(menu.last())) {
                 // Its device shares no tier with the others', and the channel may have no more groups.
@@ -107,7 +119,7 @@ final class Admission {
                 refusal = refusal(request, Reason.PRIORITY, takenKbps, unclaimedKbps);
             } else {
                 roomKbps -= extraKbps;
-                // What a viewer frees may be claimed by a higher priority, so it is left to the next round.
+                freedAny |= rank > 0 && (extraKbps < 0 || closesGroup);
                 unclaimedKbps -= Math.max(0, takenKbps);
                 admitted.add(seat);
                 continue;

@@ -106,16 +106,7 @@ public final class Rationing {
                 holds.setPrice(rank, 0);
             }
         }
-        // A lower priority's moves can make a higher one's step cheaper. Each grant improves the plan, so this ends.
-        for (int round = 0; round < MAX_ROUNDS && fits > fitsBefore; round++) {
-            fitsBefore = fits;
-            for (int rank = 0; rank < Priorities.COUNT; rank++) {
-                List<ChannelSurvey> wanting = wanting(claims.passedOver(rank), rank);
-                if (!wanting.isEmpty()) {
-                    raise(rank, wanting, seat -> true, claims.above(rank), true);
-                }
-            }
-        }
+        raisePassedOver(fitsBefore);
     }
 
     /** Offers what is free to these viewers alone, whose links have changed. */
@@ -131,19 +122,16 @@ public final class Rationing {
      * tried again until nobody more is admitted, so that a refusal is true of the record as a whole.
      */
     public void admit() {
-        for (boolean again = true; again; ) {
-            again = false;
+        for (int fitsBefore = -1; fitsBefore != fits && admission.isWaiting(); ) {
+            fitsBefore = fits;
             for (int rank = 0; rank < Priorities.COUNT; rank++) {
-                WaitingClaims.Above above = admission.isWaiting(rank) ? claims.above(rank) : WaitingClaims.NONE;
-                List<Seat> admitted = admission.admit(rank, above, reservations);
-                if (!admitted.isEmpty()) {
-                    favouredRank = Math.min(favouredRank, rank);
-                    fit();
-                    raiseAtGoingPrice(rank, admitted, new HashSet<>(admitted)::contains, above);
-                    again = !admission.refusals().isEmpty();
+                if (admission.isWaiting(rank)) {
+                    admit(rank);
                 }
             }
-            again &= !admission.refusals().isEmpty();
+            if (offered) {
+                raisePassedOver(fitsBefore);
+            }
         }
         denied |= !admission.refusals().isEmpty();
         draft.refusals.addAll(admission.refusals());
@@ -206,10 +194,36 @@ public final class Rationing {
         return wanting;
     }
 
+    /**
+     * Ends a review. One priority's moves or requests can make another's step cheaper, so whoever is passed over after
+     * them is offered the room again. Each grant improves the plan, so this comes to rest.
+     */
+    private void raisePassedOver(int fitsBefore) {
+        for (int round = 0, seen = fitsBefore; round < MAX_ROUNDS && fits > seen; round++) {
+            seen = fits;
+            for (int rank = 0; rank < Priorities.COUNT; rank++) {
+                List<ChannelSurvey> wanting = wanting(claims.passedOver(rank), rank);
+                if (!wanting.isEmpty()) {
+                    raise(rank, wanting, seat -> true, claims.above(rank), true);
+                }
+            }
+        }
+    }
+
     private void refresh(int channel) {
         Ladder ladder = draft.lineup.ladder(channel);
         if (ladder != null) {
             site.refresh(site.audience(ladder));
+        }
+    }
+
+    private void admit(int rank) {
+        WaitingClaims.Above above = claims.above(rank);
+        List<Seat> admitted = admission.admit(rank, above, reservations);
+        if (!admitted.isEmpty()) {
+            favouredRank = Math.min(favouredRank, rank);
+            fit();
+            raiseAtGoingPrice(rank, admitted, new HashSet<>(admitted)::contains, above);
         }
     }
 
@@ -229,7 +243,7 @@ public final class Rationing {
                 .toList();
         UplinkOffer offer = new UplinkOffer(site, level, hopeful, seat -> seat.rank == rank && seat.kbps() == 0);
         offer.choose(roomKbps, roomKbps, 0, false);
-        if (offer.grant(Long.MAX_VALUE)) {
+        if (offer.grant(Long.MAX_VALUE, Long.MAX_VALUE)) {
             resumedAnyone = true;
             favouredRank = Math.min(favouredRank, rank);
             long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
@@ -308,7 +322,12 @@ public final class Rationing {
                 shortRoomKbps,
                 review ? 0 : holds.price(rank),
                 review && !holds.isRestless() && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
-        if (offer.grant(above.any() ? WaitingClaims.limitKbps(capKbps) - above.keptKbps() : Long.MAX_VALUE)) {
+        long maxLoadKbps = above.any() ? WaitingClaims.limitKbps(capKbps) - above.keptKbps() : Long.MAX_VALUE;
+        long reservedKbps = review ? 0 : claims.reservedKbps(reservations, rank);
+        long floorRoomKbps = reservedKbps == 0
+                ? Long.MAX_VALUE
+                : Math.max(0, budgetKbps - site.survey.keptKbps(Levels.LAST_PARKING) - reservedKbps);
+        if (offer.grant(maxLoadKbps, floorRoomKbps)) {
             favouredRank = Math.min(favouredRank, rank);
             fit();
         }

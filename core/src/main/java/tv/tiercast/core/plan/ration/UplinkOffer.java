@@ -66,16 +66,19 @@ final class UplinkOffer {
      * Grants what was chosen, and the open groups of channels that were given nothing.
      *
      * @param maxLoadKbps no group is opened past this load
+     * @param floorRoomKbps the most for a group below a channel's others, which cannot be taken back by lowering anyone
      * @return whether anyone was granted anything
      */
-    boolean grant(long maxLoadKbps) {
+    boolean grant(long maxLoadKbps, long floorRoomKbps) {
         boolean any = false;
         for (int c = 0; c < menus.length; c++) {
             ChannelAudience audience = site.audience(channels.get(c).ladder);
             boolean chosen = positions[c].isBeatenBy(items[c], level);
             int tiers = chosen ? menus[c].tiers(items[c]) : channels.get(c).openTiers;
             int openingKbps = ChannelSurvey.costKbps(audience.ladder, tiers & ~channels.get(c).openTiers);
-            if (openingKbps > 0 && site.draft.loadKbps() + openingKbps > maxLoadKbps) {
+            int below = tiers & (Integer.lowestOneBit(channels.get(c).openTiers) - 1);
+            if ((openingKbps > 0 && site.draft.loadKbps() + openingKbps > maxLoadKbps)
+                    || ChannelSurvey.costKbps(audience.ladder, below) > floorRoomKbps) {
                 served = false;
                 chosen = false;
                 tiers = channels.get(c).openTiers;
