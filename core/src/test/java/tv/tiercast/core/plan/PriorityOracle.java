@@ -206,7 +206,10 @@ final class PriorityOracle {
                 && after.viewers().stream()
                         .anyMatch(v -> admitted.contains(v.id())
                                 && after.stayKbps(v.rank())
-                                        > after.without(v.id()).stayKbps(v.rank()));
+                                        > (held.find(v.id()) == null
+                                                        ? after.without(v.id())
+                                                        : after.with(held.find(v.id())))
+                                                .stayKbps(v.rank()));
         SiteState onlyFreeRiders = rest;
         for (long id : admitted) {
             Watcher newcomer = after.find(id);
