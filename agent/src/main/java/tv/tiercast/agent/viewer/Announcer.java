@@ -36,7 +36,7 @@ final class Announcer {
     private final Runnable wake;
     private long lastOrder;
     private @Nullable Redirect summons;
-    private long behindMs;
+    private long behindMs = Long.MIN_VALUE;
 
     Announcer(Runnable wake) {
         this.wake = wake;
@@ -114,12 +114,15 @@ final class Announcer {
     }
 
     private long dueMs(Session session) {
-        if (session.tellings > 0 && behindMs > session.toldMs) {
-            return session.toldMs
-                    + (FIRST_REPEAT_MS << Math.min(session.tellings + DOUBLINGS_BEHIND, LONGEST_DOUBLING));
+        if (session.tellings == 0) {
+            return 0;
         }
-        return session.tellings == 0
-                ? 0
-                : session.toldMs + (FIRST_REPEAT_MS << Math.min(session.tellings - 1, LONGEST_DOUBLING));
+        // While the lane is behind, a repeat is put off step by step, so that it goes soon after the lane has caught up.
+        long latestMs = session.toldMs + pauseMs(session.tellings + DOUBLINGS_BEHIND);
+        return Math.max(session.toldMs + pauseMs(session.tellings - 1), Math.min(behindMs + FIRST_REPEAT_MS, latestMs));
+    }
+
+    private static long pauseMs(int doublings) {
+        return FIRST_REPEAT_MS << Math.min(doublings, LONGEST_DOUBLING);
     }
 }
