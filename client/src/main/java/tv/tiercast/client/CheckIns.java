@@ -12,7 +12,7 @@ final class CheckIns {
     /** A check-in goes with a measurement, so this is the next one. */
     private static final long FIRST_RETRY_US = 500_000;
 
-    private static final int LONGEST_DOUBLING = 3;
+    private static final int LONGEST_DOUBLING = 5;
 
     /** A site's viewers share these moments of site time, so that the standby wakes once for many of them. */
     private static final long SLOT_US = 50_000;

@@ -27,8 +27,14 @@ import tv.tiercast.runtime.BadInputException;
  */
 public final class ViewerSession {
     private static final long FIRST_RETRY_US = 30_000;
-    private static final long LONGEST_RETRY_US = 960_000;
-    private static final long LONGEST_PENDING_RETRY_US = 4_000_000;
+    private static final long STEADY_RETRY_US = 960_000;
+    private static final long LONGEST_RETRY_US = 8_000_000;
+    /** An agent that has said "pending" sends its answer unasked, so a retry only guards against its loss. */
+    private static final long FIRST_PENDING_RETRY_US = 480_000;
+
+    /** One slow reply may have been a fault that is over, so it lengthens the first pause only this many times. */
+    private static final long FIRST_RETRY_GROWTH = 8;
+
     private static final long HINTED_HELLO_EVERY_US = 100_000;
     private static final long RESYNC_US = 200_000_000;
     private static final long SLOW_WELCOME_US = 500_000;
@@ -36,8 +42,10 @@ public final class ViewerSession {
     /** Site time is taken to pass this much slower than ours (1 in 5,000), so usual drift does not put us ahead. */
     private static final long DRIFT_DIVISOR = 5_000;
 
-    /** After this long without an answer, each retry also asks whether the standby has taken over. */
+    /** After this long without an answer, a retry also asks whether the standby has taken over. */
     private static final long OVERDUE_US = 100_000;
+    /** A takeover is over by now. After a later one, the standby calls the viewers that it knows. */
+    private static final long TAKEOVER_US = 500_000;
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final int NO_REQUEST = -1;
@@ -58,15 +66,24 @@ public final class ViewerSession {
     private long resyncAtUs = NEVER;
     private long followedEpoch;
     private boolean atStandIn;
+    /** From a redirect to its Welcome. The new agent can take no request or Confirm that is dated on the old one's clock. */
+    private boolean moving;
+
     private long heldNumber;
+    /** As long as the agent last took to reply. If it is overloaded, quicker retries would be part of why. */
+    private long firstRetryUs = FIRST_RETRY_US;
+
+    private long resyncPauseUs = RESYNC_US;
 
     private long nonce;
     private long helloSinceUs;
+    private long helloSentUs;
     private long hintedHelloUs = Long.MIN_VALUE / 2;
     private long helloAtUs = NEVER;
 
     private int wantedChannel = NO_REQUEST;
     private boolean requestMade;
+    private boolean heardAnswer;
     private boolean heardPending;
     private long madeUnder;
     private long requestId;
@@ -106,7 +123,7 @@ public final class ViewerSession {
             throw new IllegalStateException("cannot ask for channel " + channel + (busy() ? " while busy" : ""));
         }
         wantedChannel = channel;
-        if (welcomed) {
+        if (welcomed && !moving) {
             sendRequest(nowUs);
         } else {
             greet(nowUs);
@@ -157,8 +174,8 @@ public final class ViewerSession {
     /** Repeats what is unanswered. A call at any other time does no harm. */
     public void onTimer(long nowUs) {
         if (checkIns.slotHasCome(nowUs)
-                || (nowUs >= helloAtUs && nowUs - helloSinceUs >= OVERDUE_US)
-                || (nowUs >= requestAtUs && nowUs - requestSinceUs >= OVERDUE_US)) {
+                || (nowUs >= helloAtUs && suspectsTakeover(helloSinceUs, nowUs))
+                || (nowUs >= requestAtUs && !heardPending && suspectsTakeover(requestSinceUs, nowUs))) {
             checkIn(nowUs);
         }
         if (nowUs >= helloAtUs) {
@@ -182,6 +199,8 @@ public final class ViewerSession {
             if (helloAtUs == NEVER) {
                 greetNotBefore(hintedHelloUs + HINTED_HELLO_EVERY_US, nowUs);
                 hintedHelloUs = helloSinceUs;
+            } else if (nowUs - helloSentUs >= STEADY_RETRY_US && helloAtUs > nowUs + STEADY_RETRY_US) {
+                sendHello(nowUs); // the agent is back, and has time for us
             }
         } else if (message != null && Datagrams.verify(key0, key1, data, length)) {
             onMessage(message, nowUs);
@@ -195,7 +214,7 @@ public final class ViewerSession {
         }
         long epoch = message.getRedirect().getEpoch();
         boolean leaving = message.hasRedirect() && (epoch > followedEpoch || (epoch == followedEpoch && atStandIn));
-        if (welcomed && !leaving && (synced || message.hasAssignment())) {
+        if (welcomed && !leaving && !moving && (synced || message.hasAssignment())) {
             send(envelope().setConfirm(Confirm.newBuilder().setSentMs(siteMs(nowUs))));
         }
         if (synced && busy()) {
@@ -225,14 +244,18 @@ public final class ViewerSession {
         anchorUs = nowUs;
         clockId = welcome.getClockId();
         welcomed = true;
+        moving = false;
         if (welcome.getEpoch() != 0) {
             // An agent that has been replaced, and does not know it yet, must not call us back.
             followedEpoch = welcome.getEpoch();
             atStandIn = false;
         }
         helloAtUs = NEVER;
-        long pauseUs = slow ? RESYNC_AFTER_SLOW_WELCOME_US : RESYNC_US;
-        resyncAtUs = nowUs + pauseUs + Math.floorMod(nonce, pauseUs);
+        onReplyAfter(waitedUs);
+        // An agent that stays slow is asked ever more rarely.
+        long slowPauseUs = resyncPauseUs == RESYNC_US ? RESYNC_AFTER_SLOW_WELCOME_US : 4 * resyncPauseUs;
+        resyncPauseUs = slow ? Math.min(RESYNC_US / 2, slowPauseUs) : RESYNC_US;
+        resyncAtUs = nowUs + resyncPauseUs + Math.floorMod(nonce, resyncPauseUs);
         return true;
     }
 
@@ -251,8 +274,17 @@ public final class ViewerSession {
         if (!requestMade || answer.getMadeUnder() != madeUnder || answer.getId() != requestId) {
             return;
         }
-        heardPending = !isFinal;
-        if (heardPending) {
+        long waitedUs = nowUs - requestSinceUs;
+        if (!heardAnswer) {
+            heardAnswer = true;
+            onReplyAfter(waitedUs);
+        }
+        if (!isFinal) {
+            if (!heardPending && !moving) {
+                heardPending = true;
+                requestAtUs = nowUs + Math.min(LONGEST_RETRY_US, Math.max(FIRST_PENDING_RETRY_US, waitedUs));
+                host.wakeAt(requestAtUs);
+            }
             return;
         }
         requestMade = false;
@@ -260,9 +292,14 @@ public final class ViewerSession {
         if (answer.getReason() != Reason.AGENT_CHANGED) {
             wantedChannel = NO_REQUEST;
             host.onSettled(answer);
-        } else if (welcomed) {
+        } else if (welcomed && !moving) {
             sendRequest(nowUs);
         }
+    }
+
+    private void onReplyAfter(long waitedUs) {
+        long longestUs = Math.min(STEADY_RETRY_US, FIRST_RETRY_GROWTH * firstRetryUs);
+        firstRetryUs = Math.min(longestUs, Math.max(FIRST_RETRY_US, waitedUs));
     }
 
     private void onStandby(Standby standby, long nowUs) {
@@ -281,6 +318,8 @@ public final class ViewerSession {
             atStandIn = standIn;
             host.onRedirect(agent);
             checkIns.restart();
+            moving = true;
+            requestAtUs = NEVER;
             helloAtUs = NEVER;
             greet(nowUs);
         });
@@ -292,6 +331,11 @@ public final class ViewerSession {
         } catch (BadInputException e) {
             return Optional.empty();
         }
+    }
+
+    private boolean suspectsTakeover(long sinceUs, long nowUs) {
+        long waitedUs = nowUs - sinceUs;
+        return waitedUs >= OVERDUE_US && (waitedUs < TAKEOVER_US + firstRetryUs || checkIns.isDue(nowUs));
     }
 
     private void checkIn(long nowUs) {
@@ -324,7 +368,8 @@ public final class ViewerSession {
     }
 
     private void sendHello(long nowUs) {
-        helloAtUs = retryAt(helloSinceUs, LONGEST_RETRY_US, nowUs);
+        helloSentUs = nowUs;
+        helloAtUs = retryAt(helloSinceUs, nowUs);
         send(FromViewer.newBuilder()
                 .setHello(Hello.newBuilder()
                         .setClaims(ByteString.copyFrom(claims))
@@ -338,6 +383,7 @@ public final class ViewerSession {
             madeUnder = clockId;
             requestSinceUs = nowUs;
             requestMade = true;
+            heardAnswer = false;
         }
         Request.Builder builder = Request.newBuilder()
                 .setMadeUnder(madeUnder)
@@ -349,10 +395,8 @@ public final class ViewerSession {
         if (first) {
             host.onRequest(request);
         }
-        // An agent that has the request sends its answer unasked, and if it is overloaded, retries are part of why.
-        long patienceUs = heardPending ? Math.min(LONGEST_PENDING_RETRY_US, (nowUs - requestSinceUs) / 4) : 0;
         heardPending = false;
-        requestAtUs = retryAt(requestSinceUs, Math.max(LONGEST_RETRY_US, patienceUs), nowUs);
+        requestAtUs = retryAt(requestSinceUs, nowUs);
         send(envelope().setRequest(request));
     }
 
@@ -373,9 +417,11 @@ public final class ViewerSession {
         return report.build();
     }
 
-    /** Each pause is as long as the wait so far, so pauses double. */
-    private long retryAt(long sinceUs, long longestUs, long nowUs) {
-        long atUs = nowUs + Math.min(longestUs, Math.max(FIRST_RETRY_US, nowUs - sinceUs));
+    /** Pauses double up to a second, and then grow more slowly. If they stopped there, a crowd could keep an agent down. */
+    private long retryAt(long sinceUs, long nowUs) {
+        long waitedUs = nowUs - sinceUs;
+        long longestUs = Math.min(LONGEST_RETRY_US, Math.max(STEADY_RETRY_US, waitedUs / 2));
+        long atUs = nowUs + Math.min(longestUs, Math.max(firstRetryUs, waitedUs));
         host.wakeAt(atUs);
         return atUs;
     }

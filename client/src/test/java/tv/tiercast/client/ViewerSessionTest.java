@@ -37,6 +37,8 @@ class ViewerSessionTest implements SessionHost {
     private final TreeSet<Long> wakes = new TreeSet<>();
     private long nowUs = -5_000_000;
     private long nonces;
+    private boolean hasStandby;
+    private int checkIns;
 
     @Test
     void joinsAfterAWelcomeAndConfirmsItsAssignment() {
@@ -65,7 +67,6 @@ class ViewerSessionTest implements SessionHost {
         long firstMs = nowUs / 1_000;
         sent.clear();
         sentAtMs.clear();
-        hear(ToViewer.newBuilder().setAnswer(answer(request, Outcome.PENDING, Reason.CUT_OFF)));
         passMs(3_000);
         assertThat(sentAtMs).map(ms -> ms - firstMs).containsExactly(30L, 60L, 120L, 240L, 480L, 960L, 1920L, 2880L);
         assertThat(sent).map(FromViewer::getRequest).containsOnly(request);
@@ -134,21 +135,71 @@ class ViewerSessionTest implements SessionHost {
     }
 
     @Test
-    void aRequestThatStaysPendingIsRepeatedEveryFourSeconds() {
+    void aPendingRequestIsRepeatedRarelyAndNeverToTheStandby() {
+        hasStandby = true;
         Request request = ask();
-        for (int tenth = 0; tenth < 600; tenth++) {
-            if (tenth == 200) {
-                sent.clear();
-            }
+        long firstMs = nowUs / 1_000;
+        sentAtMs.clear();
+        for (int step = 0; step < 3_000; step++) {
             hear(ToViewer.newBuilder().setAnswer(answer(request, Outcome.PENDING, Reason.REASON_UNSPECIFIED)));
-            passMs(100);
+            passMs(10);
         }
-        assertThat(sent).hasSize(10);
+        assertThat(sentAtMs).map(ms -> ms - firstMs).containsExactly(480L, 960L, 1920L, 3840L, 7680L, 15360L, 23360L);
+        assertThat(checkIns).isZero();
+        assertThat(told).isEmpty();
+    }
 
-        passMs(8_000);
+    @Test
+    void aViewerThatHearsNothingBacksOffUntilItsAgentCalls() {
+        hasStandby = true;
+        session.request(7, nowUs);
+        passMs(30_000);
         sent.clear();
-        passMs(9_600);
-        assertThat(sent).as("once the agent is silent").hasSize(10);
+        checkIns = 0;
+        passMs(80_000);
+        assertThat(sent).hasSize(10);
+        assertThat(checkIns).isBetween(3, 5);
+
+        sent.clear();
+        while (sent.isEmpty()) {
+            passMs(10);
+        }
+        passMs(1_000);
+        identify();
+        identify();
+        assertThat(sent).hasSize(2);
+    }
+
+    @Test
+    void theFirstPauseFollowsTheAgentsLastReply() {
+        Request request = ask();
+        List<Integer> retries = new ArrayList<>();
+        for (long replyMs : new long[] {700, 700, 700, 5, 700}) {
+            sent.clear();
+            passMs(replyMs - 1);
+            retries.add(sent.size());
+            nowUs += 1_000;
+            hear(ToViewer.newBuilder().setAnswer(answer(request, Outcome.ADMITTED, Reason.REQUESTED)));
+            session.request(8, nowUs);
+            request = last().getRequest();
+        }
+        assertThat(retries).containsExactly(5, 2, 0, 0, 5);
+    }
+
+    @Test
+    void aNewAgentGetsOnlyHellosUntilItHasWelcomedTheViewer() {
+        Request request = ask();
+        sent.clear();
+        for (int second = 0; second < 3; second++) {
+            hear(ToViewer.newBuilder()
+                    .setAssignment(assignment(2, 800))
+                    .setRedirect(Redirect.newBuilder().setEpoch(4).setAddress("127.0.0.1:7004")));
+            passMs(1_000);
+        }
+        assertThat(sent).isNotEmpty().allMatch(FromViewer::hasHello);
+
+        welcome(12, 20);
+        assertThat(last().getRequest().getId()).isEqualTo(request.getId());
     }
 
     @Test
@@ -227,6 +278,16 @@ class ViewerSessionTest implements SessionHost {
     public void send(int length) {
         sent.add(read(length));
         sentAtMs.add(nowUs / 1_000);
+    }
+
+    @Override
+    public boolean hasStandby() {
+        return hasStandby;
+    }
+
+    @Override
+    public void sendToStandby(int length) {
+        checkIns++;
     }
 
     @Override
