@@ -2,6 +2,7 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
 
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.viewer.Answer;
 
 /** A lane that is given more datagrams than it can read. Short pauses of the agent let them pile up. */
 class OverloadTest {
@@ -44,7 +46,7 @@ class OverloadTest {
     }
 
     @Test
-    void aLaneThatIsBehindThinsReportsButServesRequestsAndKeepsViewersMeasured() {
+    void aLaneThatIsBehindServesRequestsAndKeepsViewersMeasured() {
         stayBehind(6_000);
         viewer.ask(6);
         rig.controllers.move(2, 800, 0);
@@ -55,6 +57,23 @@ class OverloadTest {
 
         assertThat(viewer.settled.getOutcome()).isEqualTo(ADMITTED);
         assertThat(noisy.assignment.getKbps()).isEqualTo(800);
+    }
+
+    @Test
+    void aRequestBehindALateOneIsToldAtOnceAndIsNotRepeated() {
+        rig.controllers.withholding = true;
+        noisy.ask(6);
+        rig.run(600);
+        viewer.reporting = false;
+        viewer.sent.clear();
+        viewer.answers.clear();
+        viewer.ask(6);
+        rig.run(400);
+
+        assertThat(viewer.answers).map(Answer::getOutcome).containsExactly(PENDING);
+        assertThat(viewer.sent)
+                .filteredOn(sent -> Datagrams.readFromViewer(sent, sent.length).hasRequest())
+                .hasSize(1);
     }
 
     @Test

@@ -29,6 +29,8 @@ final class Courier {
     private long sentMendId;
     private long mendSinceMs = NEVER;
     private long overCapacitySinceMs = NEVER;
+    private long answeredSeq;
+    private long answeredMs;
     private long hedgedMs;
     private int hedges;
     private boolean catchUpDue;
@@ -156,7 +158,13 @@ final class Courier {
 
     /** Whether to hedge now. The wait doubles for as long as the same question stays unanswered. */
     private boolean isLate(Shard shard, long nowMs) {
-        long askedMs = Math.min(audience.sentMsAfter(backlog.throughSeq()), Math.min(mendSinceMs, overCapacitySinceMs));
+        if (backlog.throughSeq() != answeredSeq) {
+            answeredSeq = backlog.throughSeq();
+            answeredMs = nowMs;
+        }
+        // A leader that is working through the requests has them, and copies would only slow it down.
+        long requestedMs = Math.max(answeredMs, audience.sentMsAfter(answeredSeq));
+        long askedMs = Math.min(requestedMs, Math.min(mendSinceMs, overCapacitySinceMs));
         if (askedMs >= hedgedMs) {
             hedges = 0;
         }

@@ -99,7 +99,7 @@ public final class DatagramDoor implements ViewerLane.Door {
         boolean isReport = flat || message.hasReport();
         if (session != null
                 && isReport
-                && !triage.wantsReport(nowMs - session.newestReportMs, nowMs)
+                && !triage.wantsReport(session.rank, nowMs - session.newestReportMs, nowMs)
                 && !reception.hasNewsFor(session)) {
             return null;
         }
@@ -110,9 +110,9 @@ public final class DatagramDoor implements ViewerLane.Door {
             boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)
                     : reception.onMessage(session, ticket, message, sender, nowMs);
-            // A backlog makes every report late, and calling for Hellos would only lengthen it.
-            if (taken && (!session.isOutOfStep() || message.hasConfirm() || triage.isBehind(nowMs))) {
-                return null;
+            if (taken) {
+                boolean resync = session.isOutOfStep() && !message.hasConfirm() && triage.mayResync(nowMs);
+                return resync ? Cause.WRONG_CLOCK : null;
             }
         }
         boolean recall = !isReport
@@ -158,9 +158,7 @@ public final class DatagramDoor implements ViewerLane.Door {
     private void warnOfBacklog(long nowMs) {
         if (nowMs >= quietUntilMs) {
             quietUntilMs = nowMs + WARN_EVERY_MS;
-            LOG.warn(
-                    "{} is behind with its datagrams, and sheds reports. If this recurs, add a lane or a core",
-                    address());
+            LOG.warn("{} is behind with its datagrams. If this recurs, add a lane or a core", address());
         }
     }
 

@@ -62,6 +62,11 @@ final class RequestQueue {
             settle(overtaken, overtaken.refused(Reason.SUPERSEDED), ask.arrivedMs);
         }
         ask.session.requests.waiting = ask;
+        // Behind a request that is late already, this one will be too, and its viewer can spare us its retries.
+        Ask oldest = underWay.isEmpty() ? waiting.peek() : underWay.peek();
+        if (oldest != null && !oldest.settled && isLate(oldest, ask.arrivedMs)) {
+            tellPending(ask, ask.arrivedMs);
+        }
         waiting.add(ask);
         site.wake();
     }
@@ -92,8 +97,8 @@ final class RequestQueue {
         }
         if (nowMs >= pendingCheckMs) {
             pendingCheckMs = nowMs + PENDING_AFTER_MS / 2;
-            waiting.forEach(ask -> tellPending(ask, nowMs));
-            underWay.forEach(ask -> tellPending(ask, nowMs));
+            waiting.forEach(ask -> tellPendingIfLate(ask, nowMs));
+            underWay.forEach(ask -> tellPendingIfLate(ask, nowMs));
         }
     }
 
@@ -202,8 +207,18 @@ final class RequestQueue {
         return ask.isLeave() && !history.inheritedMember ? ask.admitted() : ask.refused(Reason.AGENT_CHANGED);
     }
 
+    private static boolean isLate(Ask ask, long nowMs) {
+        return nowMs - ask.arrivedMs >= PENDING_AFTER_MS;
+    }
+
+    private void tellPendingIfLate(Ask ask, long nowMs) {
+        if (isLate(ask, nowMs)) {
+            tellPending(ask, nowMs);
+        }
+    }
+
     private void tellPending(Ask ask, long nowMs) {
-        if (!ask.toldPending && !ask.settled && !ask.isOurs() && nowMs - ask.arrivedMs >= PENDING_AFTER_MS) {
+        if (!ask.toldPending && !ask.settled && !ask.isOurs()) {
             ask.toldPending = true;
             reply(ask.session, ask.pending().build(), nowMs);
         }

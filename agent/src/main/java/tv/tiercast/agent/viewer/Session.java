@@ -36,6 +36,7 @@ public final class Session {
     // What it holds. Channel 0: nothing.
     int channel;
     int kbps;
+    byte rank;
     long address;
     int source;
     long number;

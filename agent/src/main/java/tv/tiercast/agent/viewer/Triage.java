@@ -2,24 +2,27 @@ package tv.tiercast.agent.viewer;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.net.InetSocketAddress;
+import tv.tiercast.core.ledger.Priorities;
 
 /**
  * Which datagrams a lane spends its time on. The kernel drops at random from a socket that overflows, so a lane that
- * falls behind must empty its socket quickly: it gives up reports and repeats, and keeps requests and first Hellos.
+ * falls behind must empty its socket quickly: it gives up repeats, at last some reports, and never a request.
  */
 final class Triage {
     /** The lane is behind when it has read this many datagrams without once finding its socket empty. */
     static final int BEHIND = 2_048;
 
-    private static final int FAR_BEHIND = 16 * BEHIND;
-
     /** It counts as behind for this long after, so that it does not take on work the moment it has caught up. */
     private static final long RECOVERY_MS = 250;
 
-    /** When behind, one report in this time keeps a viewer measured; when far behind, only alive. */
+    /** One report in this time keeps a viewer measured, though too thinly to be raised. */
     private static final long MEASURED_SPACING_MS = 2_500;
 
-    private static final long ALIVE_SPACING_MS = 20_000;
+    /** A socket holds fewer, so this is no burst. Thinning saves little, and keeps viewers from rising. */
+    private static final int THIN_LOWEST_AFTER = 32 * BEHIND;
+
+    /** Each higher priority is thinned when the backlog is this many times as long again. */
+    private static final int BACKLOG_PER_PRIORITY = 4;
 
     /**
      * After a restart every viewer must say Hello again. Those that only report are asked to at these rates, so that the
@@ -29,6 +32,9 @@ final class Triage {
 
     private static final int RECALLS_WHEN_BEHIND_PER_S = 500;
 
+    /** Congestion makes a whole crowd late at once, and their Hellos would add to it. */
+    private static final int RESYNCS_PER_S = 500;
+
     // What one sender may have: 2,000 messages and 20 Hellos a second, and 1,000 bad tickets from one address.
     private static final long MESSAGE_US = 500;
     private static final long HELLO_US = 50_000;
@@ -37,26 +43,34 @@ final class Triage {
 
     private final Allowance recalls = new Allowance(RECALLS_PER_S, 20);
     private final Allowance recallsWhenBehind = new Allowance(RECALLS_WHEN_BEHIND_PER_S, 20);
+    private final Allowance resyncs = new Allowance(RESYNCS_PER_S, 1_000);
     private final SenderLimits messages = new SenderLimits();
     private final SenderLimits hellos = new SenderLimits();
     private final SenderLimits badTickets = new SenderLimits();
+    private final long[] thinnedUntilMsByRank = new long[Priorities.COUNT];
     private long behindUntilMs;
-    private boolean farBehind;
 
     static long fingerprint(InetSocketAddress address) {
         return (long) address.hashCode() << 16 | address.getPort();
     }
 
-    /** Call for each datagram. Returns whether the lane is behind. */
+    /** Call for each datagram. Returns whether the lane is behind at this moment. */
     boolean observe(int readInARow, long nowMs) {
-        behindUntilMs = readInARow > BEHIND ? nowMs + RECOVERY_MS : behindUntilMs;
-        farBehind = readInARow > FAR_BEHIND;
-        return isBehind(nowMs);
+        if (readInARow <= BEHIND) {
+            return false;
+        }
+        behindUntilMs = nowMs + RECOVERY_MS;
+        int limit = THIN_LOWEST_AFTER;
+        for (int rank = Priorities.COUNT - 1; rank >= 0 && readInARow > limit; rank--) {
+            thinnedUntilMsByRank[rank] = behindUntilMs;
+            limit *= BACKLOG_PER_PRIORITY;
+        }
+        return true;
     }
 
-    /** Whether to read the report of a viewer whose last one is this old. */
-    boolean wantsReport(long lastAgeMs, long nowMs) {
-        return !isBehind(nowMs) || lastAgeMs >= (farBehind ? ALIVE_SPACING_MS : MEASURED_SPACING_MS);
+    /** Whether to read the report of a viewer of this priority whose last one is this old. */
+    boolean wantsReport(int rank, long lastAgeMs, long nowMs) {
+        return nowMs >= thinnedUntilMsByRank[rank] || lastAgeMs >= MEASURED_SPACING_MS;
     }
 
     /** For anything but a report that is taken in silence. */
@@ -80,7 +94,12 @@ final class Triage {
         return (isBehind(nowMs) ? recallsWhenBehind : recalls).draw(1, nowMs);
     }
 
-    boolean isBehind(long nowMs) {
+    /** Whether to ask for a Hello from a viewer that is out of step, though its message could be taken. */
+    boolean mayResync(long nowMs) {
+        return !isBehind(nowMs) && resyncs.draw(1, nowMs);
+    }
+
+    private boolean isBehind(long nowMs) {
         return nowMs < behindUntilMs;
     }
 
