@@ -1,11 +1,16 @@
 package tv.tiercast.lab.audience;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The newest word from the audience's shares, for a runner that polls. Any thread may read it. */
 public final class AudienceNews implements AudienceCoordinator.Listener {
+    private static final long TREND_MS = 20_000;
+
+    private final Deque<Long> recentPending = new ArrayDeque<>();
     private volatile @Nullable Map<Integer, Long> needKbpsBySite;
     private volatile @Nullable AudienceProgress progress;
     private volatile @Nullable String lostShare;
@@ -31,6 +36,11 @@ public final class AudienceNews implements AudienceCoordinator.Listener {
         return newest != null && newest.pending() == 0;
     }
 
+    /** Whether fewer requests are unsettled than some 20 s ago. */
+    public synchronized boolean draining() {
+        return !recentPending.isEmpty() && recentPending.getLast() < recentPending.getFirst();
+    }
+
     /** A share that went away before it had finished. */
     public @Nullable String lostShare() {
         return lostShare;
@@ -41,8 +51,12 @@ public final class AudienceNews implements AudienceCoordinator.Listener {
     }
 
     @Override
-    public void onProgress(AudienceProgress newest) {
+    public synchronized void onProgress(AudienceProgress newest) {
         progress = newest;
+        recentPending.add(newest.pending());
+        if (recentPending.size() > TREND_MS / AudienceCoordinator.PROGRESS_EVERY_MS) {
+            recentPending.remove();
+        }
     }
 
     @Override

@@ -46,7 +46,8 @@ final class Inbox {
             latestUs = Math.max(latestUs, clockUs());
             task.accept(latestUs);
         } else {
-            add(() -> task.accept(latestUs));
+            // The caller may be half way through a message, so no arrival is handled here, however many wait.
+            enqueue(() -> task.accept(latestUs));
         }
     }
 
@@ -55,15 +56,20 @@ final class Inbox {
         return clock.nowUs(loop);
     }
 
-    boolean isEmpty() {
-        return waiting.isEmpty();
+    /** Whether something that arrived before this time has yet to be handled. */
+    boolean hasArrivalBefore(long atUs) {
+        return !waiting.isEmpty() && waiting.element().atUs < atUs;
     }
 
     void add(Runnable task) {
-        waiting.add(new Arrival(clockUs(), task));
+        enqueue(task);
         while (waiting.size() > MOST_WAITING) {
             handleOne();
         }
+    }
+
+    private void enqueue(Runnable task) {
+        waiting.add(new Arrival(clockUs(), task));
         if (!turnDue) {
             turnDue = true;
             loop.execute(turn);

@@ -12,14 +12,14 @@ import tv.tiercast.runtime.Loop;
 
 /**
  * A lane's time. It runs each task when due and each viewer once a second, whatever the system under test does, and
- * measures how late it is. It works in short turns, and for a while gives way to the {@link Inbox}.
+ * measures how late it is. It works in short turns, and gives way to the {@link Inbox}.
  */
 final class Pacer {
     static final int MS_PER_SECOND = 1_000;
     static final long US_PER_SECOND = 1_000_000;
 
     private static final long TURN_US = 400;
-    private static final long LONGEST_GIVING_WAY_US = 25_000;
+    private static final long GIVING_WAY_US = 25_000;
     private static final int VIEWERS_PER_STEP = 64;
 
     private final Loop loop;
@@ -105,7 +105,7 @@ final class Pacer {
         long startUs = inbox.clockUs();
         long atUs = startUs;
         while (!stopped && dueUs() <= atUs) {
-            if (atUs - startUs >= TURN_US || (!inbox.isEmpty() && atUs - dueUs() < LONGEST_GIVING_WAY_US)) {
+            if (atUs - startUs >= TURN_US || mustGiveWay(atUs)) {
                 loop.schedule(0, MICROSECONDS, turn);
                 return;
             }
@@ -121,6 +121,11 @@ final class Pacer {
         if (!stopped) {
             loop.schedule(dueUs() - atUs, MICROSECONDS, turn);
         }
+    }
+
+    /** A late lane that went on sending while answers piled up would repeat what has been answered, and fall further behind. */
+    private boolean mustGiveWay(long atUs) {
+        return inbox.hasArrivalBefore(atUs - dueUs() < GIVING_WAY_US ? Long.MAX_VALUE : atUs - GIVING_WAY_US);
     }
 
     /** Viewers lie all over memory. Loads in tight loops wait for it together; within a report they wait in turn. */

@@ -20,7 +20,10 @@ public final class Conductor {
     /** Time for a node that came back at the very end to reach its sites again. */
     private static final long LEAST_SETTLING_US = 1_500_000;
 
-    private static final long MOST_SETTLING_US = 30_000_000;
+    private static final long SETTLING_US = 30_000_000;
+    /** An overloaded cluster is given the time that it needs, for as long as its backlog shrinks. */
+    private static final long MOST_DRAINING_US = 240_000_000;
+
     private static final long LOOK_MS = 100;
 
     /** Whether every declaration got an answer, and for how many sites the controllers gave no ledger. */
@@ -61,9 +64,11 @@ public final class Conductor {
      * Plays the scenario from {@code startUs}.
      *
      * @param quiet whether no viewer's request is still unsettled
+     * @param draining whether to wait past the usual limit, because the unsettled requests are getting fewer
      * @return completes on the loop, once the history is whole
      */
-    public CompletableFuture<Ending> play(long startUs, Map<Integer, Long> needKbps, BooleanSupplier quiet) {
+    public CompletableFuture<Ending> play(
+            long startUs, Map<Integer, Long> needKbps, BooleanSupplier quiet, BooleanSupplier draining) {
         long endUs = startUs + Math.round(scenario.durationS() * 1e6);
         log.write(RunEvent.newBuilder()
                 .setWindow(Window.newBuilder().setStartUs(startUs).setEndUs(endUs)));
@@ -76,19 +81,19 @@ public final class Conductor {
         log.at(
                 endUs + LEAST_SETTLING_US,
                 () -> await(
-                        () -> faults.healed() && declarations.settled() && quiet.getAsBoolean(),
-                        endUs + MOST_SETTLING_US,
+                        () -> (faults.healed() && declarations.settled() && quiet.getAsBoolean())
+                                || log.nowUs() >= endUs + (draining.getAsBoolean() ? MOST_DRAINING_US : SETTLING_US),
                         settled));
         return settled.thenCompose(none -> LedgerReader.readAll(scenario.allSites(), seat, log))
                 .thenApply(unread -> new Ending(declarations.settled(), unread))
                 .whenComplete((ending, failure) -> watch.stop());
     }
 
-    private void await(BooleanSupplier condition, long deadlineUs, CompletableFuture<Void> then) {
-        if (condition.getAsBoolean() || log.nowUs() >= deadlineUs) {
+    private void await(BooleanSupplier condition, CompletableFuture<Void> then) {
+        if (condition.getAsBoolean()) {
             then.complete(null);
         } else {
-            log.loop().schedule(LOOK_MS, TimeUnit.MILLISECONDS, () -> await(condition, deadlineUs, then));
+            log.loop().schedule(LOOK_MS, TimeUnit.MILLISECONDS, () -> await(condition, then));
         }
     }
 }

@@ -45,14 +45,19 @@ public record Sizing(
 
     /**
      * On too few cores the nodes give way to the lab. Real viewers have processors of their own, and simulated ones that
-     * are starved would hear late what the nodes sent in time.
+     * are starved would hear late what the nodes sent in time. Controllers and forwarders also give way to agents: they
+     * catch up in larger batches, while a starved agent's socket overflows.
      */
     List<String> launcherOf(Node node) {
         List<String> launcher = new ArrayList<>(pinnedTo(cpusOf(node)));
-        if (!spread && CORES <= SMALL_MACHINE_CORES && viewers > CORES * CROWDED_VIEWERS_PER_CORE) {
-            launcher.addAll(List.of("nice", "-n", "7"));
+        if (isCrowded()) {
+            launcher.addAll(List.of("nice", "-n", node.kind() == Node.Kind.AGENT ? "3" : "10"));
         }
         return launcher;
+    }
+
+    private boolean isCrowded() {
+        return !spread && CORES <= SMALL_MACHINE_CORES && viewers > CORES * CROWDED_VIEWERS_PER_CORE;
     }
 
     List<String> viewersLauncher() {
@@ -98,6 +103,11 @@ public record Sizing(
         if (sharesMachine && CORES <= SMALL_MACHINE_CORES) {
             // Nine JVMs that optimise at once leave no core for their work.
             options.add("-XX:TieredStopAtLevel=1");
+        }
+        if (isCrowded() && viewers <= LARGE_FLEET) {
+            // A concurrent collector needs a spare core.
+            options.addAll(List.of("-XX:-UseZGC", "-XX:-UseG1GC", "-XX:+UseSerialGC", "-Xms512m", "-Xmn48m"));
+            options.add("-XX:+UseTransparentHugePages");
         }
         if (viewers > LARGE_FLEET && heapMb > 0) {
             options.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+AlwaysPreTouch"));

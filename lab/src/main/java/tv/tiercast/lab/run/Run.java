@@ -152,7 +152,7 @@ public final class Run implements AutoCloseable {
         CompletableFuture<Conductor.Ending> played = onLoop(() -> {
             cues.start(startUs, conductor);
             coordinator.start(startUs);
-            return conductor.play(startUs, audience.needKbpsBySite(), audience::quiet);
+            return conductor.play(startUs, audience.needKbpsBySite(), audience::quiet, audience::draining);
         });
         awaitTime(startUs);
         nextProgressUs = startUs + PROGRESS_EVERY_US;

@@ -128,7 +128,10 @@ public final class Simulation {
             new TwistPlayer(world, fleet, chores, log).play(plot.twists(), startUs);
             log.at(endUs + 1_000, chores::onFaultsEnded);
             CompletableFuture<Conductor.Ending> played = conductor.play(
-                    startUs, audience.needKbpsBySite(), () -> log.nowUs() > endUs + CALM_US && hasRecovered(chores));
+                    startUs,
+                    audience.needKbpsBySite(),
+                    () -> log.nowUs() > endUs + CALM_US && hasRecovered(chores),
+                    () -> false);
             world.runFor(Duration.ofNanos((endUs - log.nowUs()) * 1_000));
             world.runUntil("the run has ended", PATIENCE.multipliedBy(4), played::isDone);
             if (!recovered && !hasRecovered(chores)) {

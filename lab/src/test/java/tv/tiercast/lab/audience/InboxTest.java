@@ -39,6 +39,16 @@ class InboxTest implements Loop {
         assertThat(written).containsExactly("a at 10", "b at 20", "c at 30", "own request at 20030", "idle at 60030");
     }
 
+    @Test
+    void aFullInboxHandlesNothingInTheMiddleOfTheLanesOwnWork() {
+        for (int i = 0; i < 50_000; i++) {
+            inbox.add(() -> written.add("arrival"));
+        }
+        write("own request");
+
+        assertThat(written).isEmpty();
+    }
+
     private void write(String name) {
         inbox.inOrder(atUs -> written.add(name + " at " + atUs));
     }
