@@ -296,7 +296,8 @@ final class SimViewer {
         long next = TrailBounds.next(bounds, trail, measuredUs, paced, heldEnough ? heldKbps : TrailBounds.SHORT);
         if (next != bounds) {
             bounds = next;
-            site.record(event().setBounds(TrailBounds.describe(next, paced)));
+            // It may wait behind arrivals that record newer bounds, and must not then put older ones back.
+            site.lane.inbox.inOrder(atUs -> site.record(event().setBounds(TrailBounds.describe(bounds, paced))));
         }
     }
 
