@@ -117,7 +117,7 @@ final class Announcer {
         if (session.tellings == 0) {
             return 0;
         }
-        // While the lane is behind, a repeat is put off step by step, so that it goes soon after the lane has caught up.
+        // While the lane is behind, a repeat is put off in steps, so that it goes soon after the lane has caught up.
         long latestMs = session.toldMs + pauseMs(session.tellings + DOUBLINGS_BEHIND);
         return Math.max(session.toldMs + pauseMs(session.tellings - 1), Math.min(behindMs + FIRST_REPEAT_MS, latestMs));
     }

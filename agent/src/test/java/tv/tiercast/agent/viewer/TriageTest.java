@@ -25,6 +25,12 @@ class TriageTest {
         assertThat(thinnedRanks(1 << 30, 3_000, 1_000)).isEmpty();
     }
 
+    @Test
+    void aCrowdThatIsLateTogetherIsAskedForHellosSlowly() {
+        assertThat(IntStream.range(0, 40_000).filter(viewer -> triage.mayResync(10_000 + viewer / 40)))
+                .hasSizeBetween(990, 1_010);
+    }
+
     private List<Integer> thinnedRanks(int readInARow, long lastAgeMs, long nowMs) {
         triage.observe(readInARow, nowMs);
         return IntStream.range(0, Priorities.COUNT)
