@@ -16,6 +16,9 @@ final class Herald {
     /** A notice is not confirmed, so it is sent twice. */
     private static final int STANDBY_NOTICES = 2;
 
+    /** A viewer that changes agent says Hello, confirms and checks in, so calling it counts as this many notices. */
+    private static final int NOTICES_IN_A_CALL = 4;
+
     private static final int ROUNDS = 6;
     private static final long FIRST_PAUSE_MS = 1_000;
     /** A storm's moves go first. */
@@ -79,7 +82,7 @@ final class Herald {
 
     /** Whether one more viewer, which waits for nothing, may be sent elsewhere now. */
     boolean mayNotify(long nowMs) {
-        return notices.draw(1, nowMs);
+        return notices.draw(NOTICES_IN_A_CALL, nowMs);
     }
 
     ToViewer answer(CheckIn checkIn, long nowMs) {
@@ -100,7 +103,7 @@ final class Herald {
             Session session = all.get(next);
             Endpoint to = session.endpoint();
             if (to != null && needsNotice(session)) {
-                if (!mayNotify(nowMs)) {
+                if (!notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
                     return;
                 }
                 notify(session, to, nowMs);
