@@ -213,8 +213,12 @@ final class PriorityOracle {
         SiteState onlyFreeRiders = rest;
         for (long id : admitted) {
             Watcher newcomer = after.find(id);
-            if (newcomer != null && after.without(id).loadKbps() == after.loadKbps()) {
-                onlyFreeRiders = onlyFreeRiders.with(newcomer);
+            int open = newcomer == null
+                    ? 0
+                    : rest.without(id).openTiers(rest.ladder(newcomer), v -> true) & after.options(newcomer);
+            if (open != 0) {
+                onlyFreeRiders = onlyFreeRiders.with(
+                        newcomer.at((int) SiteState.costKbps(rest.ladder(newcomer), Integer.highestOneBit(open))));
             }
         }
         if (needsMore) {
@@ -316,7 +320,7 @@ final class PriorityOracle {
                 boolean lately =
                         nowMs - Math.max(newPlannerMs, movedMs.getOrDefault(viewer.id(), 0L)) < CLAIM_AT_MOST_MS;
                 Watcher claimant = claimant(viewer, lately ? Long.MAX_VALUE : CLAIM_AT_MOST_MS, LinkState.NO_CEILING);
-                int tiers = viewer.kbps() == 0 ? site.options(viewer) : site.passedOverFor(claimant, 0);
+                int tiers = viewer.kbps() == 0 ? site.options(viewer) : site.reachable(claimant, 0, 0);
                 long floorKbps = viewer.kbps() == 0 ? site.floorKbps(other -> other.rank() <= viewer.rank()) : 0;
                 int tier = viewer.kbps() == 0 ? Integer.lowestOneBit(tiers) : Integer.highestOneBit(tiers);
                 long tierKbps = SiteState.costKbps(site.ladder(viewer), tier);

@@ -92,11 +92,16 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
 
     /** The better tiers that a viewer alone could have, as bits, if so much more is kept for others. */
     int passedOverFor(Watcher viewer, long keptKbps) {
+        return reachable(viewer, keptKbps, 1e-4);
+    }
+
+    /** The same, for tiers that gain more than so many points. The planner rounds gains that nobody could see. */
+    int reachable(Watcher viewer, long keptKbps, double leastGain) {
         int tiers = 0;
         double shortfall = shortfall(viewer, viewer.kbps);
         for (int rest = shortfall == 0 ? 0 : options(viewer); rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
-            if (shortfall(viewer, ladder(viewer).kbps(tier)) < shortfall - 1e-4
+            if (shortfall(viewer, ladder(viewer).kbps(tier)) < shortfall - leastGain
                     && loadWith(viewer, tier) + keptKbps <= (viewer.kbps == 0 ? budgetKbps : limitKbps())) {
                 tiers |= 1 << tier;
             }

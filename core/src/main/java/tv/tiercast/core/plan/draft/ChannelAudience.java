@@ -12,6 +12,7 @@ public final class ChannelAudience {
     public final Census census;
     private final Draft draft;
     private int moves;
+    private boolean anyBelowGoal;
     private boolean strandedAny;
 
     /** Whoever has a picture on a tier that is no longer an option is given one that is. */
@@ -46,6 +47,11 @@ public final class ChannelAudience {
     /** Whether {@link #arrange} has parked a seat that could have ridden up into a group instead. */
     public boolean strandedAny() {
         return strandedAny;
+    }
+
+    /** Whether everyone came at its goal, and nobody has been moved since. */
+    public boolean isAtRest() {
+        return !anyBelowGoal && moves == 0;
     }
 
     /** -1 on the slate. */
@@ -113,8 +119,11 @@ public final class ChannelAudience {
 
     private void count(Seat seat) {
         draft.classify(seat, ladder);
-        if (seat.kbps != 0 && !seat.wish().accepts(tierOf(seat))) {
-            draft.seatCheaply(seat, ladder);
+        if (seat.wish().penalty(tierOf(seat)) != 0) {
+            anyBelowGoal = true;
+            if (seat.kbps != 0 && !seat.wish().accepts(tierOf(seat))) {
+                draft.seatCheaply(seat, ladder);
+            }
         }
         census.add(seat.preference());
     }

@@ -15,9 +15,9 @@ import tv.tiercast.protocol.ledger.Reason;
 public record MoveReasons(boolean newLineup, int favouredRank, boolean recovering) {
     Reason of(Seat seat, Ladder ladder, Ledger ledger) {
         Preference wish = seat.wish();
-        int tier = ladder.tierOf(seat.kbps);
-        boolean playable = seat.device >= 0 && (ladder.playable(seat.device) & ladder.bitOf(seat.heldKbps)) != 0;
-        if (wish.options() == 0 || (seat.heldKbps > 0 && !playable)) {
+        int held = seat.heldTier();
+        if (wish.options() == 0
+                || (seat.heldKbps > 0 && (held < 0 || (ladder.playable(seat.device) >> held & 1) == 0))) {
             return Reason.CATALOG;
         }
         if (seat.kbps == seat.heldKbps && seat.kbps != ledger.kbps(seat.slot)) {
@@ -39,7 +39,7 @@ public record MoveReasons(boolean newLineup, int favouredRank, boolean recoverin
                     ? Reason.HOLD_DOWN
                     : LinkState.has(seat.link, LinkState.LOSSY) ? Reason.LOSS : Reason.OWN_LINK;
         }
-        boolean gains = wish.penalty(tier) < wish.penalty(seat.heldTier());
+        boolean gains = wish.penalty(ladder.tierOf(seat.kbps)) < wish.penalty(seat.heldTier());
         return gains && seat.cause == Seat.Cause.GRANT ? ofGrant(seat, ledger) : Reason.CONSOLIDATION;
     }
 

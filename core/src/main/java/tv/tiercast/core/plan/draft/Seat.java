@@ -111,6 +111,11 @@ public final class Seat {
         return Objects.requireNonNull(riding);
     }
 
+    /** Whether the draft has it at its goal. */
+    public boolean isAtGoal(Ladder ladder) {
+        return wish().penalty(ladder.tierOf(kbps)) == 0;
+    }
+
     /** -1 if it holds no tier of the ladder. */
     public int heldTier() {
         return heldTier;

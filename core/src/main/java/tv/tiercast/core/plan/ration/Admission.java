@@ -169,7 +169,7 @@ final class Admission {
 
     private long keptKbps(int channel, int level) {
         ChannelSurvey survey = site.survey.get(channel);
-        return survey == null ? 0 : survey.position.keptKbps(level);
+        return survey == null ? 0 : survey.keptKbps(level);
     }
 
     /** Edits the audiences in place: building them anew for each request of a burst would take quadratic time. */

@@ -16,6 +16,9 @@ final class ChannelSurvey {
     /** It has more groups than max_groups. */
     final boolean crowded;
 
+    /** Its groups give all that its viewers are entitled to. */
+    final boolean served;
+
     /** Worked out when first needed. */
     @Nullable
     ChannelClaims claims;
@@ -27,6 +30,12 @@ final class ChannelSurvey {
         this.openTiers = openTiers;
         this.openKbps = costKbps(ladder, openTiers);
         this.crowded = Integer.bitCount(openTiers) > maxGroups;
+        this.served = isAsGoodAs(menu.last());
+    }
+
+    /** The least uplink that gives up nothing in the levels through this one. */
+    int keptKbps(int level) {
+        return position.keptKbps(level);
     }
 
     /** Whether its groups as they are serve as well as this item. */

@@ -76,6 +76,6 @@ final class Consolidation {
 
     /** The uplink that could be saved with no priority worse off. */
     private static int wasteKbps(ChannelSurvey channel) {
-        return channel.openKbps - channel.position.keptKbps(Levels.LAST);
+        return channel.openKbps - channel.keptKbps(Levels.LAST);
     }
 }

@@ -223,6 +223,7 @@ public final class Rationing {
         if (!admitted.isEmpty()) {
             favouredRank = Math.min(favouredRank, rank);
             fit();
+            admitted.removeIf(seat -> seat.isAtGoal(site.surveyOf(seat.channel).ladder));
             raiseAtGoingPrice(rank, admitted, new HashSet<>(admitted)::contains, above);
         }
     }
@@ -307,7 +308,7 @@ public final class Rationing {
             // Not what regrouping other channels would free, since a restless audience soon undoes that.
             shortRoomKbps = claims.roomKbps(rank, capKbps);
             for (ChannelSurvey channel : channels) {
-                shortRoomKbps += claims.of(channel).stayKbps[rank] - channel.position.keptKbps(Levels.shortfall(rank));
+                shortRoomKbps += claims.of(channel).stayKbps[rank] - channel.keptKbps(Levels.shortfall(rank));
             }
         }
         boolean rankIsShort = holds.isRestless() || (!review && holds.price(rank) > 0);

@@ -31,9 +31,19 @@ public final class SiteSurvey {
     long keptKbps(int level) {
         long kbps = 0;
         for (int c = 0; c < channels.size(); c++) {
-            kbps += channels.get(c).position.keptKbps(level);
+            kbps += channels.get(c).keptKbps(level);
         }
         return kbps;
+    }
+
+    /** Whether every channel's groups give all that its viewers are entitled to. */
+    boolean isServed() {
+        for (int c = 0; c < channels.size(); c++) {
+            if (!channels.get(c).served) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Nullable

@@ -58,7 +58,7 @@ final class SurveyedDraft {
     void refresh(ChannelAudience audience) {
         survey(audience);
         ChannelSurvey channel = survey.get(audience.ladder.number());
-        if (channel != null) {
+        if (channel != null && !audience.isAtRest()) {
             carry(channel, channel.openTiers);
         }
     }
@@ -89,7 +89,7 @@ final class SurveyedDraft {
      * @return whether everyone has all that it is entitled to
      */
     boolean fit(long budgetKbps, boolean afresh) {
-        if (draft.loadKbps() <= budgetKbps && survey.channels.stream().allMatch(c -> c.isAsGoodAs(c.menu.last()))) {
+        if (draft.loadKbps() <= budgetKbps && survey.isServed()) {
             return true;
         }
         ChannelSurvey[] channels = survey.channels.toArray(new ChannelSurvey[0]);

@@ -87,8 +87,7 @@ final class UplinkOffer {
                 any = true;
                 site.refresh(audience);
                 ChannelSurvey granted = site.surveyOf(audience.ladder.number());
-                if (chosen
-                        && (regroup || granted.crowded || granted.position.keptKbps(level) > menus[c].kbps(items[c]))) {
+                if (chosen && (regroup || granted.crowded || granted.keptKbps(level) > menus[c].kbps(items[c]))) {
                     // The gain was worked out with others giving way, or they would be moved later anyway.
                     site.carry(granted, tiers);
                 }
@@ -147,7 +146,7 @@ final class UplinkOffer {
         }
         menus[c] = site.menu(audience.ladder, census);
         positions[c] = new MenuPosition(menus[c], vector);
-        int keptKbps = channels.get(c).position.keptKbps(level);
+        int keptKbps = channels.get(c).keptKbps(level);
         items[c] = menus[c].bestWithin(positions[c].kept(level), level, keptKbps);
         if (positions[c].isBeatenBy(items[c], level)) {
             return keptKbps - menus[c].kbps(items[c]);

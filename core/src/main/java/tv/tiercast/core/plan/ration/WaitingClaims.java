@@ -142,7 +142,7 @@ final class WaitingClaims {
         ChannelSurvey channel = slot == Ledger.NONE || draft.ledger.kbps(slot) == 0
                 ? null
                 : site.survey.get(draft.ledger.channel(slot));
-        return channel == null ? 0 : channel.position.keptKbps(Levels.LAST_PARKING);
+        return channel == null ? 0 : channel.keptKbps(Levels.LAST_PARKING);
     }
 
     /** The budget beyond the lowest tiers of a rank and those above it. */
