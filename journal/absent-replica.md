@@ -52,7 +52,8 @@ With 24,000 viewers on an overloaded machine, the shards served 3.8 s after the 
 A cluster with one controller still at `4f030bc` served again after that one was killed and another came back from an old copy.
 
 One random scenario killed the second controller 0.37 s after the first, before any pledge. The shards waited 15 s for the first, as designed, and the checker reported
-three viewers as not raised in time, since it takes two running controllers for a quorum. The generator now leaves 1.5 s. No design closes that window: two
+three viewers as not raised in time, since it took two running controllers for a quorum. The generator left 1.5 s for a while, which only hid the case. It draws from
+0.3 s again: the checker now stops its clock until the first returns if the second fell within 1.5 s, and otherwise for 5 s after the restart. No design closes that window: two
 failures at once leave no time to record anything.
 
 ## Replacing a lost replica

@@ -29,12 +29,12 @@ def controller_fault(draw, sites):
 
 
 def restart_beside_an_absent_one(draw, at):
-    """Returns the events, and how long they last. Sooner than this, the shards would rightly wait for the first."""
+    """Returns the events, and how long they last. Within a second of the first fault, the shards wait for its end."""
     absent, other = draw.sample(range(3), 2)
     disk = draw.choice(["kept", "old", "empty"])
     return [
         (at, f"do: kill, node: controller-{absent}, for_s: 12"),
-        (at + draw.uniform(1.5, 4), f"do: kill, node: controller-{other}, disk: {disk}, for_s: 0.2"),
+        (at + draw.uniform(0.3, 4), f"do: kill, node: controller-{other}, disk: {disk}, for_s: 0.2"),
     ], 12
 
 

@@ -151,6 +151,7 @@ class CheckerTest {
     void onlyASpoiledDiskExcusesAnOlderTableAndOnlyUntilItIsMended() {
         assertThat(forwarderReturnsEmpty("disk=empty", 4).broken()).isEmpty();
         assertThat(forwarderReturnsEmpty("disk=kept", 4).broken()).containsExactly("durable");
+        assertThat(forwarderReturnsEmpty("disk=full", 4).broken()).containsExactly("durable");
         assertThat(forwarderReturnsEmpty("disk=empty", 10).broken()).containsExactly("durable");
     }
 

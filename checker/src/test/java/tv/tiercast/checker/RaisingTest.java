@@ -42,6 +42,23 @@ class RaisingTest {
     }
 
     @Test
+    void aRestartBesideADeadControllerStopsTheClockForFiveSeconds() {
+        assertThat(restartedBesideADeadOne(12.4).waitsUntil(60).broken())
+                .as("too soon for the first to count as absent")
+                .isEmpty();
+        assertThat(restartedBesideADeadOne(14).waitsUntil(23).broken()).isEmpty();
+        assertThat(restartedBesideADeadOne(14).waitsUntil(28).broken()).containsExactly("priority");
+    }
+
+    private static Story restartedBesideADeadOne(double atS) {
+        return recovered(AMPLE)
+                .waitsUntil(12)
+                .fault(Fault.Kind.KILL, Fault.Target.CONTROLLER, "disk=kept", 100)
+                .at(atS)
+                .fault(Fault.Kind.KILL, Fault.Target.CONTROLLER, "disk=old", 0.2);
+    }
+
+    @Test
     void aFlappingUplinkHasALongerHold() {
         assertThat(cutAgain().waitsUntil(53).broken()).isEmpty();
         assertThat(cutAgain().waitsUntil(55).broken()).containsExactly("priority");

@@ -12,6 +12,10 @@ public record FaultSpan(Fault fault, long fromUs, long untilUs) {
 
     /** The node came back with an old, empty or damaged disk. */
     public boolean spoiledDisk() {
-        return fault.getDetail().contains("disk=") && !fault.getDetail().contains("disk=kept");
+        return fault.getDetail().contains("disk=") && !fault.getDetail().contains("disk=kept") && !fullDisk();
+    }
+
+    public boolean fullDisk() {
+        return fault.getDetail().contains("disk=full");
     }
 }

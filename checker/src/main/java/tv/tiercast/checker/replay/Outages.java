@@ -14,6 +14,12 @@ public final class Outages {
     /** Time for a site to find its leader again after a fault has begun or ended. */
     private static final long FAILOVER_US = 2_000_000;
 
+    /** A restart this long after another controller was killed finds it counted as absent. */
+    private static final long ABSENT_US = 1_500_000;
+
+    /** The shards then serve this long after the restart. */
+    private static final long RESTART_US = 5_000_000;
+
     /** Time for viewers to find a restarted agent, and to fill its filters. */
     private static final long REFILL_US = 8_000_000;
 
@@ -42,12 +48,15 @@ public final class Outages {
         return !any(fromUs, untilUs, span -> true);
     }
 
-    /** Whether the site could be planned for throughout. One dead or paused controller stops it only for a failover. */
+    /**
+     * Whether the site could be planned for throughout. One dead or paused controller stops it only for a failover, and a
+     * restart beside a dead one only until 5 s after it.
+     */
     public boolean served(long fromUs, long untilUs) {
         return !any(
                 fromUs - FAILOVER_US,
                 untilUs,
-                span -> !isFailover(span, untilUs)
+                span -> !isFailover(span, fromUs, untilUs)
                         || span.fromUs() >= fromUs - FAILOVER_US
                         || span.untilUs() <= untilUs);
     }
@@ -77,14 +86,21 @@ public final class Outages {
     }
 
     /** A second fault can leave a shard waiting for the first controller to return. */
-    private boolean isFailover(FaultSpan span, long untilUs) {
-        return !any(
-                        span.fromUs() - FAILOVER_US,
-                        untilUs,
-                        other -> !other.equals(span) && other.hits(Fault.Target.CONTROLLER))
+    private boolean isFailover(FaultSpan span, long fromUs, long untilUs) {
+        List<FaultSpan> others = during(span.fromUs() - FAILOVER_US, untilUs).stream()
+                .filter(other -> !other.equals(span) && other.hits(Fault.Target.CONTROLLER))
+                .toList();
+        return (others.isEmpty() || (others.size() == 1 && isOutlivedRestart(span, others.get(0), fromUs)))
                 && !span.fault().getMajority()
                 && (span.is(Fault.Kind.KILL, Fault.Target.CONTROLLER)
                         || span.is(Fault.Kind.PAUSE, Fault.Target.CONTROLLER));
+    }
+
+    private static boolean isOutlivedRestart(FaultSpan dead, FaultSpan restart, long atUs) {
+        return dead.is(Fault.Kind.KILL, Fault.Target.CONTROLLER)
+                && restart.is(Fault.Kind.KILL, Fault.Target.CONTROLLER)
+                && restart.fromUs() >= dead.fromUs() + ABSENT_US
+                && restart.untilUs() <= atUs - RESTART_US;
     }
 
     /** Neither the site's agent nor its forwarder was touched. */

@@ -3,15 +3,17 @@ package tv.tiercast.checker.rules;
 import static tv.tiercast.checker.replay.Site.SETTLE_US;
 import static tv.tiercast.checker.replay.Site.SLACK_US;
 
+import java.util.List;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.Site;
 import tv.tiercast.checker.replay.Step;
 
 /**
- * A forwarder may come back with an older table only if its disk was spoiled, and then it must be
- * mended. While the site is cut off a failure here breaks {@code cut_off}, otherwise {@code durable}.
+ * A forwarder may come back with an older table only if its disk was spoiled, or was full when another fault
+ * struck it, and then it must be mended. While the site is cut off a failure here breaks {@code cut_off}, otherwise {@code durable}.
  */
 final class TableLoss {
     private final Site site;
@@ -25,8 +27,12 @@ final class TableLoss {
     void onOlderTable(long version, long atUs) {
         olderSinceUs = atUs;
         lostAtUs = site.seenUntilUs();
-        if (!site.outages()
-                .any(lostAtUs - SLACK_US, atUs, span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())) {
+        List<FaultSpan> faults = site.outages().during(lostAtUs - SLACK_US, atUs).stream()
+                .filter(span -> span.hits(Fault.Target.FORWARDER))
+                .toList();
+        boolean failedWhileFull = faults.stream().anyMatch(FaultSpan::fullDisk)
+                && !faults.stream().allMatch(FaultSpan::fullDisk);
+        if (!failedWhileFull && faults.stream().noneMatch(FaultSpan::spoiledDisk)) {
             report(atUs, "its forwarder went back from version " + site.table().version() + " to " + version);
         }
     }

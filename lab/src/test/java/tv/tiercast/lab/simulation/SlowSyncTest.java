@@ -27,7 +27,9 @@ class SlowSyncTest {
 
         double twoSyncsMs = 2 * 1.5 * syncMs;
         assertThat(run.figure("/time_to_fit_ms/max")).isBetween(syncMs / 2.0, twoSyncsMs + 50);
-        // The slowest requests are those that wait behind the same viewer's previous one.
         assertThat(run.figure("/tune_ms/p50")).isBetween(syncMs / 2.0, 2.0 * syncMs);
+        assertThat(run.figure("/tune_ms/p99")).isLessThan(twoSyncsMs + 50);
+        // The slowest requests also wait for the same viewer's previous one.
+        assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + 50);
     }
 }
