@@ -17,13 +17,18 @@ PRIORITIES = {1: "critical", 2: "premium", 3: "standard", 4: "basic"}
 AMPLE_KBPS = 50_000
 
 ADMITTED, REFUSED, PENDING = 1, 2, 3
-OWN_LINK, LOSS, BUDGET, PRIORITY, RECOVERY = 2, 3, 4, 5, 8
+OWN_LINK, LOSS, BUDGET, PRIORITY, RECOVERY, EXPIRED = 2, 3, 4, 5, 8, 12
 CUT_OFF, TOO_OLD, AGENT_CHANGED = 20, 25, 26
 REFUSAL_REASONS = {BUDGET, PRIORITY, *range(20, 30)}
 
 
 def half_of(site):
     return next(half for half, sites in SITES_OF.items() if site in sites)
+
+
+def agents_of(half: str) -> tuple[str, str]:
+    """The second runs only in the last part of a whole run."""
+    return f"agent-{half}", f"agent-{half}2"
 
 
 def as_yaml():

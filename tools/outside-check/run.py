@@ -2,6 +2,7 @@
 """Checks Tiercast's promises from outside, under load and faults. See docs/independent-check.md."""
 
 import argparse
+import gc
 import multiprocessing
 import pathlib
 import shutil
@@ -30,6 +31,7 @@ def parse():
         "--out", type=pathlib.Path, help="a new or empty folder for the record and logs (default: kept only on failure)"
     )
     add("--distribution", type=pathlib.Path, default=ROOT / "cli/target/tiercast", help="default: cli/target/tiercast")
+    add("--first-port", type=int, metavar="PORT", help="use free ports from here up (default: from a random one)")
     add("--judge", type=pathlib.Path, metavar="DIR", help="judge an earlier run's record again, and run nothing")
     options = parser.parse_args()
     if options.judge and not any(options.judge.glob("*.jsonl")):
@@ -50,7 +52,8 @@ def main():
         multiprocessing.set_start_method("spawn")
         sys.setswitchinterval(0.0005)  # faults are timed to the millisecond
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-        play(options.distribution.resolve(), folder, options.seed, options.seconds)
+        play(options.distribution.resolve(), folder, options.seed, options.seconds, options.first_port)
+    gc.disable()  # millions of objects, and none of them garbage
     verdict = judge(record.load(folder))
     print(verdict.text())
     if verdict.passed() and not (options.judge or options.out):

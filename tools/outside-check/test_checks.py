@@ -2,7 +2,7 @@
 
 import unittest
 
-from judge import budget, cut_off, durable, failover, fresh, handoff, never_dropped, priority
+from judge import budget, cut_off, durable, failover, fresh, handoff, never_dropped, priority, recovery, standby
 from judge.evidence import Evidence
 from judge.verdict import PROMISES, judge
 from network import ADMITTED, AGENT_CHANGED, AMPLE_KBPS, BUDGET, CUT_OFF, OWN_LINK, PENDING, RECOVERY, REFUSED
@@ -20,7 +20,11 @@ TELLINGS = (
 
 
 def event(kind, t, **fields):
-    return {"kind": kind, "t": t, "site": 0, **fields}
+    return {"kind": kind, "t": t, "site": 0, **({"port": 1} if kind == "request" else {}), **fields}
+
+
+def owner(epoch, port):
+    return {"epoch": epoch, "viewer_address": f"127.0.0.1:{port}"}
 
 
 def row(viewer, number, kbps, reason=1, leaving=(), channel=None):
@@ -56,10 +60,18 @@ def story():
     events = {"clock 1": event("clock", 0, link="a1", offset=0), "clock 2": event("clock", 0, link="a2", offset=0)}
     for viewer, rank in PRIORITY_OF.items():
         habit = "forger" if viewer == FORGER else "steady"
-        events[f"person {viewer}"] = event("person", 0, viewer=viewer, priority=rank, device="tv", habit=habit)
+        events[f"person {viewer}"] = event(
+            "person", 0, viewer=viewer, priority=rank, device="tv", habit=habit, checks_in=True
+        )
     last_rows = (row(HIGH, 7, 5000, RECOVERY), row(LOW, 9, 1000, OWN_LINK))
     return events | {
         "start": delivery(0, 1, 600_000, whole=True),
+        "first ledger": event(
+            "ledger", 0.5, sent=0.4, final=False, version=1, owner=owner(1, 1), budget={"declarations": []}, rows=[]
+        ),
+        "owner dies": fault("kill", "owner-a", 1.9, 6),
+        "latecomer follows": event("welcome", 5, viewer=LATECOMER, clock=2),
+        "high sleeps": event("silence", 9, viewer=HIGH, since=3),
         "high asks": event("request", 1, viewer=HIGH, key=11, channel=1),
         "high joins": delivery(1.1, 2, 600_000, row(HIGH, 2, 5000)),
         "high admitted": answer(1.2, HIGH, 11, ADMITTED),
@@ -82,6 +94,8 @@ def story():
         "low parked": delivery(20, 5, 400, row(HIGH, 5, 400, BUDGET), row(LOW, 5, 0, BUDGET))
         | {"refusals": [(LATECOMER, 3, 13)]},
         "relief": declared(30, 6, 20_000, "in_force", 6),
+        "relief lasts": event("relief", 49, since=29.9),
+        "restart": fault("second restart", "controller-1", 27, 36) | {"started": 29, "disk": "old"},
         "low resumes": delivery(30, 6, 20_000, row(LOW, 6, 400, RECOVERY)),
         "link reading": event("capacity", 25, link="a1", kbps=20_000),
         "link recovers": event("capacity", 45, link="a1", kbps=600_000),
@@ -112,6 +126,7 @@ def story():
             80,
             sent=79,
             final=True,
+            owner=owner(1, 1),
             version=10,
             budget={"declarations": [{"sequence": 8}]},
             rows=[[HIGH, 7, 1, 5000, "0b"], [LOW, 9, 2, 1000, "0c"]],
@@ -131,6 +146,14 @@ def drop(name):
     return lambda events: events.pop(name)
 
 
+def kept_room(kbps):
+    """A critical viewer is refused, and 9 s later the basic one resumes under this budget. Another stays parked."""
+    parks = change("low parked", rows=[row(HIGH, 5, 400, BUDGET), row(LOW, 5, 0, BUDGET), row(FORGER, 5, 0, BUDGET)])
+    refused = [change(f"person {LATECOMER}", priority=1), change("latecomer asks", t=19.9)]
+    return parks, *refused, change("low resumes", t=29, at=29, budget=kbps)
+
+
+LOW_STAYS = drop("handoff ends"), drop("low raised")
 DOCTORED = [
     (durable.numbers_mean_one_place, change("low told", place=(9, 2, 2500))),
     (durable.ledger_keeps_what_was_heard, change("ledger", version=8)),
@@ -198,6 +221,19 @@ DOCTORED = [
     (cut_off.requests_are_refused_once_noticed, change("refused while cut off", outcome=PENDING)),
     (cut_off.budgets_are_answered_pending, change("declared while cut off", state="in_force")),
     (cut_off.budgets_are_answered_pending, change("declared while cut off", state="superseded")),
+    (never_dropped.silent_viewers_stay, add(delivery(5, 3, 600_000, row(HIGH, 3, 0, channel=0)))),
+    (recovery.the_passed_over_are_raised_in_time, change("high raised", t=38.1, at=38.1), *LOW_STAYS),
+    (recovery.room_is_kept_after_a_refusal, *kept_room(800)),
+    (standby.an_epoch_has_one_owner, add(event("redirect", 5, viewer=LOW, epoch=1, port=2))),
+    (standby.only_the_owner_gets_requests_committed, change("low asks", port=2)),
+    (
+        standby.only_the_owner_gets_requests_committed,
+        change("high asks", port=2),
+        change("ledger", owner=owner(2, 2)),
+    ),
+    (standby.takeovers_settle_requests, change("low admitted", t=4.1)),
+    (standby.takeovers_restore_service, change("low admitted", outcome=REFUSED)),
+    (failover.two_controllers_serve_after_a_restart, change("restart", started=24.9)),
     (failover.cuts_outlast_their_leader, change("ambush", t=4.9)),
     (failover.copies_of_a_declaration_agree, change("copy of the cut", state="superseded")),
 ]
@@ -222,7 +258,14 @@ class ChecksTest(unittest.TestCase):
     def test_every_check_judges_the_true_story_and_passes_it(self):
         for check in EVERY_CHECK:
             with self.subTest(check.__name__):
-                self.assertEqual({None}, set(check(Evidence(doctored()))))
+                doctors = kept_room(1200) if check is recovery.room_is_kept_after_a_refusal else ()
+                self.assertEqual({None}, set(check(Evidence(doctored(*doctors)))))
+
+    def test_a_viewer_may_be_dropped_only_after_260_s_of_silence(self):
+        for check in (never_dropped.silent_viewers_stay, never_dropped.changes_follow_requests):
+            gone = add(delivery(400, 11, 30_000, row(HIGH, 11, 0, channel=0), link="a2"))
+            self.assertFalse(complaints(check, gone, change("high sleeps", since=140, t=410)))
+            self.assertTrue(complaints(check, gone, change("high sleeps", since=142, t=410)))
 
     def test_every_check_can_fail(self):
         only_counts = {fresh.late_reports_that_would_move_a_viewer}

@@ -31,12 +31,16 @@ class Audience:
         return self._ask("count")[0]
 
     def calm_down(self):
-        """Stops new requests, and returns how many are still open."""
+        """Stops new requests and wakes the sleepers. Returns how many requests are open, and viewers asleep."""
         return self._ask("calm")[1]
 
     def using(self, port):
-        """How many viewers that were ever welcomed still send to this port."""
+        """How many waking viewers that were ever welcomed still send to this port."""
         return self._ask("count")[2][port]
+
+    def readdress(self, old_port: int, new_port: int) -> None:
+        """Sleepers learn the new address as if from a new ticket, since nothing else could tell them."""
+        self._ask((old_port, new_port))
 
     def close(self):
         self._pipe.close()
@@ -91,8 +95,11 @@ def _main(people, agent_ports, folder, seed, pipe):
         for habit in habits:
             habit.zapping &= question != "calm"
         everyone = viewers.values()
-        ports = collections.Counter(v.agent_port for v in everyone if v.clock)
-        pipe.send((sum(v.channel > 0 for v in everyone), sum(len(v.open) for v in everyone), ports))
+        for viewer in everyone if isinstance(question, tuple) else ():
+            if viewer.agent_port == question[0] and viewer.clock:
+                viewer.move_to(question[1])
+        ports = collections.Counter(v.agent_port for v in everyone if v.clock and not v.asleep)
+        pipe.send((sum(v.channel > 0 for v in everyone), sum(len(v.open) + bool(v.asleep) for v in everyone), ports))
 
     loop.add_reader(pipe, answer)
     recorder.watch_loop(loop)

@@ -33,9 +33,9 @@ def wait_until(what, condition):
     return found
 
 
-def free_ports():
+def free_ports(first):
     """Ports below the ephemeral range, so that no connection takes one while its node is down."""
-    for port in range(random.SystemRandom().randrange(12_000, 31_000), 32_000):
+    for port in range(first or random.SystemRandom().randrange(12_000, 31_000), 65_536):
         try:
             with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
                 tcp.bind(("127.0.0.1", port))
@@ -50,17 +50,18 @@ def address(port):
 
 
 class Cluster:
-    def __init__(self, distribution, folder):
+    def __init__(self, distribution, folder, first_port):
         self.folder = folder
         self.keys = folder / "keys"
         self.proxies = None
         self._program = str(distribution / "bin" / "tiercast")
         self._commands, self._processes, self._links = {}, {}, []
         self._lock, self._closed = threading.Lock(), False
-        self._ports = free_ports()
+        self._ports = free_ports(first_port)
         self.peer_port, self.site_port, self.api_port = ({c: next(self._ports) for c in CONTROLLERS} for _ in range(3))
         self.forwarder_port = {half: next(self._ports) for half in network.SITES_OF}
         self.agent_ports = {half: [next(self._ports), next(self._ports)] for half in network.SITES_OF}  # in use, spare
+        self.standby_port = {half: next(self._ports) for half in network.SITES_OF}
         self._agent_settings = {}
 
     def create(self):
@@ -72,13 +73,14 @@ class Cluster:
             steps.append(["init", *_folders(name), "--network", "network.yaml"])
             self._describe_controller(name)
         for half, sites in network.SITES_OF.items():
-            for role in ("agent", "forwarder"):
-                steps.append(["keys", "enrol", "keys", role, f"{role}-{half}", "--sites", _span(sites)])
+            for name in (*network.agents_of(half), f"forwarder-{half}"):
+                steps.append(["keys", "enrol", "keys", name.split("-")[0], name, "--sites", _span(sites)])
             self._describe_site(half)
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self._run, steps))
         self.proxies = Proxies(self._links, self.folder)
-        self.start(list(self._commands))
+        standbys = [network.agents_of(half)[1] for half in network.SITES_OF]
+        self.start([name for name in self._commands if name not in standbys])
 
     def start(self, names):
         started = {name: self._readies(name) for name in names}
@@ -114,11 +116,17 @@ class Cluster:
         with self._lock:
             self._processes[f"former-agent-{half}"] = self._processes[f"agent-{half}"]
         self.agent_ports[half].reverse()
-        self._write_agent_settings(half)
+        self._write_agent_settings(half, f"agent-{half}")
         self.start([f"agent-{half}"])
         return f"former-agent-{half}"
 
+    def addresses(self, half: str) -> dict[str, str]:
+        """Where each of a half's agents listens."""
+        ports = self.agent_ports[half][0], self.standby_port[half]
+        return dict(zip(network.agents_of(half), map(address, ports)))
+
     def copy_disk(self, name):
+        shutil.rmtree(self.folder / "old" / name, ignore_errors=True)
         shutil.copytree(self.folder / "data" / name, self.folder / "old" / name)
 
     def swap_disk(self, name, disk):
@@ -128,7 +136,7 @@ class Cluster:
             shutil.copytree(self.folder / "old" / name, self.folder / "data" / name)
 
     def stopped(self):
-        return [name for name in self._commands if not self._runs(name)]
+        return [name for name in self._commands if name in self._processes and not self._runs(name)]
 
     def close(self):
         with self._lock:
@@ -161,7 +169,12 @@ class Cluster:
         self._commands[name] += [f"--route={listed}={dialled}" for listed, dialled in routes]
 
     def _describe_site(self, half):
-        agent, forwarder = f"agent-{half}", f"forwarder-{half}"
+        forwarder = f"forwarder-{half}"
+        self._commands[forwarder] = ["forwarder", *_folders(forwarder), "--listen", address(self.forwarder_port[half])]
+        for agent in network.agents_of(half):
+            self._describe_agent(half, agent, forwarder)
+
+    def _describe_agent(self, half, agent, forwarder):
         routes = [self._route(agent, c, self.site_port[c]) for c in CONTROLLERS]
         routes.append(self._route(agent, forwarder, self.forwarder_port[half]))
         lane = {
@@ -170,14 +183,13 @@ class Cluster:
             "routes": dict(routes),
         }
         settings = {"keys": f"keys/{agent}", "controllers": [*map(address, self.site_port.values())], "lanes": [lane]}
-        self._agent_settings[half] = settings
-        self._write_agent_settings(half)
+        self._agent_settings[agent] = settings
+        self._write_agent_settings(half, agent)
         self._commands[agent] = ["agent", "--config", f"{agent}.yaml"]
-        self._commands[forwarder] = ["forwarder", *_folders(forwarder), "--listen", lane["forwarder"]]
 
-    def _write_agent_settings(self, half):
-        self._agent_settings[half]["lanes"][0]["listen"] = address(self.agent_ports[half][0])
-        (self.folder / f"agent-{half}.yaml").write_text(json.dumps(self._agent_settings[half], indent=1))
+    def _write_agent_settings(self, half, agent):
+        self._agent_settings[agent]["lanes"][0]["listen"] = self.addresses(half)[agent]
+        (self.folder / f"{agent}.yaml").write_text(json.dumps(self._agent_settings[agent], indent=1))
 
 
 def _folders(name):

@@ -12,8 +12,9 @@ import network
 from drive.cluster import CONTROLLERS, address, wait_until
 from record import now
 
-AGENTS = [f"agent-{half}" for half in network.SITES_OF]
+AGENTS = [agent for half in network.SITES_OF for agent in network.agents_of(half)]
 DISKS = ("kept", "old", "empty")
+SERVING_S = 5  # after a restart beside an absent controller
 STALE_S = 6.5  # long enough for any measurement on its way to expire
 
 
@@ -48,6 +49,24 @@ class Faults:
             card(victim, peers)
             wait_until("every controller to be ready", self._api.controllers_ready)
             time.sleep(draw.uniform(2, 4))
+
+    def play_second_restarts(self) -> None:
+        """One controller is away, and another restarts with each kind of disk. The old one predates the absence."""
+        draw = random.Random(f"{self._seed} second restarts")
+        for disk, killed in zip(draw.sample(DISKS, 3) + ["old"], (True, True, True, False)):
+            first, second = draw.sample(CONTROLLERS, 2)
+            with self.paused(second, "copy"):
+                self._cluster.copy_disk(second)
+            with self.killed([first], "kept") if killed else self.paused(first):
+                time.sleep(2.5 if killed else 7)  # docs/replication.md: absent after 1 s, or 5 s of silence
+                since = now()
+                self._restart([second], disk)
+                started = now()
+                time.sleep(SERVING_S + 1.5)
+                fields = {"node": second, "since": since, "started": started, "disk": disk, "fired": True}
+                self._recorder.add("fault", what="second restart", **fields)
+            wait_until("every controller to be ready", self._api.controllers_ready)
+            time.sleep(draw.uniform(2, 3))
 
     def play_sites(self, half, until, whole_deck):
         draw = random.Random(f"{self._seed} sites {half}")
@@ -93,13 +112,15 @@ class Faults:
         self._cluster.resume(former)
         self._recorder.add("fault", what="pause and replace", node=agent, since=since, fired=fired)
         wait_until("viewers to be redirected", lambda: self._audience.using(self._cluster.agent_ports[half][1]) == 0)
+        self._audience.readdress(self._cluster.agent_ports[half][1], port)
         self._cluster.kill(former)
 
     def _restart(self, names, disk):
         self._hold(self.killed(names, disk), 0.5)
 
     @contextlib.contextmanager
-    def killed(self, names, disk):
+    def killed(self, names, disk, node=None):
+        """Each fault is recorded as one of `node`, if that is given."""
         since = now()
         fired = [self._cluster.kill(name) for name in names]
         for name in names:
@@ -108,15 +129,15 @@ class Faults:
         self._cluster.start(names)
         for name, killed in zip(names, fired):
             what = "kill all" if len(names) > 1 else "kill" if disk == "kept" else f"kill, {disk} disk"
-            self._recorder.add("fault", what=what, node=name, since=since, fired=killed)
+            self._recorder.add("fault", what=what, node=node or name, since=since, fired=killed)
 
     @contextlib.contextmanager
-    def paused(self, name, what="pause"):
+    def paused(self, name, what="pause", node=None):
         since = now()
         fired = self._cluster.pause(name)
         yield
         self._cluster.resume(name)
-        self._recorder.add("fault", what=what, node=name, since=since, fired=fired)
+        self._recorder.add("fault", what=what, node=node or name, since=since, fired=fired)
 
     @contextlib.contextmanager
     def blocked(self, what, name, directions):

@@ -3,10 +3,12 @@
 steady    reports an ample link on time, with now and then a late report of a dead one
 tardy     has an ample link, but for long spells all its reports are over 5 s late
 swinging  has a link that narrows and widens, and in its late spells reports the opposite
+silent    is steady, but sleeps for spells of up to 40 s, or for the rest of the run, and then hears nothing
 forger    has altered its ticket to claim a higher priority
 """
 
 import itertools
+import math
 import random
 
 import network
@@ -22,7 +24,7 @@ def people(seed, with_large_site):
         swinging = 60 if site in network.SWINGING_SITES else 0
         large = with_large_site and site == network.LARGE_SITE
         for n in range(network.LARGE_SITE_VIEWERS if large else network.VIEWERS_PER_SITE):
-            habit = draw.choices(("steady", "tardy", "swinging"), (35, 5, swinging))[0] if n else "forger"
+            habit = draw.choices(("steady", "tardy", "silent", "swinging"), (33, 5, 2, swinging))[0] if n else "forger"
             # A link can lower only a viewer whom the budget has left high.
             weights = (30, 30, 20, 20) if habit == "swinging" else (5, 15, 40, 40)
             priority = draw.choices(list(network.PRIORITIES), weights)[0] if n else 4
@@ -33,6 +35,7 @@ def people(seed, with_large_site):
                 "habit": habit,
                 "priority": priority,
                 "device": device,
+                "checks_in": n % 20 != 1,  # the others are clients written for 0.1.0
             }
 
 
@@ -49,8 +52,12 @@ class Habit:
         viewer, draw = self._viewer, self._draw
         if not viewer.clock:
             return
-        if self._name != "steady" and now() > self._spell_ends:
+        if self._name == "silent":
+            self._doze()
+        elif self._name != "steady" and now() > self._spell_ends:
             self._next_spell()
+        if viewer.asleep:
+            return
         if self._name == "steady" and draw.random() < 0.05:
             viewer.report(draw.uniform(5.05, 12), 300)
         viewer.report(self._age_s, self._kbps)
@@ -69,6 +76,15 @@ class Habit:
         leaving = self._viewer.channel and self._draw.random() < 0.1
         channel = 0 if leaving else self._draw.choices(network.CHANNELS, cum_weights=POPULARITY)[0]
         self._viewer.request(channel, self._age_s, self._kbps)
+
+    def _doze(self) -> None:
+        viewer, draw = self._viewer, self._draw
+        if viewer.asleep and (now() > self._spell_ends or not self.zapping):
+            viewer.wake()
+            self._spell_ends = now() + draw.uniform(5, 15)
+        elif now() > self._spell_ends and self.zapping and viewer.channel and not viewer.open:
+            viewer.sleep()
+            self._spell_ends = now() + (math.inf if draw.random() < 0.2 else draw.uniform(6, 40))
 
     def _next_spell(self):
         draw = self._draw

@@ -30,6 +30,19 @@ class Desk:
                 self._send(self._sequence - 1, self._random.choice((5_000, 500_000)), late=True)
             stop.wait(self._random.uniform(1.5, 5) + (6 if kbps is None else 0))
 
+    def cut_and_relieve(self) -> None:
+        """The site's first cut, so that its hold is the shortest. Then room trickles in while requests are refused."""
+        scale = 1.5 if self._site == network.LARGE_SITE else 1
+        self.declare(int(40_000 * scale))
+        time.sleep(4)
+        since = now()
+        self.declare(int(self._random.uniform(70_000, 230_000) * scale))
+        time.sleep(22)
+        self._recorder.add("relief", site=self._site, since=since)
+        for kbps in range(10_000, 17_000, 500):
+            self.declare(kbps)
+            time.sleep(1)
+
     def declare(self, kbps, copies=1):
         self._sequence += 2
         wait_until("a declaration to be taken", lambda: self._send(self._sequence, kbps, copies=copies))
@@ -45,6 +58,7 @@ class Desk:
         if ledger:
             rows = list(zip(*(ledger[column] for column in COLUMNS)))
             fields = {"version": ledger["version"], "budget": ledger["budget"], "rows": rows}
+            fields["owner"] = ledger["owner"]
             self._recorder.add("ledger", site=self._site, sent=sent, final=final, **fields)
         return ledger
 

@@ -1,8 +1,10 @@
 """One run, from an empty folder to a record."""
 
+import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import network
 from drive import habits
@@ -13,18 +15,23 @@ from drive.cluster import CONTROLLERS, Cluster, Stuck, wait_until
 from drive.faults import Faults
 from drive.monitor import Monitor
 from drive.operator_desk import Desk
+from drive.takeovers import Takeovers
 from record import Recorder, now
 
 WHOLE_DECK_S = 80
 SHORT_AMBUSH_S = 2  # of a shorter run's seconds
 
 
-def play(distribution, folder, seed, seconds):
-    run = _Run(Cluster(distribution, folder), Recorder(folder, "operator"), seed, seconds >= WHOLE_DECK_S)
+def play(distribution, folder, seed, seconds, first_port):
+    run = _Run(Cluster(distribution, folder, first_port), Recorder(folder, "operator"), seed, seconds >= WHOLE_DECK_S)
     try:
         run.begin()
+        if run.whole:
+            run.side_by_side(*(desk.cut_and_relieve for desk in run.desks))
         run.break_things(seconds if run.whole else seconds - SHORT_AMBUSH_S)
         run.ambush()
+        if run.whole:
+            run.fail_over()
         run.settle()
     except Stuck as stuck:
         run.recorder.add("trouble", what=str(stuck))
@@ -53,25 +60,34 @@ class _Run:
             self.monitors[half] = Monitor(half, self.cluster, self.recorder, self.seed)
             self._spawn(self.monitors[half].watch_until, self.over)
             wait_until("the forwarder's tables", self.monitors[half].up_to_date)
-        self.audience = Audience(people, self.cluster.agent_ports, self.cluster.folder, self.seed)
+        ports = {half: [*two, self.cluster.standby_port[half]] for half, two in self.cluster.agent_ports.items()}
+        self.audience = Audience(people, ports, self.cluster.folder, self.seed)
         wait_until("the audience to join", lambda: self.audience.watching() > 0.85 * len(people))
-
-    def break_things(self, seconds):
-        faults = self.faults = Faults(self.cluster, self.api, self.monitors, self.audience, self.recorder, self.seed)
-        faults.copy_disks()
+        self.faults = Faults(self.cluster, self.api, self.monitors, self.audience, self.recorder, self.seed)
+        self.faults.copy_disks()
         self.desks = [Desk(site, self.api, self.recorder, self.seed) for site in network.SITES]
-        declaring = [self._spawn(desk.declare_until, self.calm) for desk in self.desks]
         for desk in self.desks:
             self._spawn(desk.read_until, self.over)
-        for monitor in self.monitors.values():
-            monitor.vary_links(True)
+
+    def side_by_side(self, *jobs):
+        for thread in [self._spawn(job) for job in jobs]:
+            thread.join()
+
+    def break_things(self, seconds):
         terms = (now() + seconds, self.whole)
-        decks = [self._spawn(faults.play_sites, half, *terms) for half in network.SITES_OF]
-        for thread in [self._spawn(faults.play_controllers, *terms), *decks]:
-            thread.join()
-        self.calm.set()
-        for thread in declaring:
-            thread.join()
+        decks = (partial(self.faults.play_sites, half, *terms) for half in network.SITES_OF)
+        with self._budgets_varying():
+            self.side_by_side(partial(self.faults.play_controllers, *terms), *decks)
+
+    def fail_over(self):
+        """Two controllers fail together. Then standbys take over: first undisturbed, and then as controllers fail."""
+        halves = [Takeovers(*half, self.faults, self.cluster, self.api, self.seed) for half in self.monitors.items()]
+        with self._budgets_varying():
+            self.faults.play_second_restarts()
+            self.side_by_side(*(half.start_standby for half in halves))
+            self.side_by_side(*(partial(half.play, 0) for half in halves))
+            controllers = partial(self.faults.play_controllers, now(), True)
+            self.side_by_side(controllers, *(partial(half.play, 1) for half in halves))
 
     def ambush(self):
         self._restore_budgets()
@@ -99,6 +115,17 @@ class _Run:
         self.recorder.close()
         self.cluster.close()
 
+    @contextlib.contextmanager
+    def _budgets_varying(self):
+        self.calm.clear()
+        declaring = [self._spawn(desk.declare_until, self.calm) for desk in self.desks]
+        for monitor in self.monitors.values():
+            monitor.vary_links(True)
+        yield
+        self.calm.set()
+        for thread in declaring:
+            thread.join()
+
     def _restore_budgets(self):
         for name in self.cluster.stopped():
             raise Stuck(f"{name} stopped by itself: see its log")
@@ -118,7 +145,7 @@ class _Run:
             try:
                 job(*arguments)
             except Exception as error:  # whatever ends a thread must fail the run
-                self.recorder.add("trouble", what=f"{job.__name__}: {error!r}")
+                self.recorder.add("trouble", what=f"{getattr(job, 'func', job).__name__}: {error!r}")
 
         thread = threading.Thread(target=guarded, daemon=True)
         thread.start()

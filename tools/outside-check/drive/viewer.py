@@ -2,6 +2,7 @@
 
 import network
 from drive import wire
+from drive.standby import Standby
 from drive.wire import Message, fixed64, nested, number
 from record import now
 
@@ -17,6 +18,18 @@ class Viewer:
         self._send_to, self._later, self._recorder, self._random = send, later, recorder, random
         self.clock = self.channel = self._held = self._nonce = self._greeted = self._last_id = self._offset = 0
         self.open, self._settled = {}, []
+        self.asleep = 0.0  # since when
+        self._checks_in, self._at_stand_in = person["checks_in"], False
+        self._standby = Standby(self._check_in, later, random)
+
+    def sleep(self) -> None:
+        self.asleep = now()
+
+    def wake(self) -> None:
+        self._recorder.add("silence", viewer=self.id, since=self.asleep)
+        self.asleep = 0.0
+        self._nonce = 0
+        self.greet()
 
     def greet(self):
         """Says Hello until it is welcomed."""
@@ -34,16 +47,18 @@ class Viewer:
         key = self.clock ^ self._last_id
         body = fixed64(1, self.clock) + number(2, self._last_id) + number(3, channel) + nested(4, self.device.encode())
         self.open[key] = nested(5, body + nested(5, self._measurement(age_s, kbps)))
-        self._recorder.add("request", viewer=self.id, key=key, channel=channel)
+        self._recorder.add("request", viewer=self.id, key=key, channel=channel, port=self.agent_port)
         datagram = self._retry(key, 0.03)
         if self._random.random() < 0.1:
             self._later(self._random.choice((0, self._random.uniform(0, 35))), self._send, datagram)
 
     def repeat_a_settled_request(self):
         if self._settled:
-            self._say(self._random.choice(self._settled)[1])
+            self._repeat(*self._random.choice(self._settled)[1:])
 
     def hear(self, datagram):
+        if self.asleep:
+            return
         message = Message(datagram[wire.HEADER.size : -8])
         if datagram[-8:] == bytes(8) and message.child(4):
             self._recorder.add("identify", viewer=self.id, cause=message.child(4)[1])
@@ -61,6 +76,8 @@ class Viewer:
             self._recorder.add("answer", viewer=self.id, key=answer[1] ^ answer[2], **fields)
         if redirect := message.child(5):
             self._follow(redirect)
+        if self._checks_in and (standby := message.child(6)):
+            self._hear_of_standby(standby)
         if self._random.random() < 0.03:
             return  # as if lost, so that requests are retried after they have taken effect
         if welcome and welcome[1] == self._nonce:
@@ -71,37 +88,71 @@ class Viewer:
             self._say(nested(6, number(1, self._site_ms(now()))))
         if answer and (answer[3] != network.PENDING or answer[4] == network.TOO_OLD):
             if body := self.open.pop(answer[1] ^ answer[2], None):
-                self._settled = self._settled[-11:] + [(answer[2], body)]
+                self._settled = self._settled[-11:] + [(answer[2], answer[1] ^ answer[2], body)]
 
     def _follow(self, redirect):
-        self._recorder.add("redirect", viewer=self.id)
-        if redirect[2] > self._epoch:
-            self.agent_port, self._epoch = self._known_agents[redirect[1]], redirect[2]  # it sends nowhere else
-            self.greet()
+        port = self._known_agents[redirect[1]]  # it sends nowhere else
+        self._recorder.add("redirect", viewer=self.id, port=port, epoch=redirect[2])
+        if redirect[2] > self._epoch or (redirect[2] == self._epoch and self._at_stand_in):
+            self._epoch, self._at_stand_in = redirect[2], False
+            self.move_to(port)
+
+    def _hear_of_standby(self, standby: Message) -> None:
+        port = self._known_agents[standby[1]] if standby[1] else self._standby.port
+        if standby[4] and port != self.agent_port:
+            self._at_stand_in = True
+            self.move_to(port)
+        elif standby[3]:
+            self._standby.answered(standby[3])
+        else:
+            self._standby.named(port, standby[2])
+
+    def move_to(self, port: int) -> None:
+        if port == self._standby.port:
+            self._standby.named(self.agent_port, 0)
+        self._recorder.add("moved", viewer=self.id, port=port, former=self.agent_port)
+        self.agent_port, self._nonce = port, 0
+        self.greet()
+
+    def _check_in(self, port: int, nonce: int) -> None:
+        body = nested(7, nested(1, self._claims) + fixed64(2, nonce) + number(3, self._site_ms(now())))
+        if not self.asleep:
+            self._send_to(port, wire.seal(self.site, self.id, fixed64(1, self.clock) + body, self._secret))
 
     def _send(self, datagram):
-        self._send_to(self.agent_port, datagram)
+        if not self.asleep:
+            self._send_to(self.agent_port, datagram)
 
     def _welcomed(self, welcome):
         if welcome[2] != self.clock:
             self._last_id = 0
-            for made_us, body in self._settled[-3:]:  # again, just when their times look right on the new clock
+            for made_us, key, body in self._settled[-3:]:  # again, just when their times look right on the new clock
                 if (wait_s := made_us / 1e6 - welcome[3] / 1000) > 0:
-                    self._later(wait_s + self._random.uniform(0, 2), self._say, body)
+                    self._later(wait_s + self._random.uniform(0, 2), self._repeat, key, body)
         self.clock, self._offset, self._nonce = welcome[2], welcome[3] / 1000 - now(), 0
+        if self._checks_in and welcome[10]:
+            self._epoch = welcome[10]
         self._recorder.add("welcome", viewer=self.id, clock=self.clock, lag=now() - self._greeted, now_ms=welcome[3])
         if now() - self._greeted > 0.25:  # its idea of site time may be that far behind
             self._later(0.5, self.greet)
+
+    def _repeat(self, key: int, body: bytes) -> None:
+        self._recorder.add("repeat", viewer=self.id, key=key)
+        self._say(body)
 
     def _repeat_hello(self, nonce):
         if nonce == self._nonce:
             body = nested(3, nested(1, self._claims) + fixed64(2, nonce))
             self._send(wire.seal(self.site, self.id, body, self._secret))
+            if now() - self._greeted > 0.1:
+                self._standby.ask()
             self._later(self._random.uniform(0.4, 0.8), self._repeat_hello, nonce)
 
     def _retry(self, key, wait_s):
         if key in self.open:
             self._later(wait_s, self._retry, key, min(1, 2 * wait_s))
+            if wait_s > 0.2:  # it has waited 0.21 s
+                self._standby.ask()
             return self._say(self.open[key])
         return None
 

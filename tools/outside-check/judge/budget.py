@@ -69,7 +69,7 @@ def link_readings_bind_the_site(e):
     for reading, end in _readings(e):
         site = reading["site"]
         faults = e.faults("agent", site, "") + e.faults("forwarder", site, "")
-        faults += [f for f in e.all("fault") if f["what"] == "kill all"]
+        faults += [f for f in e.all("fault") if f["what"] in ("kill all", "second restart")]
         for state in e.during(site, reading["t"] + 5, end):
             start = state.t - 5 - e.stalled(state.t - 5, state.t)
             if reading["t"] < start and not any(f["since"] < state.t and start < f["t"] for f in faults):

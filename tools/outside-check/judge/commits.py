@@ -54,19 +54,22 @@ class Ledger:
             self._kinds[seat.channel][seat[1:]] += 1
         return old
 
-    def cost(self, keep: int = 4, picture: int = 4) -> int:
-        """Priorities through `keep` keep their groups. Others through `picture` ride one, or take the lowest tier."""
+    def cost(self, keep: int = 4, picture: int = 4, only: int = 0) -> int:
+        """Priorities through `keep` keep their groups. Others through `picture` ride one, or take the lowest tier.
+
+        With `only`, it is that channel's share.
+        """
         total = 0
-        for kinds in self._kinds.values():
+        for kinds in [self._kinds[only]] if only else self._kinds.values():
             kept = {kbps for kbps, priority in kinds if kbps and priority <= keep}
             least = min((kbps for kbps, priority in kinds if kbps and priority <= picture), default=0)
             total += sum(kept) + (LOWEST if least and (not kept or least < min(kept)) else 0)
         return total
 
-    def cost_with(self, viewer: int, channel: int, kbps: int, keep: int = 4, picture: int = 4) -> int:
+    def cost_with(self, viewer: int, channel: int, kbps: int, keep: int = 4, picture: int = 4, only: int = 0) -> int:
         """The same if the viewer had that tier in place of its own."""
         old = self.put(viewer, Seat(channel, kbps, 0))
-        cost = self.cost(keep, picture)
+        cost = self.cost(keep, picture, only)
         self.put(viewer, old)
         return cost
 

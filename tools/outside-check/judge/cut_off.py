@@ -55,7 +55,9 @@ def _made_under_the_running_agent(e, request, answered):
     """A request to an agent that has since died may have been passed on, so its successor must say PENDING."""
     welcomed = max((w["t"] for w in e.welcomes[request.viewer] if w["t"] < request.sent), default=0)
     return not any(
-        welcomed < kill["since"] + 0.5 and kill["since"] < answered for kill in e.faults("agent", request.site, "kill")
+        welcomed < kill["since"] + 0.5 and kill["since"] < answered
+        for role in ("agent", "owner")
+        for kill in e.faults(role, request.site, "kill")
     )
 
 

@@ -85,8 +85,10 @@ def moved_viewers_are_told(e):
         faults = e.faults("agent", state.site, "") + e.faults("forwarder", state.site, "")
         if not any(f["since"] - TELL_S < state.t < f["t"] + 20 for f in faults):
             told = next((a["t"] for a in e.heard[viewer] if a["place"][0] >= new.number), audience_left)
+            woke = (s["t"] for s in e.silences[viewer] if s["since"] < state.t + TELL_S and s["t"] <= told)
+            awake = max([state.t, *woke])
             yield unless(
-                told - state.t <= TELL_S or told - state.t <= TELL_S + e.stalled(state.t, told),
+                told - awake <= TELL_S or told - awake <= TELL_S + e.stalled(awake, told),
                 lambda: f"{state}: viewer {viewer} heard of {new} after {told - state.t:.1f} s",
             )
 

@@ -57,6 +57,7 @@ class Request:
     key: int
     channel: int
     sent: float
+    port: int  # of the agent that it was first sent to
     answers: list = dataclasses.field(default_factory=list)
     final: dict | None = None  # the first answer that was not PENDING
 
@@ -79,6 +80,7 @@ class Evidence:
             self._events[event["kind"]].append(event)
         self.people = {person["viewer"]: person for person in self.all("person")}
         self.reports, self.heard, self.welcomes = (self.by("viewer", k) for k in ("report", "assigned", "welcome"))
+        self.silences = self.by("viewer", "silence")
         self.offsets = {clock["link"]: clock["offset"] for clock in self.all("clock")}
         self.states = collections.defaultdict(list)
         for site, deliveries in self.by("site", "delivery").items():
@@ -88,7 +90,8 @@ class Evidence:
         self.requests = {}
         self.requests_of = collections.defaultdict(list)
         for e in self.all("request"):
-            request = Request(e["viewer"], self.people[e["viewer"]]["site"], e["key"], e["channel"], e["t"])
+            site = self.people[e["viewer"]]["site"]
+            request = Request(e["viewer"], site, e["key"], e["channel"], e["t"], e["port"])
             self.requests[e["viewer"], e["key"]] = request
             self.requests_of[e["viewer"]].append(request)
         for answer in self.all("answer"):
@@ -144,6 +147,10 @@ class Evidence:
         """Faults of a site's agent or forwarder whose names start with one of `whats`."""
         node = f"{role}-{network.half_of(site)}"
         return [f for f in self.all("fault") if f["node"] == node and f["what"].startswith(whats)]
+
+    def agent_faults(self, site: int) -> list[dict]:
+        """Those of a lone agent or of both, and those of an `owner`, which has a standby."""
+        return self.faults("agent", site, "") + self.faults("owner", site, "")
 
     def down(self, role, site, start, end):
         """Seconds from start to end in which a site's agent or forwarder was killed or paused."""

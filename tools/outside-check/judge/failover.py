@@ -1,12 +1,15 @@
 """failover: a cut reaches the site though its leader fails just then, and a declaration may be sent twice at once."""
 
+from __future__ import annotations
+
 import collections
 import math
+from collections.abc import Iterator
 
 import network
-from judge.evidence import unless
+from judge.evidence import Evidence, unless
 
-BIND_S = 5  # docs/promises.md
+BIND_S = SERVING_S = 5  # docs/promises.md
 WINDOW_S = (-0.010, 0.030)
 
 Ambush = collections.namedtuple("Ambush", "cut fault fitted deposed")
@@ -38,6 +41,18 @@ def copies_of_a_declaration_agree(e):
             )
 
 
+def two_controllers_serve_after_a_restart(e: Evidence) -> Iterator[str | None]:
+    """Every site gets a new record within 5 s of the restarted one's ready line, while the third is still away."""
+    for fault in e.all("fault"):
+        for site in list(e.states) if fault["what"] == "second restart" else ():
+            start = fault["started"]
+            served = next((s.t for s in e.during(site, start, fault["t"]) if s.t > start and s.decisions), math.inf)
+            yield unless(
+                served - start <= SERVING_S + e.stalled(start, min(served, fault["t"])),
+                lambda: f"{start:.3f} site {site} waited {served - start:.2f} s for {fault['node']}, {fault['disk']}",
+            )
+
+
 def hard_cases(e):
     """How often each case came about as it was meant to. A whole run needs every one."""
     timed = [a for a in ambushes(e) if WINDOW_S[0] <= a.fault["since"] - a.cut["t"] <= WINDOW_S[1]]
@@ -56,4 +71,4 @@ def hard_cases(e):
     }
 
 
-CHECKS = {cuts_outlast_their_leader: 1, copies_of_a_declaration_agree: 10}
+CHECKS = {cuts_outlast_their_leader: 1, copies_of_a_declaration_agree: 10, two_controllers_serve_after_a_restart: 0}

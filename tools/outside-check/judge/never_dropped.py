@@ -1,14 +1,18 @@
 """never_dropped: a viewer's channel changes only as it asked, once, and every request gets one true answer."""
 
+from __future__ import annotations
+
 import bisect
 import collections
 import math
+from collections.abc import Iterator
 
 import network
-from judge.evidence import unless
+from judge.evidence import Evidence, Request, unless
 from network import ADMITTED, PENDING, REFUSED
 
 ANSWER_S = 2
+EXPIRY_S = 260
 
 
 def changes_follow_requests(e):
@@ -17,12 +21,29 @@ def changes_follow_requests(e):
     for state in e.every_state():
         for viewer, old, new in state.changes:
             channel = new.channel if new else 0
-            if channel != (old.channel if old else 0):
+            if channel != (old.channel if old else 0) and not (old and not new and _expired(e, viewer, state.t)):
                 fits = (r for r in unused.get(viewer, ()) if r.channel == channel and r.outcome != REFUSED)
                 cause = next(fits, None)
                 yield unless(
                     cause and cause.sent <= state.t, lambda: f"{state}: viewer {viewer} went from {old} to {new}"
                 )
+
+
+def _expired(e: Evidence, viewer: int, moment: float) -> bool:
+    """The expiry may still be on its way when the viewer wakes."""
+    return any(s["since"] + EXPIRY_S - 1 <= moment <= s["t"] + 1 for s in e.silences[viewer])
+
+
+def silent_viewers_stay(e: Evidence) -> Iterator[str | None]:
+    """A sleeper's last report is up to a second older than its sleep."""
+    for silence in e.all("silence"):
+        viewer = silence["viewer"]
+        states = [s for s in e.during(e.people[viewer]["site"], silence["since"], silence["t"]) if s.current]
+        gone = next((s for s in states if viewer not in s.table), None)
+        yield unless(
+            not gone or _expired(e, viewer, gone.t),
+            lambda: f"{gone}: viewer {viewer}, silent since {silence['since']:.3f}, has no group",
+        )
 
 
 def admissions_are_delivered(e):
@@ -39,7 +60,7 @@ def admissions_are_delivered(e):
                         s for s in states if (s.table[viewer].channel if viewer in s.table else 0) != request.channel
                     ]
                     yield unless(
-                        not wrong,
+                        not wrong or (viewer not in wrong[0].table and _expired(e, viewer, wrong[0].t)),
                         lambda: f"{request} and was admitted, but {wrong[0]} has {wrong[0].table.get(viewer)}",
                     )
 
@@ -93,10 +114,18 @@ def a_running_agent_answers(e):
         start, end = request.sent, min(replies, default=math.inf)
         if end - start <= ANSWER_S:
             yield None
-        elif not e.down("agent", request.site, start, start + ANSWER_S):
+        elif not _has_no_agent(e, request):
             yield unless(
                 end - start <= ANSWER_S + e.stalled(start, end), lambda: f"{request} and waited {end - start:.2f} s"
             )
+
+
+def _has_no_agent(e: Evidence, request: Request) -> bool:
+    """docs/standby.md: a client written for 0.1.0 follows no stand-in, which has no new epoch to show it."""
+    start, end, site = request.sent, request.sent + ANSWER_S, request.site
+    cut_off = any(f["since"] < end and start < f["t"] for f in e.faults("agent", site, "cut off"))
+    stranded = cut_off and not e.people[request.viewer]["checks_in"] and e.down("owner", site, start, end)
+    return bool(stranded or e.down("agent", site, start, end))
 
 
 def tickets_set_the_priority(e):
@@ -111,6 +140,7 @@ def tickets_set_the_priority(e):
 
 CHECKS = {
     changes_follow_requests: 2000,
+    silent_viewers_stay: 20,
     admissions_are_delivered: 2000,
     refusals_have_a_reason_and_no_effect: 100,
     retries_get_the_same_answer: 100,

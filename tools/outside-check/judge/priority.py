@@ -87,7 +87,7 @@ def _robbed(e: Evidence, commit: Commit, priority: int, takers: list[Placement])
     if (load := ledger.cost()) + TIERS[-1] <= USABLE * commit.budget:
         return
     luxury = load - ledger.cost(priority)
-    with _undone(commit, takers):
+    with undone(commit, takers):
         taken = load > ledger.cost() and luxury > ledger.cost() - ledger.cost(priority)
     for viewer, seat in list(ledger.seats.items()) if taken else ():
         if seat.priority == priority and seat.kbps < _goal_kbps(e, viewer) and _surely_fresh(e, viewer, commit):
@@ -97,7 +97,7 @@ def _robbed(e: Evidence, commit: Commit, priority: int, takers: list[Placement])
 
 
 @contextlib.contextmanager
-def _undone(commit: Commit, placements: list[Placement]) -> Iterator[None]:
+def undone(commit: Commit, placements: list[Placement]) -> Iterator[None]:
     for placement in placements:
         commit.ledger.put(placement.viewer, placement.old)
     yield
@@ -123,7 +123,7 @@ def _surely_fresh(e: Evidence, viewer: int, commit: Commit) -> bool:
         return False
     if any(start < r.settled and r.sent < end for r in e.requests_of[viewer]):
         return False
-    troubled = any(f["since"] < end and start < f["t"] for f in e.faults("agent", person["site"], ""))
+    troubled = any(f["since"] < end and start < f["t"] for f in e.agent_faults(person["site"]))
     return not troubled and e.stalled(start, end) < 1
 
 

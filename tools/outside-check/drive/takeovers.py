@@ -1,0 +1,95 @@
+"""Faults of an agent that has a standby. They are recorded as the `owner`'s, so a lone agent's allowances miss them."""
+
+from __future__ import annotations
+
+import random
+import time
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from functools import partial
+
+import network
+from drive.api import Api
+from drive.cluster import CONTROLLERS, Cluster, wait_until
+from drive.faults import Faults, both_ways
+from drive.monitor import Monitor
+
+READY_S = 4.5  # docs/standby.md: a new standby is ready after about 3 s
+AWAY_S = 3
+
+
+class Takeovers:
+    def __init__(self, half: str, monitor: Monitor, faults: Faults, cluster: Cluster, api: Api, seed: int) -> None:
+        self._half, self._faults, self._cluster, self._api, self._seed = half, faults, cluster, api, seed
+        self._monitor, self._draw = monitor, random.Random(f"{seed} takeovers {half}")
+        self._node, self._forwarder = f"owner-{half}", f"forwarder-{half}"
+
+    def start_standby(self) -> None:
+        self._cluster.start([network.agents_of(self._half)[1]])
+        time.sleep(READY_S)
+
+    def play(self, round_number: int) -> None:
+        """In each round the halves share the deck, and in the second they swap shares."""
+        faults, node = self._faults, self._node
+        lasting: list[Callable[[str], AbstractContextManager[None]]] = [
+            lambda owner: faults.killed([owner], "kept", node),
+            lambda owner: faults.paused(owner, "pause", node),
+            lambda owner: faults.blocked("cut off", node, both_ways(owner, CONTROLLERS)),
+            lambda owner: faults.blocked("deafen", node, [(c, owner) for c in CONTROLLERS]),
+            lambda owner: faults.blocked("mute", node, [(owner, c) for c in CONTROLLERS]),
+            lambda owner: faults.blocked("part from forwarder", node, both_ways(owner, [self._forwarder])),
+        ]
+        deck: list[Callable[[str], None]] = [partial(self._outlast, fault) for fault in lasting]
+        deck += [self._stumble, self._stand_in, self._kill_with_old_forwarder, self._old_forwarder]
+        random.Random(f"{self._seed} takeovers").shuffle(deck)
+        for card in deck[(list(network.SITES_OF).index(self._half) + round_number) % 2 :: 2]:
+            card(wait_until("one owner", self._owner))
+            wait_until(f"{self._forwarder} to be mended", self._monitor.up_to_date)
+            time.sleep(READY_S + self._draw.uniform(0, 1))
+
+    def _owner(self) -> str | None:
+        """The agent of the first site. After a brief pause the other may have some of the rest."""
+        found = self._api.agent_of(network.SITES_OF[self._half][0])
+        return next((name for name, where in self._cluster.addresses(self._half).items() if where == found), None)
+
+    def _outlast(self, fault: Callable[[str], AbstractContextManager[None]], owner: str) -> None:
+        with fault(owner):
+            time.sleep(AWAY_S)
+            wait_until(f"a takeover from {owner}", lambda: self._has_lost_all(owner))
+
+    def _has_lost_all(self, owner: str) -> bool:
+        former = self._cluster.addresses(self._half)[owner]
+        return all(self._api.agent_of(site) not in (None, former) for site in network.SITES_OF[self._half])
+
+    def _stumble(self, owner: str) -> None:
+        """About as long as the standby's patience, so that the owner wakes in the middle of the takeover."""
+        with self._faults.paused(owner, "brief pause", self._node):
+            time.sleep(self._draw.uniform(0.1, 0.2))
+
+    def _stand_in(self, owner: str) -> None:
+        both = network.agents_of(self._half)
+        links = [link for agent in both for link in both_ways(agent, CONTROLLERS)]
+        with self._faults.blocked("cut off", both[0], links):
+            time.sleep(2.5)
+            with self._faults.killed([owner], "kept", self._node):
+                time.sleep(AWAY_S)
+
+    def _kill_with_old_forwarder(self, owner: str) -> None:
+        self._copy_forwarder()
+        with self._faults.killed([owner], "kept", self._node):
+            self._restart_forwarder()
+            wait_until(f"a takeover from {owner}", lambda: self._has_lost_all(owner))
+
+    def _old_forwarder(self, _: str) -> None:
+        self._copy_forwarder()
+        self._restart_forwarder()
+
+    def _copy_forwarder(self) -> None:
+        """Its old disk will be only 2 s old."""
+        with self._faults.paused(self._forwarder, "copy"):
+            self._cluster.copy_disk(self._forwarder)
+        time.sleep(2)
+
+    def _restart_forwarder(self) -> None:
+        with self._faults.killed([self._forwarder], "old"):
+            time.sleep(0.2)
