@@ -87,9 +87,19 @@ final class Takings {
                 .filter(claim -> !state.hasUplinkFor(
                         claim.getKey(),
                         claim.getValue(),
-                        forGood ? PassedOver.squeezeFor(claim.getKey()) : Squeeze.NOBODY))
+                        forGood ? PassedOver.squeezeFor(claim.getKey()) : spareTakers(claim.getKey())))
                 .map(claim -> new Loss(claim.getKey(), claim.getValue().kbps(), takers))
                 .findFirst();
+    }
+
+    /** Those who rose must be able to keep their tiers. Priorities below them all are still to be lowered for the claim. */
+    private Squeeze spareTakers(Viewer claimant) {
+        int lowest = gains.stream()
+                .filter(this::isAboveLowest)
+                .mapToInt(taker -> taker.viewer().priority())
+                .max()
+                .orElse(Squeeze.LOWEST);
+        return claimant.committed().isParked() || lowest == Squeeze.LOWEST ? Squeeze.NOBODY : Squeeze.below(lowest);
     }
 
     /** Cuts each claim down to the best tier that the viewer could have without these placements. */

@@ -63,8 +63,7 @@ final class PriorityOracle {
             }
         }
         for (Watcher viewer : site.viewers()) {
-            int tiers = site.passedOverFor(viewer, viewer.kbps() == 0 ? reservedAbove(viewer.rank()) : 0);
-            if (tiers != 0 && (viewer.kbps() == 0 || claimedAbove(site, viewer.rank()) == 0)) {
+            if (site.passedOverFor(viewer, 0) != 0 && isOwed(site, viewer)) {
                 waiting.add(viewer.id());
                 long waitedMs = nowMs - passedOverSinceMs.computeIfAbsent(viewer.id(), id -> nowMs);
                 long allowedMs = 2_000 + (viewer.kbps() == 0 ? 0 : holdMs + (viewer.rank() < 2 ? 0 : 3_000));
@@ -72,6 +71,14 @@ final class PriorityOracle {
             }
         }
         passedOverSinceMs.keySet().retainAll(waiting);
+    }
+
+    /** Whether there is room for a passed-over viewer beside all that may be kept for higher priorities. */
+    private boolean isOwed(SiteState site, Watcher viewer) {
+        long keptKbps = viewer.kbps() == 0 ? reservedAbove(viewer.rank()) : claimedAbove(site, viewer.rank());
+        // Beside a claim, a new group counts in full: it may stay open for others.
+        long ownKbps = keptKbps > 0 ? viewer.kbps() + site.ladder(viewer).kbps(0) : 0;
+        return site.passedOverFor(viewer, keptKbps + (viewer.kbps() == 0 ? 0 : ownKbps)) != 0;
     }
 
     /** The hold starts anew with each change of a flapping budget. */
@@ -210,6 +217,14 @@ final class PriorityOracle {
                                                         ? after.without(v.id())
                                                         : after.with(held.find(v.id())))
                                                 .stayKbps(v.rank()));
+        // Those whom the record has lowered to make room could as well have been lowered further, or elsewhere.
+        SiteState unlowered = after;
+        for (Watcher was : held.viewers()) {
+            Watcher now = after.find(was.id());
+            if (now != null && !admitted.contains(was.id()) && now.kbps() < was.kbps()) {
+                unlowered = unlowered.with(was);
+            }
+        }
         SiteState onlyFreeRiders = rest;
         for (long id : admitted) {
             Watcher newcomer = after.find(id);
@@ -239,7 +254,7 @@ final class PriorityOracle {
                     && Integer.bitCount(after.openTiers(after.ladder(viewer), v -> true))
                             < after.lineup().maxGroups()) {
                 for (int left = tiers; left != 0; left &= left - 1) {
-                    long loadKbps = after.loadWith(claimant, Integer.numberOfTrailingZeros(left));
+                    long loadKbps = unlowered.loadWith(claimant, Integer.numberOfTrailingZeros(left));
 
                     boolean isOpen = (after.openTiers(after.ladder(viewer), v -> v.rank() <= viewer.rank())
                                     & Integer.lowestOneBit(left))
@@ -249,10 +264,11 @@ final class PriorityOracle {
                             "its room was taken",
                             List.of(viewer, after.ladder(viewer).kbps(Integer.numberOfTrailingZeros(left))));
                 }
-                if (opensGroupAboveLowest(held, after)) {
+                int taker = bestToOpenGroup(held, after);
+                if (taker >= 0) {
                     int tier = Integer.numberOfTrailingZeros(tiers);
                     SiteState raised = after.with(viewer.at(after.ladder(viewer).kbps(tier)));
-                    require(raised.loadKbps() <= after.budgetKbps(), "a lower priority rose first", viewer);
+                    require(raised.stayKbps(taker + 1) <= after.budgetKbps(), "a lower priority rose first", viewer);
                 }
             }
         }
@@ -282,7 +298,9 @@ final class PriorityOracle {
         }
     }
 
-    private static boolean opensGroupAboveLowest(SiteState held, SiteState after) {
+    /** The highest priority that has risen into a new group, or -1. */
+    private static int bestToOpenGroup(SiteState held, SiteState after) {
+        int rank = Priorities.COUNT;
         for (Watcher viewer : after.viewers()) {
             Ladder ladder = after.ladder(viewer);
             int tier = ladder.bitOf(viewer.kbps());
@@ -294,10 +312,10 @@ final class PriorityOracle {
                         && (fell || Integer.lowestOneBit(ladder.playable(member.device())) == tier);
             });
             if (!needed && (tier & ~held.openTiers(ladder, v -> true)) != 0 && after.loadKbps() > held.loadKbps()) {
-                return true;
+                rank = Math.min(rank, viewer.rank());
             }
         }
-        return false;
+        return rank == Priorities.COUNT ? -1 : rank;
     }
 
     private void judgeRefusal(SiteState after, Watcher asker, Refusal refusal) {

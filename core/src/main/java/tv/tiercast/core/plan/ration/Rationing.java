@@ -242,9 +242,10 @@ public final class Rationing {
         List<ChannelSurvey> hopeful = parked.stream()
                 .filter(channel -> channel.openTiers != 0 || claims.of(channel).resumeKbps[rank] <= roomKbps)
                 .toList();
-        UplinkOffer offer = new UplinkOffer(site, level, hopeful, seat -> seat.rank == rank && seat.kbps() == 0);
+        UplinkOffer offer =
+                new UplinkOffer(site, level, hopeful, seat -> seat.rank == rank && seat.kbps() == 0, Long.MAX_VALUE);
         offer.choose(roomKbps, roomKbps, 0, false);
-        if (offer.grant(Long.MAX_VALUE, Long.MAX_VALUE)) {
+        if (offer.grant(Long.MAX_VALUE)) {
             resumedAnyone = true;
             favouredRank = Math.min(favouredRank, rank);
             long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
@@ -313,22 +314,25 @@ public final class Rationing {
         }
         boolean rankIsShort = holds.isRestless() || (!review && holds.price(rank) > 0);
 
+        // Whatever higher priorities wait for must still fit without taking back what this rank is given.
+        long openableKbps = above.any() ? claims.roomKbps(rank, capKbps) - above.keptKbps() : Long.MAX_VALUE;
+
         UplinkOffer offer = new UplinkOffer(
                 site,
                 Levels.shortfall(rank),
                 channels,
-                seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat));
+                seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat),
+                openableKbps);
         offer.choose(
                 rankIsShort ? shortRoomKbps : roomKbps,
                 shortRoomKbps,
                 review ? 0 : holds.price(rank),
                 review && !holds.isRestless() && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
-        long maxLoadKbps = above.any() ? WaitingClaims.limitKbps(capKbps) - above.keptKbps() : Long.MAX_VALUE;
         long reservedKbps = review ? 0 : claims.reservedKbps(reservations, rank);
         long floorRoomKbps = reservedKbps == 0
                 ? Long.MAX_VALUE
                 : Math.max(0, budgetKbps - site.survey.keptKbps(Levels.LAST_PARKING) - reservedKbps);
-        if (offer.grant(maxLoadKbps, floorRoomKbps)) {
+        if (offer.grant(floorRoomKbps)) {
             favouredRank = Math.min(favouredRank, rank);
             fit();
         }

@@ -21,6 +21,7 @@ final class UplinkOffer {
     private final int level;
     private final List<ChannelSurvey> channels;
     private final Predicate<Seat> eligible;
+    private final long openableKbps;
     private final Menu[] menus;
     private final MenuPosition[] positions;
     private final int[] items;
@@ -31,7 +32,10 @@ final class UplinkOffer {
     private boolean served = true;
     private double price;
 
-    UplinkOffer(SurveyedDraft site, int level, List<ChannelSurvey> channels, Predicate<Seat> eligible) {
+    /** {@code openableKbps} is the most that the groups which it opens may cost together. */
+    UplinkOffer(
+            SurveyedDraft site, int level, List<ChannelSurvey> channels, Predicate<Seat> eligible, long openableKbps) {
+        this.openableKbps = openableKbps;
         this.site = site;
         this.level = level;
         this.channels = channels;
@@ -65,23 +69,26 @@ final class UplinkOffer {
     /**
      * Grants what was chosen, and the open groups of channels that were given nothing.
      *
-     * @param maxLoadKbps no group is opened past this load
+     *
      * @param floorRoomKbps the most for a group below a channel's others, which cannot be taken back by lowering anyone
      * @return whether anyone was granted anything
      */
-    boolean grant(long maxLoadKbps, long floorRoomKbps) {
+    boolean grant(long floorRoomKbps) {
+        long leftKbps = openableKbps;
         boolean any = false;
         for (int c = 0; c < menus.length; c++) {
             ChannelAudience audience = site.audience(channels.get(c).ladder);
             boolean chosen = positions[c].isBeatenBy(items[c], level);
             int tiers = chosen ? menus[c].tiers(items[c]) : channels.get(c).openTiers;
-            int openingKbps = ChannelSurvey.costKbps(audience.ladder, tiers & ~channels.get(c).openTiers);
+            int openingKbps = openingKbps(c, tiers);
             int below = tiers & (Integer.lowestOneBit(channels.get(c).openTiers) - 1);
-            if ((openingKbps > 0 && site.draft.loadKbps() + openingKbps > maxLoadKbps)
+            if ((openingKbps > 0 && openingKbps > leftKbps)
                     || ChannelSurvey.costKbps(audience.ladder, below) > floorRoomKbps) {
                 served = false;
                 chosen = false;
                 tiers = channels.get(c).openTiers;
+            } else {
+                leftKbps -= openingKbps;
             }
             if (grant(audience, eligible, tiers, chosen)) {
                 any = true;
@@ -125,12 +132,19 @@ final class UplinkOffer {
         for (int c = 0; c < menus.length; c++) {
             savedKbps += start(c, withRides.test(channels.get(c)) ? Seat::ridingPreference : Seat::preference);
             limits[c] = menus[c].bestBuy(items[c], level, leastPrice);
+            while (limits[c] > items[c] && openingKbps(c, menus[c].tiers(limits[c])) > openableKbps) {
+                limits[c]--;
+            }
         }
         Knapsack knapsack = new Knapsack(menus, limits);
         long allKbps = Math.max(0, roomKbps) + savedKbps;
         served = knapsack.wantedKbps(level, items) <= allKbps;
         knapsack.climb(level, items, served ? allKbps : Math.max(0, shortRoomKbps) + savedKbps);
         price = knapsack.price();
+    }
+
+    private int openingKbps(int c, int tiers) {
+        return ChannelSurvey.costKbps(channels.get(c).ladder, tiers & ~channels.get(c).openTiers);
     }
 
     /** Starts a channel on the best item that costs no more than what it keeps now, and returns what that saves. */
