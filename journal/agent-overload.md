@@ -11,7 +11,7 @@ Netty counts datagrams and not batches, so it read one. Between any two it ran a
 ## What we chose
 
 The measure is how many datagrams the lane has read without finding its socket empty. It needs no clock, and means the same
-on any CPU and with any buffer. Past 2,048 the lane gives up what it can (`Triage`): most reports, recalls of quiet viewers,
+on any CPU and with any buffer. Past 2,048 the lane gives up what it can (`Triage`): at first most reports (but see below), recalls of quiet viewers,
 repeats of assignments, and Hellos that are only retries standing in the queue behind the first.
 
 A socket of its own for requests was the obvious design, and we did not build it. Clients in the field know one port, and
@@ -45,11 +45,45 @@ after they had arrived. Real viewers have processors of their own, so on a crowd
 With the lab unstarved and one agent held to 5% of a core for 20 s across a cut (26,000 viewers), no promise was broken, and the
 share at goal was back at 94.6% two seconds after the agent was.
 
+## Why it still did not recover
+
+With all 80,000 viewers on two cores, throughput fell almost to nothing and stayed there after the load had gone. Profiles showed nothing slow.
+Counting datagrams by kind did: in 5 s the viewers sent 259,000 check-ins, 167,000 Hellos and 157,000 requests, for 838 admissions. Retries stopped
+growing at one a second, each drew a check-in and its answer, and the sum was more than the agents could read. So the overload fed itself.
+
+| Loop | What broke it (`8835bea`, `7f0ab11`, `3dde897`) |
+|---|---|
+| Five retries went out before a slow agent could answer the first | The first pause is the agent's last reply time, and `PENDING` comes at once behind a late request |
+| A crowd retried each second for ever, to both agents | Pauses grow to 8 s. Check-ins go with the first retries only, and not while the agent answers |
+| After a Redirect, requests and Confirms went to an agent that could not date them | Only Hellos go until the Welcome |
+| Late reports drew Hellos, and slow Welcomes drew more | 500 such calls a second, and a viewer that stays slow asks ever more rarely |
+| Every request under way was copied to a slow leader each second | No copies while its answers are coming |
+| The lab went on sending while answers waited in its inbox, and a full inbox overwrote the datagram being written | It hears first |
+
+Each row below is one run, on two cores of a machine at a load average of 40 to 100. The rows after the second ran at a raised priority, to keep other
+work off those cores, and wait for a shrinking backlog, so only the large differences mean anything.
+
+| | Cold start, s | Never told | Never settled | Median request, s | Lab late by, s | `priority` | `budget` |
+|---|---|---|---|---|---|---|---|
+| 0.1.0, with its laxer checker | 188 | up to 2,410 | 254,645 | 69 | 45 | 0 | 6 |
+| `fc5dbea` | 127 | 0 | 161,343 | 91 | 10 | 73,619 | 0 |
+| `3dde897` | 41 | 0 | 0 | 29 | 3.6 | 35,030 | 0 |
+| The same, agents at nice 8 and the rest at 12 | 46 | 0 | 0 | 23 | 5.4 | 21,715 | 5 |
+| `3dde897` again | 57 | 0 | 0 | 25 | 8.5 | 31,383 | 0 |
+| Agents at nice 4 and the rest at 7 (kept) | 46 | 0 | 0 | 17 | 10 | 38,411 | 0 |
+| `3dde897` without standbys | 19 | 0 | 0 | 5.5 | 3.0 | 2,006 | 4 |
+
+**Standbys hurt** on shared cores. They add check-ins, and a starved owner that misses 100 ms of pulses is replaced, which costs a Hello from every viewer.
+
+**One `nice` for all nodes hurt.** The scheduler gives light threads all that they ask, so the lanes got what the controllers' timers left. Running agents ahead
+of controllers cut the cold start from over 90 s to about 35. The serial collector halved it too. The price is that starved controllers are slow with cuts:
+at nice 3 and 10, as in `3dde897`, the median time to fit was 3.9 and 6 s, and at 4 and 7 it was 2 s.
+
+**A wrong guess.** Thinning reports looked like the main remedy. Their handling is about a tenth of an agent's time here, the kernel's part is paid
+anyway, and a thinned viewer cannot rise, and may be lowered when groups are merged. It now begins only in a lasting overload, from the lowest priority up.
+
 ## Still open
 
-With all 80,000 viewers on those two cores no promise was broken, but the run did not recover: the lab's viewers ran 74 s late,
-and 279,000 requests were never settled. Every viewer had a request open and repeated it each second, so the client now waits up
-to 4 s while a request stays pending.
-
-A viewer whose reports are shed, or are late, has no measurement and cannot be raised, while a lower priority that has one can.
-The checker knows only that the reports were sent, and counts that against `priority`.
+The cluster recovers, but `priority` is broken meanwhile. The first findings of each run are viewers that were not raised in time, or were lowered too far, at sites with room to spare.
+The likely cause, not confirmed viewer by viewer, is reports that were sent late or dropped by the kernel, which the checker takes to have arrived. In some runs a link's cut also
+took over the 5 s that `budget` allows, and in one a cut-off site's refusal came too late. Refusing channel changes early, to leave the cores to reports and cuts, was not tried.
