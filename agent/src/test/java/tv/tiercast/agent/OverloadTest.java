@@ -77,6 +77,17 @@ class OverloadTest {
     }
 
     @Test
+    void aRequestThatIsAboutToBeRefusedIsNotCalledPending() {
+        rig.cutOff();
+        noisy.ask(0);
+        rig.run(3_000);
+        viewer.answers.clear();
+        viewer.tune(6);
+
+        assertThat(viewer.answers).map(Answer::getOutcome).containsExactly(Answer.Outcome.REFUSED);
+    }
+
+    @Test
     void aLaneThatIsBehindAnswersOneOfTheHellosThatPiledUp() {
         stayBehind(200);
         viewer.received = 0;

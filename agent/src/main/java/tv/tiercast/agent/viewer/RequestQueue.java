@@ -64,7 +64,10 @@ final class RequestQueue {
         ask.session.requests.waiting = ask;
         // Behind a request that is late already, this one will be too, and its viewer can spare us its retries.
         Ask oldest = underWay.isEmpty() ? waiting.peek() : underWay.peek();
-        if (oldest != null && !oldest.settled && isLate(oldest, ask.arrivedMs)) {
+        if (oldest != null
+                && !oldest.settled
+                && isLate(oldest, ask.arrivedMs)
+                && site.obstacle(ask.arrivedMs) == null) {
             tellPending(ask, ask.arrivedMs);
         }
         waiting.add(ask);
