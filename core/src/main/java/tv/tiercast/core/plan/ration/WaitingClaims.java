@@ -138,10 +138,8 @@ final class WaitingClaims {
 
     /** The most that a viewer's leaving could take off the lowest tiers. */
     private long vacatedKbps(long viewer) {
-        int slot = draft.ledger.slotOf(viewer);
-        ChannelSurvey channel = slot == Ledger.NONE || draft.ledger.kbps(slot) == 0
-                ? null
-                : site.survey.get(draft.ledger.channel(slot));
+        Seat seat = draft.seatOf(viewer);
+        ChannelSurvey channel = seat.kbps() == 0 ? null : site.survey.get(seat.channel);
         return channel == null ? 0 : channel.keptKbps(Levels.LAST_PARKING);
     }
 
