@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Viewer;
@@ -28,6 +29,9 @@ final class Takings {
 
     private final boolean spentAboveFloor;
 
+    /** The lowest priority for whose sake a group above a lowest tier was opened; 0 if none was. */
+    private final int lowestOpener;
+
     Takings(Commit commit, int priority, PassedOver state) {
         this.commit = commit;
         this.state = state;
@@ -43,9 +47,8 @@ final class Takings {
         raisedFloor = growthKbps(admissions, floor) > 0;
         spentMore =
                 growthKbps > 0 && growthKbps(select(lower, taker -> taker.to().isMember()), Squeeze.NOBODY) > 0;
-        spentAboveFloor = spentMore
-                && growthKbps > growthKbps(gains, floor)
-                && gains.stream().anyMatch(this::isAboveLowest);
+        lowestOpener = spentMore ? lowestOpener() : 0;
+        spentAboveFloor = lowestOpener != 0 && growthKbps > growthKbps(gains, floor);
     }
 
     boolean isEmpty() {
@@ -94,12 +97,23 @@ final class Takings {
 
     /** Those who rose must be able to keep their tiers. Priorities below them all are still to be lowered for the claim. */
     private Squeeze spareTakers(Viewer claimant) {
-        int lowest = gains.stream()
-                .filter(this::isAboveLowest)
-                .mapToInt(taker -> taker.viewer().priority())
+        return claimant.committed().isParked() ? Squeeze.NOBODY : Squeeze.below(lowestOpener);
+    }
+
+    /** A group is opened for the highest priority in it. The others ride along, as do those who enter an open group. */
+    private int lowestOpener() {
+        return select(gains, this::isAboveLowest).stream()
+                .collect(Collectors.groupingBy(
+                        taker -> List.of(taker.to().channel(), taker.to().kbps())))
+                .values()
+                .stream()
+                .filter(group -> growthKbps(group, Squeeze.NOBODY) > 0)
+                .mapToInt(group -> group.stream()
+                        .mapToInt(taker -> taker.viewer().priority())
+                        .min()
+                        .orElseThrow())
                 .max()
-                .orElse(Squeeze.LOWEST);
-        return claimant.committed().isParked() || lowest == Squeeze.LOWEST ? Squeeze.NOBODY : Squeeze.below(lowest);
+                .orElse(0);
     }
 
     /** Cuts each claim down to the best tier that the viewer could have without these placements. */
