@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 import network
 from judge.evidence import Evidence, Request, unless
+from judge.failover import SERVING_S
 
 TAKEOVER_S = 2
 SLOW_TAKEOVER_S = 5 + TAKEOVER_S  # docs/standby.md: unheard by the controllers, or beside a forwarder that is down
@@ -58,7 +59,7 @@ def _admissions(e: Evidence, site: int) -> Iterator[tuple[int, int]]:
 
 
 def takeovers_settle_requests(e: Evidence) -> Iterator[str | None]:
-    """A request that meets an owner's fault gets its final answer, unless a controller fails meanwhile too."""
+    """A request that meets an owner's fault gets its final answer, unless a controller fails or recovers meanwhile."""
     for fault, limit_s, requests in _takeovers(e):
         for request in requests:
             start = max(request.sent, fault["since"])
@@ -93,7 +94,7 @@ def _meet(one: dict, other: dict) -> bool:
 @functools.cache
 def _takeovers(e: Evidence) -> list[tuple[dict, float, list[Request]]]:
     found = []
-    controllers = [f for f in e.all("fault") if f["node"].startswith("controller")]
+    controllers = [f | {"t": f["t"] + SERVING_S} for f in e.all("fault") if f["node"].startswith("controller")]
     for sites in network.SITES_OF.values():
         for fault in e.faults("owner", sites[0], ""):
             if not any(_meet(fault, other) for other in controllers):
