@@ -46,7 +46,7 @@ final class FuzzedSite {
         this.random = new SplittableRandom(seed);
         this.exhaustive = exhaustive;
         this.story = story;
-        this.lineup = lineup(seed / 64);
+        this.lineup = lineupOf(seed / 64 % 4096);
         this.crowd = 2 + random.nextInt(12);
         this.budgetOdds = random.nextBoolean() ? 12 : 150;
         this.scaleKbps = 3_000L * Math.min(crowd, 2 * lineup.ladders().size());
@@ -65,20 +65,8 @@ final class FuzzedSite {
         return records;
     }
 
-    private static Lineup lineup(long seed) {
-        return LINEUPS.get().computeIfAbsent(seed % 4096, FuzzedSite::newLineup);
-    }
-
-    private static final ThreadLocal<java.util.Map<Long, Lineup>> LINEUPS =
-            ThreadLocal.withInitial(() -> new java.util.LinkedHashMap<>() {
-                @Override
-                protected boolean removeEldestEntry(java.util.Map.Entry<Long, Lineup> eldest) {
-                    return size() > 1;
-                }
-            });
-
     /** Built-in or odd ladders, and at times devices that share no codec. */
-    private static Lineup newLineup(long seed) {
+    private static Lineup lineupOf(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         int channels = 1 + random.nextInt(5);
         NetworkConfig.Builder network = (random.nextBoolean()

@@ -81,7 +81,7 @@ final class PriorityOracle {
         return site.passedOverFor(viewer, keptKbps + (viewer.kbps() == 0 ? 0 : ownKbps)) != 0;
     }
 
-    /** The hold starts anew with each change of a flapping budget. */
+    /** The hold starts anew with each change of the budget. */
     void restartHold() {
         passedOverSinceMs.clear();
     }
@@ -264,7 +264,7 @@ final class PriorityOracle {
                             "its room was taken",
                             List.of(viewer, after.ladder(viewer).kbps(Integer.numberOfTrailingZeros(left))));
                 }
-                int taker = bestToOpenGroup(held, after);
+                int taker = lowestToOpenGroup(held, after);
                 if (taker >= 0) {
                     int tier = Integer.numberOfTrailingZeros(tiers);
                     SiteState raised = after.with(viewer.at(after.ladder(viewer).kbps(tier)));
@@ -298,24 +298,26 @@ final class PriorityOracle {
         }
     }
 
-    /** The highest priority that has risen into a new group, or -1. */
-    private static int bestToOpenGroup(SiteState held, SiteState after) {
-        int rank = Priorities.COUNT;
-        for (Watcher viewer : after.viewers()) {
+    /** The lowest priority for whose sake a group was opened above a lowest tier, or -1. Others in it only ride along. */
+    private static int lowestToOpenGroup(SiteState held, SiteState after) {
+        int lowest = -1;
+        for (Watcher viewer : after.loadKbps() > held.loadKbps() ? after.viewers() : List.<Watcher>of()) {
             Ladder ladder = after.ladder(viewer);
             int tier = ladder.bitOf(viewer.kbps());
-            boolean needed = after.viewers().stream().anyMatch(member -> {
+            boolean forAnother = after.viewers().stream().anyMatch(member -> {
                 Watcher before = held.find(member.id());
                 boolean fell = before != null && before.channel() == member.channel() && before.kbps() > member.kbps();
                 return member.channel() == viewer.channel()
                         && member.kbps() == viewer.kbps()
-                        && (fell || Integer.lowestOneBit(ladder.playable(member.device())) == tier);
+                        && (fell
+                                || member.rank() < viewer.rank()
+                                || Integer.lowestOneBit(ladder.playable(member.device())) == tier);
             });
-            if (!needed && (tier & ~held.openTiers(ladder, v -> true)) != 0 && after.loadKbps() > held.loadKbps()) {
-                rank = Math.min(rank, viewer.rank());
+            if (!forAnother && (tier & ~held.openTiers(ladder, v -> true)) != 0) {
+                lowest = Math.max(lowest, viewer.rank());
             }
         }
-        return rank == Priorities.COUNT ? -1 : rank;
+        return lowest;
     }
 
     private void judgeRefusal(SiteState after, Watcher asker, Refusal refusal) {
