@@ -34,3 +34,5 @@ nothing. Between two reads of a ledger, the port behind its admissions may chang
   and limits stretch by that, so takeover times here are only upper bounds.
 - Once, in seed 7101, a repeat of a refused leave was called done 0.2 s after that viewer had joined again under a new agent. It had no
   effect. The record could not show when the repeat was sent; it now does.
+- Seed 7105 failed one of 31,158 repeats: a viewer whose session had expired, after 276 s asleep, was refused an old join by a new agent.
+  The protocol states that for leaving and for expiry, but the tool knew only leaving. That run had 58 expiries, the earliest after 267 s.

@@ -286,6 +286,10 @@ class ChecksTest(unittest.TestCase):
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused))
         self.assertFalse(complaints(never_dropped.retries_get_the_same_answer, *refused, left))
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused, left, *known))
+        asleep = change("high sleeps", since=-200, t=90)
+        expired = add(delivery(85, 11, 30_000, row(HIGH, 11, 0, channel=0), link="a2"))
+        self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused, asleep))
+        self.assertFalse(complaints(never_dropped.retries_get_the_same_answer, *refused, asleep, expired))
 
     def test_a_whole_run_needs_a_fault_that_met_its_cut(self):
         whole, thin = add(event("run", 0, whole=True)), "too thin: no leaders deposed by a brief pause"

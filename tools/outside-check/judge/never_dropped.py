@@ -91,8 +91,8 @@ def _contradiction(request):
 
 
 def within_the_stated_limit(e, request):
-    """docs/viewer-protocol.md: a new agent has no trace of a viewer that has left. Until it asks anew, the agent
-    refuses a repeat of its earlier joins, and calls its earlier leaves done."""
+    """docs/viewer-protocol.md: a new agent has no trace of a viewer that has left or expired. Until it asks anew,
+    the agent refuses a repeat of its earlier joins, and calls its earlier leaves done."""
     answer = _contradiction(request)
     expected = (REFUSED, network.AGENT_CHANGED) if request.channel else (ADMITTED, 0)
     if not answer or (answer["outcome"], answer["reason"]) != expected:
@@ -101,7 +101,8 @@ def within_the_stated_limit(e, request):
     met = min((w["t"] for w in welcomes if w["clock"] == welcomes[-1]["clock"]), default=0)
     later = [r for r in e.requests_of[request.viewer] if r.sent > request.sent]
     left = any(not r.channel and r.outcome != REFUSED and r.sent < met for r in later)
-    return left and not any(r.sent > met and r.answers and r.answers[0]["t"] < answer["t"] for r in later)
+    expired = _expired(e, request.viewer, met) and request.viewer not in e.during(request.site, met, met)[0].table
+    return (left or expired) and not any(r.sent > met and r.answers and r.answers[0]["t"] < answer["t"] for r in later)
 
 
 def a_running_agent_answers(e):
