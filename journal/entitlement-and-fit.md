@@ -74,3 +74,7 @@ Leaving the 1% unspent for newcomers too took moves from 17.9 to 17.2, against 1
 
 `core.plan` grew from 3,471 lines to about 4,560. The repair passes are gone, but claims, kept room, silences, timers and holds that outlast a
 takeover are new duties. A channel change under shortage takes two to three times as long, because it sums claims over all channels.
+
+On real processes, with 20 sites and a fresh seed, 5% of need refused 0.8, 16.7, 22.3 and 23.3% of requests from `critical` to `basic`, where 0.1.0
+refused 27 to 49% in no order. At 20% of need there were 49 reversals per viewer-hour, against 59. What the checks still find is in
+[open-findings.md](open-findings.md).
