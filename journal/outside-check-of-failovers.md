@@ -36,3 +36,5 @@ nothing. Between two reads of a ledger, the port behind its admissions may chang
   effect. The record could not show when the repeat was sent; it now does.
 - Seed 7105 failed one of 31,158 repeats: a viewer whose session had expired, after 276 s asleep, was refused an old join by a new agent.
   The protocol states that for leaving and for expiry, but the tool knew only leaving. That run had 58 expiries, the earliest after 267 s.
+- Seed 7106 failed one of 14,861 tellings: a sleeper woke while its only agent was paused, and was told 12 ms after the pause. The tool had
+  looked for faults around the move, not around the waking.

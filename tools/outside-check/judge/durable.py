@@ -87,6 +87,8 @@ def moved_viewers_are_told(e):
             told = next((a["t"] for a in e.heard[viewer] if a["place"][0] >= new.number), audience_left)
             woke = (s["t"] for s in e.silences[viewer] if s["since"] < state.t + TELL_S and s["t"] <= told)
             awake = max([state.t, *woke])
+            if any(f["since"] - TELL_S < awake < f["t"] for f in faults):
+                continue  # it woke into a fault
             yield unless(
                 told - awake <= TELL_S or told - awake <= TELL_S + e.stalled(awake, told),
                 lambda: f"{state}: viewer {viewer} heard of {new} after {told - state.t:.1f} s",
