@@ -29,9 +29,8 @@ Seeds 1,000,000 to 1,429,999 at `2ca821f`: 102.6 million records, 28 findings. E
 | Parked while all the lowest tiers fit | 4 | 1041031, 1125639, 1133521, 1401883 |
 | Room kept after a refusal is taken | 3 | 1011471, 1220257, 1343613 |
 
-I read two of the parkings, and both are real. Devices on one channel share no tier, and a resumption parks one viewer to resume two of the same priority,
-although the budget has room for all three. I think that the offer was short of room because some was kept after a refusal. A resumption should never
-choose a set of tiers that drops a picture of its own priority.
+The four parkings are fixed since. Devices on one channel shared no tier, and a resumption parked one viewer to resume two of the same priority. Seeds 0 to
+59,999 after that fix have two findings, 28594 and 33440. Most of those that I read are records with several requests, or devices with different lowest tiers.
 
 ## Real processes
 

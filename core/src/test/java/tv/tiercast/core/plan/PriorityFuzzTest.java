@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
@@ -32,6 +34,13 @@ class PriorityFuzzTest {
                 "%s%,d records judged, %d findings%n", story == null ? "" : story, records.sum(), findings.size());
         assertThat(findings).isEmpty();
         assertThat(records.sum()).isGreaterThan(100 * SEEDS);
+    }
+
+    /** In these, devices on one channel share no tier, and a resumption could swap one viewer for two of its equals. */
+    @ParameterizedTest
+    @ValueSource(longs = {1041031, 1125639, 1133521, 1401883})
+    void rareStatesKeepThePromises(long seed) {
+        assertThat(new FuzzedSite(seed, false, null).play()).isNotEmpty();
     }
 
     /** The other planner keeps no survey, and runs the full solve on every record. */

@@ -83,7 +83,8 @@ final class UplinkOffer {
             int openingKbps = openingKbps(c, tiers);
             int below = tiers & (Integer.lowestOneBit(channels.get(c).openTiers) - 1);
             if ((openingKbps > 0 && openingKbps > leftKbps)
-                    || ChannelSurvey.costKbps(audience.ladder, below) > floorRoomKbps) {
+                    || ChannelSurvey.costKbps(audience.ladder, below) > floorRoomKbps
+                    || (chosen && level <= Levels.LAST_PARKING && parksAnEqual(audience, tiers))) {
                 served = false;
                 chosen = false;
                 tiers = channels.get(c).openTiers;
@@ -183,6 +184,14 @@ final class UplinkOffer {
             }
         }
         return any;
+    }
+
+    /** Nobody is parked to resume others of its own priority. */
+    private boolean parksAnEqual(ChannelAudience audience, int tiers) {
+        return audience.seats.stream()
+                .anyMatch(seat -> seat.kbps() > 0
+                        && Levels.parking(seat.rank) <= level
+                        && (seat.wish().options() & tiers) == 0);
     }
 
     /** Whether a seat that would stay on its lowest tier has to move up, because these tiers leave that out. */
