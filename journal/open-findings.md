@@ -43,3 +43,5 @@ The four parkings are fixed since. Devices on one channel shared no tier, and a 
 
 The likely common cause is that an agent which is short of CPU thins or loses reports. The planner then takes a viewer's ceiling for its present tier, while the
 checker knows that good reports were sent. If that is so, the cure is in the agent, which should keep the last resort of shedding for viewers that are at their goal.
+
+The outside check saw once, with seed 7101, a repeat of a refused leave answered `ADMITTED`. It had no effect, but a retry must get the same answer.
