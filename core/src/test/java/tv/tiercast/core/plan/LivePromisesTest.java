@@ -15,7 +15,9 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -128,7 +130,22 @@ class LivePromisesTest {
         oracle.tick(site.nowMs);
         oracle.judge(before.withLinksOf(after), before.withLinksOf(after), after, record, requests);
 
+        record.getChangesList().forEach(change -> checkReason(change, after));
         asked.clear();
         before = after;
+    }
+
+    /** A lowering may be blamed on max_groups only where the channel has no group to spare. */
+    private void checkReason(Change change, SiteState after) {
+        assertThat(change.getReason()).isNotEqualTo(Reason.REASON_UNSPECIFIED);
+        if (change.getReason() == Reason.CONSOLIDATION) {
+            SiteState.Watcher viewer = after.find(change.getViewer());
+            if (after.shortfall(viewer, viewer.kbps())
+                    > after.shortfall(viewer, before.find(viewer.id()).kbps())) {
+                assertThat(Integer.bitCount(after.openTiers(after.ladder(viewer), other -> true)))
+                        .as("%s", change)
+                        .isEqualTo(site.lineup.maxGroups());
+            }
+        }
     }
 }

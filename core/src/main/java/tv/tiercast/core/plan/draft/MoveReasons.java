@@ -13,7 +13,8 @@ import tv.tiercast.protocol.ledger.Reason;
  * @param recovering a wave of recovery is under way
  */
 public record MoveReasons(boolean newLineup, int favouredRank, boolean recovering) {
-    Reason of(Seat seat, Ladder ladder, Ledger ledger) {
+    Reason of(Seat seat, Ladder ladder, Draft draft) {
+        Ledger ledger = draft.ledger;
         Preference wish = seat.wish();
         int held = seat.heldTier();
         if (wish.options() == 0
@@ -23,7 +24,7 @@ public record MoveReasons(boolean newLineup, int favouredRank, boolean recoverin
         if (seat.kbps == seat.heldKbps && seat.kbps != ledger.kbps(seat.slot)) {
             return Reason.HOLD_DOWN;
         }
-        if (seat.cause == Seat.Cause.BUDGET && (seat.kbps == 0 || wish.accepts(seat.heldTier()))) {
+        if (isForBudget(seat, ladder, draft) && (seat.kbps == 0 || wish.accepts(seat.heldTier()))) {
             return favouredRank < seat.rank ? Reason.PRIORITY : Reason.BUDGET;
         }
         if (seat.kbps == ledger.kbps(seat.slot) && seat.kbps != seat.heldKbps) {
@@ -41,6 +42,16 @@ public record MoveReasons(boolean newLineup, int favouredRank, boolean recoverin
         }
         boolean gains = wish.penalty(ladder.tierOf(seat.kbps)) < wish.penalty(seat.heldTier());
         return gains && seat.cause == Seat.Cause.GRANT ? ofGrant(seat, ledger) : Reason.CONSOLIDATION;
+    }
+
+    /** A viewer that max_groups would have lowered anyway is lowered for budget if that leaves a group to spare. */
+    private static boolean isForBudget(Seat seat, Ladder ladder, Draft draft) {
+        return seat.cause == Seat.Cause.BUDGET
+                || (seat.cause == Seat.Cause.GROUPS
+                        && seat.kbps > 0
+                        && seat.wish().penalty(ladder.tierOf(seat.kbps))
+                                > seat.wish().penalty(seat.heldTier())
+                        && Integer.bitCount(draft.openTiers(ladder)) < draft.lineup.maxGroups());
     }
 
     private Reason ofGrant(Seat seat, Ledger ledger) {

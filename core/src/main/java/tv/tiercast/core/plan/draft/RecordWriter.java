@@ -73,7 +73,7 @@ public final class RecordWriter {
         if (seat.kbps != seat.heldKbps
                 || seat.kbps != ledger.kbps(seat.slot)
                 || (ladder != null && seat.kbps > 0 && !ladder.hasAddressOf(seat.heldTier(), ledger, seat.slot))) {
-            Reason reason = ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, ledger);
+            Reason reason = ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, draft);
             move = move == null ? Change.newBuilder() : move;
             record.addChanges(place(move, seat, ladder).setReason(reason));
             // What the budget forces down stays right however late it arrives.
