@@ -3,27 +3,35 @@ package tv.tiercast.forwarder;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.Handoffs.Handoff;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.Feed;
+import tv.tiercast.forwarder.plane.Holdings;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * What one site delivers: the saved table, and on top of it the handoffs that there is room for.
- * Each operation returns the viewers for whom something changed, perhaps some of them twice.
+ * Each operation ends by telling the data plane, and returns the viewers for whom something changed, perhaps some of
+ * them twice.
  */
-final class Fanout {
+final class Fanout implements Holdings {
     private final Traffic traffic = new Traffic();
     private final Handoffs handoffs = new Handoffs();
+    private final DataPlane plane;
     private Ledger ledger;
     private OptionalLong capacityKbps;
 
-    Fanout(Ledger saved, long nowUs) {
+    Fanout(Ledger saved, DataPlane plane, long nowUs) {
+        this.plane = plane;
         ledger = new Ledger(saved.site());
         // Until the link monitor speaks again, its last reading stands.
         capacityKbps =
@@ -53,7 +61,7 @@ final class Fanout {
         for (long group : traffic.groups()) {
             recount(group);
         }
-        return changed;
+        return deliver(changed, nowUs);
     }
 
     /** Applies records that have been checked. Only their net effect is delivered. */
@@ -86,7 +94,7 @@ final class Fanout {
         makeRoom(changed);
         wanted.sort(Comparator.comparingInt(Handoff::rank));
         wanted.forEach(this::grantIfItHelps);
-        return changed;
+        return deliver(changed, nowUs);
     }
 
     LongList setCapacity(OptionalLong kbps, long nowUs) {
@@ -94,21 +102,26 @@ final class Fanout {
         capacityKbps = kbps;
         LongList changed = new LongArrayList();
         makeRoom(changed);
-        return changed;
+        return deliver(changed, nowUs);
     }
 
-    boolean hasHandoffDue(long nowUs) {
-        Handoff oldest = handoffs.oldest();
-        return oldest != null && oldest.endsAtUs() <= nowUs;
-    }
-
+    /** Ends the handoffs that are past their deadlines, or have done their work. */
     LongList endDueHandoffs(long nowUs) {
+        if (handoffs.oldest() == null) {
+            return LongLists.emptyList();
+        }
         traffic.advance(nowUs);
         LongList changed = new LongArrayList();
+        for (long viewer : plane.takeFinishedHandoffs()) {
+            Handoff finished = handoffs.of(viewer);
+            if (finished != null) {
+                end(finished, changed);
+            }
+        }
         for (Handoff due = handoffs.oldest(); due != null && due.endsAtUs() <= nowUs; due = handoffs.oldest()) {
             end(due, changed);
         }
-        return changed;
+        return changed.isEmpty() ? changed : deliver(changed, nowUs);
     }
 
     Ledger ledger() {
@@ -119,13 +132,46 @@ final class Fanout {
         return handoffs;
     }
 
-    Traffic trafficAt(long nowUs) {
-        traffic.advance(nowUs);
+    Traffic traffic() {
         return traffic;
+    }
+
+    DataPlane plane() {
+        return plane;
     }
 
     OptionalLong capacityKbps() {
         return capacityKbps;
+    }
+
+    @Override
+    public @Nullable Seat seat(long viewer) {
+        int slot = ledger.slotOf(viewer);
+        if (slot == Ledger.NONE) {
+            return null;
+        }
+        Feed feed = new Feed(ledger.channel(slot), ledger.kbps(slot), ledger.address(slot), ledger.source(slot));
+        return new Seat(feed, handoffs.of(viewer) != null, ledger.reason(slot) != Reason.LOSS, ledger.rank(slot));
+    }
+
+    @Override
+    public boolean isKnown() {
+        return ledger.version() > 0;
+    }
+
+    @Override
+    public long loadKbps() {
+        return traffic.loadKbps();
+    }
+
+    @Override
+    public long roomKbps() {
+        return Math.min(ledger.budgetKbps(), capacityKbps.orElse(Long.MAX_VALUE));
+    }
+
+    private LongList deliver(LongList changed, long nowUs) {
+        plane.deliver(this, changed, nowUs);
+        return changed;
     }
 
     /**
@@ -146,7 +192,7 @@ final class Fanout {
                     ledger.address(slot),
                     ledger.source(slot),
                     ledger.rank(slot),
-                    nowUs + Handoffs.LENGTH_US));
+                    nowUs + plane.handoffUs()));
         }
         return group;
     }
@@ -190,9 +236,5 @@ final class Fanout {
 
     private void recount(long group) {
         traffic.setCarried(group, GroupKey.find(ledger, group) != Ledger.NONE || handoffs.leavers(group) > 0);
-    }
-
-    private long roomKbps() {
-        return Math.min(ledger.budgetKbps(), capacityKbps.orElse(Long.MAX_VALUE));
     }
 }

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import tv.tiercast.forwarder.plane.ByteCounters;
+import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -20,8 +22,8 @@ import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
 
 /**
- * The stand-in for an access node. It holds the forwarding tables of one or many sites, saves each
- * change before it delivers or confirms it, and counts the bytes that the groups would send.
+ * Holds the forwarding tables of one or many sites. It saves each change before it confirms it, or has
+ * the site's data plane deliver it.
  */
 public final class ForwarderNode {
     private static final int MOST_LOOPS_UNASKED = 4;
@@ -29,8 +31,13 @@ public final class ForwarderNode {
 
     private final Network.Listener listener;
 
-    /** Reads the saved tables and starts serving. The node stops with its platform. */
+    /** A forwarder that only counts bytes. */
     public ForwarderNode(Platform platform, ForwarderSettings settings) {
+        this(platform, settings, ByteCounters.FACTORY);
+    }
+
+    /** Reads the saved tables and starts serving. The node stops with its platform. */
+    public ForwarderNode(Platform platform, ForwarderSettings settings, DataPlane.Factory planes) {
         Map<Integer, SavedTable> tables = new TreeMap<>();
         TableFolder folder = openFolder(platform, settings, tables);
         int count = settings.loops() > 0
@@ -54,7 +61,7 @@ public final class ForwarderNode {
             List<SavedTable> share = tables.values().stream()
                     .filter(table -> Reception.laneOf(table.ledger().site(), loops.size()) == lanes.size())
                     .toList();
-            lanes.add(new Lane(loop, folder, pulses, vitals, clockUs, new SleepWatch(platform, loop), share));
+            lanes.add(new Lane(loop, folder, planes, pulses, vitals, clockUs, new SleepWatch(platform, loop), share));
         }
         first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> folder.tend(lanes));
         AtomicInteger links = new AtomicInteger();

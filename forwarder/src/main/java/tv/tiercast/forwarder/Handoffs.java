@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A site's viewers that still receive the group that they are leaving, oldest first. */
 final class Handoffs {
-    /** Half of what is promised, which leaves a second for a late timer. */
-    static final long LENGTH_US = 1_000_000;
-
     record Handoff(long viewer, long group, long address, int source, int rank, long endsAtUs) {}
 
     private final Map<Long, Handoff> byViewer = new LinkedHashMap<>();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
@@ -31,6 +32,7 @@ final class Lane {
 
     private final Loop loop;
     private final TableFolder folder;
+    private final DataPlane.Factory planes;
     private final Pulses pulses;
     private final LongSupplier clockUs;
     private final SleepWatch sleepWatch;
@@ -49,6 +51,7 @@ final class Lane {
     Lane(
             Loop loop,
             TableFolder folder,
+            DataPlane.Factory planes,
             Pulses pulses,
             Supplier<NodeVitals> ownVitals,
             LongSupplier clockUs,
@@ -56,6 +59,7 @@ final class Lane {
             List<SavedTable> saved) {
         this.loop = loop;
         this.folder = folder;
+        this.planes = planes;
         this.pulses = pulses;
         this.log = folder.log();
         this.ownVitals = ownVitals;
@@ -72,7 +76,8 @@ final class Lane {
     }
 
     private Site add(SavedTable saved) {
-        Site site = new Site(saved, outbox, pulses, clockUs.getAsLong());
+        DataPlane plane = planes.open(saved.ledger().site(), loop, clockUs);
+        Site site = new Site(saved, plane, outbox, pulses, clockUs.getAsLong());
         byId.put(site.id(), site);
         sites.add(site);
         return site;

@@ -11,6 +11,7 @@ import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.forwarder.Handoffs.Handoff;
+import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
@@ -18,6 +19,8 @@ import tv.tiercast.protocol.forwarder.GroupCounter;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Puts what a site delivers into the protocol's messages. */
 final class Readouts {
@@ -63,10 +66,10 @@ final class Readouts {
     }
 
     static Counters.Builder counters(Fanout fanout, long nowUs, boolean byGroup) {
-        Traffic traffic = fanout.trafficAt(nowUs);
+        Traffic traffic = fanout.traffic();
         Counters.Builder counters = Counters.newBuilder()
                 .setAtUs(nowUs)
-                .setSentBytes(traffic.sentBytes())
+                .setSentBytes(fanout.plane().sentBytes(nowUs))
                 .setLoadKbps(traffic.loadKbps());
         if (byGroup) {
             Map<Long, Handoff> topLeavers = new HashMap<>();
@@ -74,10 +77,22 @@ final class Readouts {
                 topLeavers.merge(handoff.group(), handoff, (a, b) -> a.rank() <= b.rank() ? a : b);
             }
             for (long group : traffic.groups()) {
-                counters.addGroups(groupCounter(fanout, group, topLeavers).setSentBytes(traffic.sentBytes(group)));
+                GroupCounter.Builder counter = groupCounter(fanout, group, topLeavers);
+                Feed feed =
+                        new Feed(counter.getChannel(), counter.getKbps(), counter.getAddress(), counter.getSource());
+                counters.addGroups(
+                        counter.setSentBytes(fanout.plane().sentBytes(feed, nowUs - traffic.openedAtUs(group))));
             }
         }
         return counters;
+    }
+
+    /** The process's vitals, and the concerns of the site's data plane. */
+    static NodeVitals vitals(Fanout fanout, NodeVitals ofProcess) {
+        List<Concern> concerns = fanout.plane().concerns();
+        return concerns.isEmpty()
+                ? ofProcess
+                : ofProcess.toBuilder().addAllConcerns(concerns).build();
     }
 
     static LinkCapacity capacity(Fanout fanout) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -32,10 +33,10 @@ final class Site {
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
 
-    Site(SavedTable saved, Outbox outbox, Pulses pulses, long nowUs) {
+    Site(SavedTable saved, DataPlane plane, Outbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
         this.intake = new Intake(saved.ledger(), saved.epoch(), saved.note());
-        this.fanout = new Fanout(saved.ledger(), nowUs);
+        this.fanout = new Fanout(saved.ledger(), plane, nowUs);
         this.outbox = outbox;
         this.colleagues = new SiteAgents(id, outbox, pulses);
     }
@@ -131,15 +132,17 @@ final class Site {
     }
 
     void endDueHandoffs(long nowUs) {
-        if (fanout.hasHandoffDue(nowUs)) {
-            announce(fanout.endDueHandoffs(nowUs), List.of(), nowUs, 0);
+        LongList ended = fanout.endDueHandoffs(nowUs);
+        if (!ended.isEmpty()) {
+            announce(ended, List.of(), nowUs, 0);
         }
     }
 
     void sendCounters(long nowUs, NodeVitals vitals) {
         agents.forEach(agent -> outbox.add(
                 agent,
-                event().setCounters(Readouts.counters(fanout, nowUs, false).setVitals(vitals))));
+                event().setCounters(
+                                Readouts.counters(fanout, nowUs, false).setVitals(Readouts.vitals(fanout, vitals)))));
         for (Watcher watcher : watchers) {
             outbox.add(
                     watcher.link,

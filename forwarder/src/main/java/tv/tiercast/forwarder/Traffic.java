@@ -3,22 +3,15 @@ package tv.tiercast.forwarder;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 
-/** The groups on a site's uplink, and the bytes that they have sent at their rates. */
+/** The groups on a site's uplink, and when each opened. */
 final class Traffic {
-    private static final long KBPS_MICROS_PER_BYTE = 8_000;
-
     private final Long2LongOpenHashMap openedAtUs = new Long2LongOpenHashMap();
     private long loadKbps;
-    private long countedUntilUs;
-    private long sentBytes;
-    private long remainder;
+    private long atUs;
 
-    /** Counts up to now; changes that follow take effect at this time. */
+    /** Changes that follow take effect at this time. */
     void advance(long nowUs) {
-        long sent = remainder + loadKbps * (nowUs - countedUntilUs);
-        sentBytes += sent / KBPS_MICROS_PER_BYTE;
-        remainder = sent % KBPS_MICROS_PER_BYTE;
-        countedUntilUs = nowUs;
+        atUs = nowUs;
     }
 
     void setCarried(long group, boolean carried) {
@@ -26,7 +19,7 @@ final class Traffic {
             return;
         }
         if (carried) {
-            openedAtUs.put(group, countedUntilUs);
+            openedAtUs.put(group, atUs);
             loadKbps += GroupKey.kbps(group);
         } else {
             openedAtUs.remove(group);
@@ -49,12 +42,7 @@ final class Traffic {
         return loadKbps;
     }
 
-    long sentBytes() {
-        return sentBytes;
-    }
-
-    /** Since the group last opened. */
-    long sentBytes(long group) {
-        return GroupKey.kbps(group) * (countedUntilUs - openedAtUs.get(group)) / KBPS_MICROS_PER_BYTE;
+    long openedAtUs(long group) {
+        return openedAtUs.get(group);
     }
 }

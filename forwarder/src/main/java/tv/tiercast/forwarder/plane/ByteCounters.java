@@ -1,0 +1,47 @@
+package tv.tiercast.forwarder.plane;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/** The default data plane, which carries no video: each open group counts bytes at its rate. */
+public final class ByteCounters implements DataPlane {
+    public static final Factory FACTORY = (site, loop, clockUs) -> new ByteCounters();
+
+    /** Half of what is promised, which leaves a second for a late timer. */
+    private static final long HANDOFF_US = 1_000_000;
+
+    private static final long KBPS_MICROS_PER_BYTE = 8_000;
+
+    private long loadKbps;
+    private long countedUntilUs;
+    private long sentBytes;
+    private long remainder;
+
+    @Override
+    public void deliver(Holdings holdings, LongList viewers, long nowUs) {
+        countUntil(nowUs);
+        loadKbps = holdings.loadKbps();
+    }
+
+    @Override
+    public long handoffUs() {
+        return HANDOFF_US;
+    }
+
+    @Override
+    public long sentBytes(long nowUs) {
+        countUntil(nowUs);
+        return sentBytes;
+    }
+
+    @Override
+    public long sentBytes(Feed feed, long openUs) {
+        return feed.kbps() * openUs / KBPS_MICROS_PER_BYTE;
+    }
+
+    private void countUntil(long nowUs) {
+        long sent = remainder + loadKbps * (nowUs - countedUntilUs);
+        sentBytes += sent / KBPS_MICROS_PER_BYTE;
+        remainder = sent % KBPS_MICROS_PER_BYTE;
+        countedUntilUs = nowUs;
+    }
+}

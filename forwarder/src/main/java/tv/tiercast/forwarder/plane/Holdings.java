@@ -1,0 +1,28 @@
+package tv.tiercast.forwarder.plane;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a site should be delivering, as its data plane reads it. */
+public interface Holdings {
+    /**
+     * One viewer's place.
+     *
+     * @param handoff whether it may also get the group that it is leaving
+     * @param mayWait whether its move may wait for a key frame
+     * @param rank 0 for the highest priority
+     */
+    record Seat(Feed feed, boolean handoff, boolean mayWait, int rank) {}
+
+    /** Null for a viewer that is in no group. */
+    @Nullable
+    Seat seat(long viewer);
+
+    /** False until the site has had a table, as after a start with an empty disk. */
+    boolean isKnown();
+
+    /** What the groups cost, with those that handoffs keep open. */
+    long loadKbps();
+
+    /** The lower of the budget and the link's capacity. */
+    long roomKbps();
+}
