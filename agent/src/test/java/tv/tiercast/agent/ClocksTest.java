@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
@@ -39,6 +41,27 @@ class ClocksTest {
     }
 
     /** A client of 0.1.0 never sets its estimate back under one clock id. */
+    @Test
+    void aCrowdWhoseReportsAreNoLongerLateIsSoonMeasuredAgain() {
+        List<Player> crowd = new ArrayList<>();
+        for (int id = 2; id < 3_002; id++) {
+            crowd.add(rig.player(id));
+            crowd.get(id - 2).ask(5);
+            rig.run(id % 3 == 0 ? 1 : 0);
+        }
+        rig.run(1_000);
+        crowd.forEach(player -> player.reportDelayMs = 1_500);
+        rig.run(17_000);
+        crowd.forEach(player -> {
+            player.reportDelayMs = 0;
+            player.hints.clear();
+        });
+        rig.run(2_100);
+        assertThat(crowd.stream().filter(player -> player.hints.isEmpty()).count())
+                .as("not yet asked for a Hello")
+                .isZero();
+    }
+
     @Test
     void aViewerThatIsAheadIsWelcomedUnderAnotherClockId() {
         long before = clockIdInUse();

@@ -27,6 +27,15 @@ class PriorityChangeTest {
     private long version = 10;
 
     @Test
+    void aRevokedViewerThatIsNotWatchingIsRefusedByTheNextAgentToo() {
+        viewer.tune(0);
+        rule(PriorityOverrides.REVOKED);
+        rig.agent.restart();
+        rig.run(1_000);
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
+    }
+
+    @Test
     void anOverrideTakesEffectUnaskedAndOutlastsTheTicketUntilItIsCleared() {
         long key = ledger.requestKey(ledger.slotOf(1));
         int answers = viewer.answers.size();

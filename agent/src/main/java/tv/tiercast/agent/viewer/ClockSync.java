@@ -156,6 +156,11 @@ final class ClockSync {
         return needsHello;
     }
 
+    /** Whether its reports are dated ever earlier until it says Hello, so that it soon counts as unmeasured. */
+    boolean isDoubted() {
+        return doubted;
+    }
+
     /** Whether its Hello should be on the way. */
     boolean wasJustDoubted(long nowMs) {
         return doubted && nowMs - doubtedMs < LATE_MS;

@@ -111,7 +111,9 @@ public final class DatagramDoor implements ViewerLane.Door {
                     ? reception.onReport(session, ticket, report, sender, nowMs)
                     : reception.onMessage(session, ticket, message, sender, nowMs);
             if (taken) {
-                boolean resync = session.isOutOfStep() && !message.hasConfirm() && triage.mayResync(nowMs);
+                boolean resync = session.isOutOfStep()
+                        && !message.hasConfirm()
+                        && (session.clock.isDoubted() ? triage.mayRecall(nowMs) : triage.mayResync(nowMs));
                 return resync ? Cause.WRONG_CLOCK : null;
             }
         }
@@ -138,9 +140,6 @@ public final class DatagramDoor implements ViewerLane.Door {
         if (ticket == null || !Datagrams.verify(ticket.key(), data, length)) {
             triage.onBadTicket(from, nowMs);
             return Cause.BAD_TICKET;
-        }
-        if (!reception.honours(viewer, ticket)) {
-            return Cause.EXPIRED_TICKET;
         }
         if (message.hasCheckIn()) {
             return checkIn(reception, message, new Sender(from, Datagrams.site(data), viewer, ticket), nowMs);

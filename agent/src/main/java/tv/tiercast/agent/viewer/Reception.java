@@ -52,7 +52,7 @@ public final class Reception {
         return sessions.find(viewer);
     }
 
-    /** Whether a ticket may open a session. A lapsed one may only go on watching. */
+    /** Whether a ticket is of any use. A lapsed one may only go on watching, and leave. */
     public boolean honours(long viewer, Credential ticket) {
         Session session = sessions.find(viewer);
         return !keyring.lapsed(viewer, ticket) || (session != null && (session.isMember() || !session.requests.idle()));

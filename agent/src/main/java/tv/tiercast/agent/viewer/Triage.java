@@ -94,7 +94,7 @@ final class Triage {
         return (isBehind(nowMs) ? recallsWhenBehind : recalls).draw(1, nowMs);
     }
 
-    /** Whether to ask for a Hello from a viewer that is out of step, though its message could be taken. */
+    /** Whether to ask for a Hello from a viewer whose reports are late, though they can be taken. */
     boolean mayResync(long nowMs) {
         return !isBehind(nowMs) && resyncs.draw(1, nowMs);
     }
