@@ -98,7 +98,7 @@ final class Rig {
         return startAgent(name, listen, StartingRole.ANY);
     }
 
-    private Machine startAgent(String name, Address listen, StartingRole role) {
+    Machine startAgent(String name, Address listen, StartingRole role) {
         Machine machine = machine(name, Role.AGENT);
         world.network().setRoundTrip(machine, cluster, Duration.ofMillis(10));
         AgentSettings settings = new AgentSettings(

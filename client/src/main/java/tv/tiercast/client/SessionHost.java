@@ -40,6 +40,9 @@ public interface SessionHost {
     /** Sends the start of {@link #buffer} to the standby, from the same port. */
     default void sendToStandby(int length) {}
 
+    /** The agent has long been silent, and is about to be tried again. Its name may have a new address by now. */
+    default void onAgentLost() {}
+
     /** A request is about to be sent for the first time. */
     default void onRequest(Request request) {}
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
@@ -42,6 +43,9 @@ public final class Viewer {
     /** The open request, then at most one that waits for it. */
     private final List<Wish> wishes = new ArrayList<>();
 
+    private final Function<Address, InetSocketAddress> resolver;
+
+    private Address agentName;
     private AgentPair agents;
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
@@ -59,16 +63,29 @@ public final class Viewer {
             Ticket ticket,
             String device,
             ViewerListener listener) {
+        this(platform, agent, standby, ticket, device, listener, Address::resolve);
+    }
+
+    Viewer(
+            Platform platform,
+            Address agent,
+            @Nullable Address standby,
+            Ticket ticket,
+            String device,
+            ViewerListener listener,
+            Function<Address, InetSocketAddress> resolver) {
         if (device.length() > MAX_DEVICE_CHARS) {
             throw new BadInputException("a device's name has at most " + MAX_DEVICE_CHARS + " characters");
         }
-        InetSocketAddress first = agent.resolve();
+        InetSocketAddress first = resolver.apply(agent);
         if (first.isUnresolved()) {
             throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
         }
         this.agents = standby == null
                 ? new AgentPair(first, null)
-                : new AgentPair(first, null).withStandby(standby.resolve());
+                : new AgentPair(first, null).withStandby(resolver.apply(standby));
+        this.agentName = agent;
+        this.resolver = resolver;
         this.platform = platform;
         this.listener = listener;
         this.loop = platform.newLoop("viewer");
@@ -180,7 +197,13 @@ public final class Viewer {
 
         @Override
         public void onRedirect(Address next) {
-            agents = agents.movedTo(next.resolve());
+            agentName = next;
+            agents = agents.movedTo(resolver.apply(next));
+        }
+
+        @Override
+        public void onAgentLost() {
+            onRedirect(agentName);
         }
 
         @Override
@@ -190,7 +213,7 @@ public final class Viewer {
 
         @Override
         public void onStandby(Address standby) {
-            agents = agents.withStandby(standby.resolve());
+            agents = agents.withStandby(resolver.apply(standby));
         }
 
         @Override

@@ -47,6 +47,8 @@ public final class ViewerSession {
     /** A takeover is over by now. After a later one, the standby calls the viewers that it knows. */
     private static final long TAKEOVER_US = 500_000;
 
+    private static final long LOST_US = 2_000_000;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final int NO_REQUEST = -1;
 
@@ -179,9 +181,15 @@ public final class ViewerSession {
             checkIn(nowUs);
         }
         if (nowUs >= helloAtUs) {
+            if (nowUs - helloSinceUs >= LOST_US) {
+                host.onAgentLost();
+            }
             sendHello(nowUs);
         }
         if (nowUs >= requestAtUs) {
+            if (!heardPending && nowUs - requestSinceUs >= LOST_US) {
+                host.onAgentLost();
+            }
             sendRequest(nowUs);
         }
     }
@@ -242,6 +250,9 @@ public final class ViewerSession {
         boolean keep = slow && welcomed && welcome.getClockId() == clockId && siteUs(nowUs) <= siteNowUs + waitedUs;
         anchorSiteUs = keep ? Math.max(siteNowUs, siteUs(nowUs)) : siteNowUs;
         anchorUs = nowUs;
+        if (moving || welcome.getClockId() != clockId) {
+            requestSinceUs = nowUs; // its long pauses were for another agent's sake
+        }
         clockId = welcome.getClockId();
         welcomed = true;
         moving = false;

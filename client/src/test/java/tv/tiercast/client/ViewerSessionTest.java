@@ -41,6 +41,17 @@ class ViewerSessionTest implements SessionHost {
     private int checkIns;
 
     @Test
+    void aNewAgentIsAskedAsOftenAsTheFirstWas() {
+        ask();
+        passMs(60_000);
+        identify();
+        welcome(12, 20);
+        sent.clear();
+        passMs(500);
+        assertThat(sent).filteredOn(FromViewer::hasRequest).hasSize(5);
+    }
+
+    @Test
     void joinsAfterAWelcomeAndConfirmsItsAssignment() {
         session.measured(nowUs, 9_000, Measurement.UNKNOWN, 0, 0);
         session.request(7, nowUs);

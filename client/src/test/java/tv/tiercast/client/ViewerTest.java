@@ -37,6 +37,21 @@ class ViewerTest {
     private int reports;
 
     @Test
+    void aSleeperFindsAnAgentWhoseNameHasMoved() {
+        InetSocketAddress[] named = {Address.loopback(7499).resolve()};
+        Machine box = world.machine("box");
+        Viewer sleeper = new Viewer(
+                box.boot(), new Address("agent.example", 7500), null, TICKET, "tv", place -> {}, name -> named[0]);
+        box.sleep();
+        world.runFor(Duration.ofSeconds(40));
+        named[0] = AGENT.resolve();
+        box.wake();
+        CompletableFuture<Answer> joined = sleeper.tune(5);
+        world.runFor(Duration.ofSeconds(4));
+        assertThat(joined).isCompleted();
+    }
+
+    @Test
     void aSurferCostsTwoRequestsAndEndsOnItsLastChannelDespiteLoss() {
         world.network().setDatagramFaults(new DatagramFaults(0.3, 0.2, 0.2, Duration.ofMillis(200)));
         List<CompletableFuture<Answer>> answers = new ArrayList<>();

@@ -49,9 +49,8 @@ final class Bidder {
             return nowMs == causeSinceMs ? 1 : nowMs - causeSinceMs < EAGER_FOR_MS ? EAGER_EVERY_MS : CLAIM_EVERY_MS;
         }
         if (turnCame || claim.highestEpoch() == 0) {
-            return lane.role() == StartingRole.STANDBY && takeover.connectedForMs() < LEAVE_VACANT_MS
-                    ? NEVER
-                    : CLAIM_EVERY_MS;
+            // A forwarder that has lost its disk shows no epoch either, and only the controllers can tell.
+            return leavesVacant() ? ASK_EVERY_MS : CLAIM_EVERY_MS;
         }
         if (takeover.ownerComplains()) {
             return EAGER_EVERY_MS;
@@ -64,9 +63,16 @@ final class Bidder {
         return Attach.newBuilder()
                 .setForwarderEpoch(claim.highestEpoch())
                 .setViewerAddress(lane.viewerAddress())
-                .setTableUnread(!tableRead)
+                .setTableUnread(!tableRead || leavesVacant())
                 .setStandby(!turnCame)
                 .setFailedEpoch(cause == null ? 0 : claim.highestEpoch())
                 .build();
+    }
+
+    /** Whether a site that has never had an owner is left to another agent. {@code table_unread} sees to that. */
+    private boolean leavesVacant() {
+        return lane.role() == StartingRole.STANDBY
+                && claim.highestEpoch() == 0
+                && takeover.connectedForMs() < LEAVE_VACANT_MS;
     }
 }

@@ -12,6 +12,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 /**
@@ -137,8 +138,23 @@ final class RequestQueue {
         }
     }
 
-    /** The clock has changed, so these are now an earlier agent's requests. Their viewers will ask again. */
+    /**
+     * The clock has changed, so these are now an earlier agent's requests. A viewer that has heard "pending" retries
+     * seldom, so each is prompted to ask again.
+     */
     void clear() {
+        for (Ask ask : waiting) {
+            if (!ask.settled && !ViewerClock.ofAnOwner(ask.madeUnder)) {
+                settle(ask, ask.refused(Reason.AGENT_CHANGED), ask.arrivedMs);
+            }
+        }
+        Redirect toUs = site.whereabouts().toUs();
+        for (Ask ask : inherited) {
+            Endpoint to = ask.session.endpoint();
+            if (toUs != null && to != null) {
+                to.send(ToViewer.newBuilder().setRedirect(toUs).build());
+            }
+        }
         waiting.clear();
         underWay.clear();
         inherited.clear();
