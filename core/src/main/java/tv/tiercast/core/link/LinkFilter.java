@@ -53,6 +53,7 @@ public final class LinkFilter extends ReportWindow {
 
     private static final int OVERFLOW_LOSS_PPM = 20_000;
     private static final int HEAVY_LOSS_PPM = 4_000;
+    private static final int MAX_SPARE_TWENTIETHS = 16;
     private static final int SAVED_LENGTH = 8;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -345,10 +346,21 @@ public final class LinkFilter extends ReportWindow {
         int ceiling = allowed >= offered
                 ? offered
                 : Math.min(offered, snap(ladderKbps, Math.max(tierKbps, Math.max(allowed, yieldedKbps))));
-        boolean unproven = has(0, CAPACITY) && mostKbps(count) < ceiling && ceiling > ladderKbps[0];
+        boolean unproven = has(0, CAPACITY) && mostKbps(count) < ceiling;
         int flags = (ceiling < offered ? LinkState.HELD_DOWN : 0) | (unproven ? LinkState.UNPROVEN : 0);
         return LinkState.of(
-                ceiling, lossPpm, ceiling > tierKbps && !has(0, CAPACITY) ? flags | LinkState.TRIAL : flags);
+                ceiling == tierKbps ? withSpare(Math.min(offerKbps, allowed)) : ceiling,
+                lossPpm,
+                ceiling > tierKbps && !has(0, CAPACITY) ? flags | LinkState.TRIAL : flags);
+    }
+
+    /**
+     * The present tier and what the link has to spare above it, rounded down to 5%, 10%, 20% and so on, so that it seldom
+     * changes. That adds no tier of this ladder. But a new ladder is planned, and previewed, with the states of the old.
+     */
+    private int withSpare(double limitKbps) {
+        int twentieths = (int) Math.max(0, Math.min(MAX_SPARE_TWENTIETHS, 20 * (limitKbps - tierKbps) / tierKbps));
+        return tierKbps + tierKbps * Integer.highestOneBit(twentieths) / 20;
     }
 
     /** The highest tier at or below a rate, or the lowest. */

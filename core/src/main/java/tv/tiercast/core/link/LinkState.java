@@ -56,7 +56,7 @@ public final class LinkState {
     /**
      * A fresh state.
      *
-     * @param ceilingKbps a rate of the channel's ladder, or {@link #NO_CEILING}
+     * @param ceilingKbps a rate, usually one of the channel's ladder, or {@link #NO_CEILING}
      * @param lossPpm loss events per million packets, which is the share lost over the mean burst length
      */
     public static int of(int ceilingKbps, int lossPpm, int flags) {

@@ -15,6 +15,7 @@ import tv.tiercast.core.link.ScriptedSite.Move;
 import tv.tiercast.core.link.ScriptedSite.Reading;
 import tv.tiercast.core.link.ScriptedSite.Tv;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** Known ways for rate adaptation to go wrong. On channel 1, a TV is at goal on 4,500 kbit/s. */
@@ -36,6 +37,33 @@ class DampingTest {
         assertThat(tv.moves).hasSizeLessThanOrEqualTo(2);
         site.runUntil(615);
         assertThat(tv.kbps).isEqualTo(GOAL_KBPS);
+    }
+
+    @Test
+    void aLadderWhoseRatesRiseALittleLowersOnlyThoseWithoutRoom() {
+        ScriptedSite small = new ScriptedSite(upTo2500(1, 1));
+        Tv ample = small.join(1, (second, tier) -> Reading.of(50_000, 0));
+        Tv narrow = small.join(1, (second, tier) -> Reading.of(2000, 0));
+        Tv tight = small.join(1, (second, tier) -> Reading.of(1750, 0));
+        small.runUntil(10);
+
+        small.apply(upTo2500(2, 1.045));
+        small.runUntil(30);
+
+        assertThat(ample.moves).containsExactly(new Move(10, 2612, Reason.CATALOG));
+        assertThat(narrow.moves).containsExactly(new Move(10, 1567, Reason.CATALOG));
+        assertThat(tight.moves).containsExactly(new Move(10, 836, Reason.CATALOG));
+    }
+
+    private static Lineup upTo2500(int version, double times) {
+        NetworkConfig.Builder network = BuiltIn.network(1).toBuilder().setVersion(version);
+        List<TierConfig> tiers = network.getChannels(0).getTiersList().stream()
+                .filter(tier -> tier.getKbps() <= 2500)
+                .map(tier ->
+                        tier.toBuilder().setKbps((int) (tier.getKbps() * times)).build())
+                .toList();
+        network.getChannelsBuilder(0).clearTiers().addAllTiers(tiers);
+        return Lineup.of(network.build());
     }
 
     @Test

@@ -80,7 +80,7 @@ class HoldDownTest {
         heir.report(903_000, 903_000, 50_000, ABSENT, 0, 0);
 
         assertThat(LinkState.ceilingKbps(survey.forRequest(heir, LADDER, 2500, 903_999)))
-                .isEqualTo(2500);
+                .isBetween(2500, 4499);
         assertThat(LinkState.ceilingKbps(survey.forRequest(heir, LADDER, 2500, 904_000)))
                 .isEqualTo(9000);
     }

@@ -73,6 +73,16 @@ class LinkFilterTest {
         }
     }
 
+    /** The planner may have a newer ladder, in which this rate is no longer the lowest, and so needs a report. */
+    @Test
+    void aLowestTierThatNoReportSupportsIsMarkedUnproven() {
+        for (long nowMs = 1000; nowMs <= 4000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, nowMs % 2000 == 0 ? 300 : 0, ABSENT, 0, 0);
+        }
+
+        assertThat(LinkState.has(state(filter, 400, 4000), LinkState.UNPROVEN)).isTrue();
+    }
+
     @Test
     void aChattyViewersWindowStillSpansSeconds() {
         filter.moved(0, 4500, Reason.REQUESTED, 0);
@@ -111,7 +121,7 @@ class LinkFilterTest {
         }
 
         assertThat(LinkState.ceilingKbps(survey.forRequest(filter, LADDER, 800, 4100)))
-                .isEqualTo(800);
+                .isBetween(800, 1499);
     }
 
     private void reportAtRandom(LinkFilter viewer, long seed, int tierKbps, long nowMs) {

@@ -54,7 +54,7 @@ final class ScriptedSite {
         }
     }
 
-    private final Lineup lineup;
+    private Lineup lineup;
     private final Ledger ledger = new Ledger(0);
     private final SitePlanner planner = new SitePlanner();
     private final Measurements measurements = new Measurements();
@@ -86,6 +86,12 @@ final class ScriptedSite {
                 .setOldestMeasurementMs(nowMs)
                 .build())));
         return tv;
+    }
+
+    /** Plans at once, with link states that were made for the former ladders, as a controller and a preview do. */
+    void apply(Lineup next) {
+        lineup = next;
+        plan(Work.NONE);
     }
 
     /** Viewers report once a second, each at its own moment; digests go twice a second. */
