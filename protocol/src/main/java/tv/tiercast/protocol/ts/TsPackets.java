@@ -1,0 +1,72 @@
+package tv.tiercast.protocol.ts;
+
+/** The fields of a transport stream packet (ISO/IEC 13818-1) that lies whole in {@code data} from {@code at}. */
+public final class TsPackets {
+    public static final int BYTES = 188;
+    public static final byte SYNC = 0x47;
+    public static final int NULL_PID = 0x1FFF;
+
+    /** In place of a clock reading or a timestamp. */
+    public static final long NO_TIME = -1;
+
+    private static final int DISCONTINUITY = 0x80;
+    private static final int RANDOM_ACCESS = 0x40;
+    private static final int HAS_CLOCK = 0x10;
+
+    private TsPackets() {}
+
+    public static int pid(byte[] data, int at) {
+        return (data[at + 1] & 0x1F) << 8 | (data[at + 2] & 0xFF);
+    }
+
+    /** Whether a frame or a table starts in it. */
+    public static boolean startsUnit(byte[] data, int at) {
+        return (data[at + 1] & 0x40) != 0;
+    }
+
+    /** Counts the packets of one PID that have a payload, modulo 16. */
+    public static int continuity(byte[] data, int at) {
+        return data[at + 3] & 0xF;
+    }
+
+    /** The index in {@code data} of its payload; that of its end if it has none. */
+    public static int payloadAt(byte[] data, int at) {
+        boolean hasPayload = (data[at + 3] & 0x10) != 0;
+        return at + (hasPayload ? Math.min(BYTES, 4 + adaptationBytes(data, at)) : BYTES);
+    }
+
+    /** Whether the sender says that a decoder can start here. */
+    public static boolean isRandomAccess(byte[] data, int at) {
+        return (flags(data, at) & RANDOM_ACCESS) != 0;
+    }
+
+    /** Whether the sender says that its counter or clock jumps here. */
+    public static boolean isDiscontinuous(byte[] data, int at) {
+        return (flags(data, at) & DISCONTINUITY) != 0;
+    }
+
+    /** Whether it is filled up with stuffing, as only the last packet of a frame needs to be. */
+    public static boolean isStuffed(byte[] data, int at) {
+        return adaptationBytes(data, at) > 0 && flags(data, at) == 0;
+    }
+
+    /** Its program clock reference in ticks of 90 kHz, or {@link #NO_TIME}. */
+    public static long clock(byte[] data, int at) {
+        if ((flags(data, at) & HAS_CLOCK) == 0) {
+            return NO_TIME;
+        }
+        long bits = 0;
+        for (int i = 6; i <= 10; i++) {
+            bits = bits << 8 | (data[at + i] & 0xFF);
+        }
+        return bits >>> 7;
+    }
+
+    private static int adaptationBytes(byte[] data, int at) {
+        return (data[at + 3] & 0x20) == 0 ? 0 : 1 + (data[at + 4] & 0xFF);
+    }
+
+    private static int flags(byte[] data, int at) {
+        return adaptationBytes(data, at) > 1 ? data[at + 5] & 0xFF : 0;
+    }
+}
