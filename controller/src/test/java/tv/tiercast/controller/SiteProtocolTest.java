@@ -1,5 +1,9 @@
 package tv.tiercast.controller;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.FromSite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -123,5 +127,24 @@ class SiteProtocolTest {
         agent.request(21, 1);
         cluster.await("the join", () -> agent.ledger.contains(21));
         assertThat(agent.leader()).isEqualTo(leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1L << 53, 1_800_000_000_000_000L})
+    void noAgentCanUseUpTheEpochs(long epoch) {
+        FromSite.Builder claim = agent.claim().setClockId(77);
+        claim.getAttachBuilder().setForwarderEpoch(epoch);
+        agent.send(claim);
+        cluster.run(100);
+        SiteSnapshot.Builder ahead = agent.ledger.snapshot().toBuilder().setVersion(1_000);
+        ahead.getOwnerBuilder().setEpoch(epoch);
+        agent.send(agent.header().setHaveVersion(1_000).setAdopt(ahead));
+        cluster.run(100);
+        assertThat(cluster.ledger(0, 0).owner().getEpoch()).isLessThan(1L << 53);
+
+        claim.setClockId(78).getAttachBuilder().setForwarderEpoch(cluster.ledger(0, 0).owner().getEpoch());
+        agent.send(claim);
+        cluster.run(100);
+        assertThat(cluster.ledger(0, 0).owner().getClockId()).isEqualTo(78);
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.core.ledger.CountLimit;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,9 +41,12 @@ final class Intake {
         this.note = note;
     }
 
-    Outcome offer(Install install, long nowUs) {
+    Outcome offer(Install install, long nowUs, long wallMs) {
         if (install.getEpoch() < epoch) {
             return refuse(Rejected.Cause.OLD_EPOCH, "another agent has taken the site");
+        }
+        if (!isPossible(install, wallMs)) {
+            return refuse(Rejected.Cause.MALFORMED, "an epoch or the version is out of range");
         }
         if (install.hasDeadlineUs() && install.getDeadlineUs() < nowUs) {
             return refuse(Rejected.Cause.EXPIRED, (nowUs - install.getDeadlineUs()) + " us past its deadline");
@@ -89,12 +93,28 @@ final class Intake {
                 .build();
     }
 
+    boolean allowsEpoch(long named, long wallMs) {
+        return CountLimit.allows(named, epoch, wallMs);
+    }
+
     long epoch() {
         return epoch;
     }
 
     ByteString note() {
         return note;
+    }
+
+    /** Agents also learn of epochs from the owners that a table names. */
+    private boolean isPossible(Install install, long wallMs) {
+        for (SiteRecord record : install.getRecordsList()) {
+            if (!allowsEpoch(record.getOwner().getEpoch(), wallMs)) {
+                return false;
+            }
+        }
+        return allowsEpoch(install.getEpoch(), wallMs)
+                && allowsEpoch(install.getSnapshot().getOwner().getEpoch(), wallMs)
+                && CountLimit.allows(install.getSnapshot().getVersion(), version(), wallMs);
     }
 
     private Accepted accept(Install install) {

@@ -35,6 +35,7 @@ final class Lane {
     private final DataPlane.Factory planes;
     private final Pulses pulses;
     private final LongSupplier clockUs;
+    private final LongSupplier wallMs;
     private final SleepWatch sleepWatch;
     private final Outbox outbox;
     private final Int2ObjectOpenHashMap<Site> byId = new Int2ObjectOpenHashMap<>();
@@ -55,6 +56,7 @@ final class Lane {
             Pulses pulses,
             Supplier<NodeVitals> ownVitals,
             LongSupplier clockUs,
+            LongSupplier wallMs,
             SleepWatch sleepWatch,
             List<SavedTable> saved) {
         this.loop = loop;
@@ -65,6 +67,7 @@ final class Lane {
         this.ownVitals = ownVitals;
         this.vitals = ownVitals.get();
         this.clockUs = clockUs;
+        this.wallMs = wallMs;
         this.sleepWatch = sleepWatch;
         this.outbox = new Outbox(clockUs);
         saved.forEach(table -> wholeInLog.add(add(table).id()));
@@ -100,7 +103,11 @@ final class Lane {
                     answers.add(() -> site.open(link, call.getOpen(), epoch, note));
                 }
                 case WATCH -> site.watch(link, call.getWatch(), nowUs);
-                case ATTEND -> site.colleagues().attend(link, call.getAttend());
+                case ATTEND -> {
+                    if (site.intake().allowsEpoch(call.getAttend().getEpoch(), wallMs.getAsLong())) {
+                        site.colleagues().attend(link, call.getAttend());
+                    }
+                }
                 case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
                 case SET_CAPACITY -> site.setCapacity(call.getSetCapacity(), nowUs);
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
@@ -140,7 +147,7 @@ final class Lane {
         Install install = call.getInstall();
 
         boolean deadlinesHold = !sleepWatch.hasSleptWithin(DEADLINES_VOID_AFTER_SLEEP_MS);
-        Intake.Outcome outcome = site.intake().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE);
+        Intake.Outcome outcome = site.intake().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE, wallMs.getAsLong());
         if (outcome instanceof Intake.Accepted accepted) {
             // A site's first entry is whole, so that reading the log can always start from a snapshot.
             entries.add(TableLog.entry(

@@ -1,5 +1,8 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.protocol.ledger.Owner;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -173,6 +176,21 @@ class ForwarderTest {
         monitor.link.send(new byte[] {-1, -1, -1});
         assertThat(agent.open(0).getSnapshot().getViewerList()).containsExactly(1L);
         assertThat(monitor.closed).isTrue();
+    }
+
+    @Test
+    void noAgentCanUseUpTheEpochsOrTheVersions() {
+        Owner last = Owner.newBuilder().setEpoch(1L << 53).build();
+        SiteSnapshot table = agent.open(0).getSnapshot();
+        assertThat(causeOf(install(last.getEpoch()))).isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6, record(0, 2, 10_000).toBuilder().setOwner(last).build()))).isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setOwner(last)))).isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setVersion(Long.MAX_VALUE)))).isEqualTo(Cause.MALFORMED);
+
+        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setFollow(true)));
+        agent.call(0, ForwarderCall.newBuilder().setAttend(Attendance.newBuilder().setEpoch(last.getEpoch())));
+        assertThat(agent.last(ForwarderEvent::hasRoster, ForwarderEvent::getRoster).getEntriesList()).isEmpty();
+        assertThat(agent.install(install(1_000_000)).hasInstalled()).isTrue();
     }
 
     private Cause causeOf(Install.Builder install) {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.core.ledger.CountLimit;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.wire.PeerMessage;
@@ -17,7 +18,6 @@ final class Claims {
     private static final long HOLD_MS = 1000;
 
     private static final long LONGEST_BID_GAP_MS = 2_500;
-    private static final long MAX_EPOCH = 1L << 53;
     private static final int MAX_ADDRESS_CHARS = 300;
 
     record Claim(Site.Origin origin, FromSite message, long atMs, boolean grantable) {}
@@ -41,7 +41,7 @@ final class Claims {
         Attach attach = message.getAttach();
         if (wantsIt
                 && (attach.getViewerAddress().length() > MAX_ADDRESS_CHARS
-                        || Long.compareUnsigned(attach.getForwarderEpoch(), MAX_EPOCH) > 0)) {
+                        || !isPossible(attach.getForwarderEpoch(), log.ledger().owner().getEpoch()))) {
             reply(origin, ToSite.newBuilder().setError("the viewer address or the forwarder's epoch is out of range"));
             return;
         }
@@ -69,7 +69,13 @@ final class Claims {
             return;
         }
         if (message.hasAdopt() && message.getAdopt().getSite() == log.ledger().site()) {
-            offered = message.getAdopt();
+            SiteSnapshot snapshot = message.getAdopt();
+            if (isPossible(snapshot.getOwner().getEpoch(), log.ledger().owner().getEpoch())
+                    && isPossible(snapshot.getVersion(), log.ledger().version())) {
+                offered = snapshot;
+            } else {
+                reply(origin, ToSite.newBuilder().setError("the ledger's epoch or version is out of range"));
+            }
         } else if (host.nowMs() >= nextAskMs) {
             nextAskMs = host.nowMs() + HOLD_MS / 2;
             reply(origin, ToSite.newBuilder().setWantSnapshot(true));
@@ -154,6 +160,10 @@ final class Claims {
         } else if (claim == null || next.grantable || !claim.grantable) {
             claim = next;
         }
+    }
+
+    private boolean isPossible(long number, long known) {
+        return CountLimit.allows(number, known, host.node().wallMs().getAsLong());
     }
 
     private boolean isAhead(FromSite message) {
