@@ -1,13 +1,13 @@
 package tv.tiercast.controller;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.protocol.site.FromSite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
@@ -142,7 +142,9 @@ class SiteProtocolTest {
         cluster.run(100);
         assertThat(cluster.ledger(0, 0).owner().getEpoch()).isLessThan(1L << 53);
 
-        claim.setClockId(78).getAttachBuilder().setForwarderEpoch(cluster.ledger(0, 0).owner().getEpoch());
+        claim.setClockId(78)
+                .getAttachBuilder()
+                .setForwarderEpoch(cluster.ledger(0, 0).owner().getEpoch());
         agent.send(claim);
         cluster.run(100);
         assertThat(cluster.ledger(0, 0).owner().getClockId()).isEqualTo(78);

@@ -61,7 +61,16 @@ public final class ForwarderNode {
             List<SavedTable> share = tables.values().stream()
                     .filter(table -> Reception.laneOf(table.ledger().site(), loops.size()) == lanes.size())
                     .toList();
-            lanes.add(new Lane(loop, folder, planes, pulses, vitals, clockUs, platform::wallMs, new SleepWatch(platform, loop), share));
+            lanes.add(new Lane(
+                    loop,
+                    folder,
+                    planes,
+                    pulses,
+                    vitals,
+                    clockUs,
+                    platform::wallMs,
+                    new SleepWatch(platform, loop),
+                    share));
         }
         first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> folder.tend(lanes));
         AtomicInteger links = new AtomicInteger();

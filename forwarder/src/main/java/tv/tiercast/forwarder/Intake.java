@@ -1,10 +1,10 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.core.ledger.CountLimit;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.forwarder.Install;

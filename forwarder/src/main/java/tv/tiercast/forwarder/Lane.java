@@ -147,7 +147,8 @@ final class Lane {
         Install install = call.getInstall();
 
         boolean deadlinesHold = !sleepWatch.hasSleptWithin(DEADLINES_VOID_AFTER_SLEEP_MS);
-        Intake.Outcome outcome = site.intake().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE, wallMs.getAsLong());
+        Intake.Outcome outcome =
+                site.intake().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE, wallMs.getAsLong());
         if (outcome instanceof Intake.Accepted accepted) {
             // A site's first entry is whole, so that reading the log can always start from a snapshot.
             entries.add(TableLog.entry(

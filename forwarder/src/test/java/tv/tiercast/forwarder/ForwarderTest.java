@@ -1,8 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.protocol.forwarder.Open;
-import tv.tiercast.protocol.standby.Attendance;
-import tv.tiercast.protocol.ledger.Owner;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,11 +22,14 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Rejected.Cause;
 import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.runtime.Identity.Role;
 
 class ForwarderTest {
@@ -183,13 +183,20 @@ class ForwarderTest {
         Owner last = Owner.newBuilder().setEpoch(1L << 53).build();
         SiteSnapshot table = agent.open(0).getSnapshot();
         assertThat(causeOf(install(last.getEpoch()))).isEqualTo(Cause.MALFORMED);
-        assertThat(causeOf(install(6, record(0, 2, 10_000).toBuilder().setOwner(last).build()))).isEqualTo(Cause.MALFORMED);
-        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setOwner(last)))).isEqualTo(Cause.MALFORMED);
-        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setVersion(Long.MAX_VALUE)))).isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(
+                        6, record(0, 2, 10_000).toBuilder().setOwner(last).build())))
+                .isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setOwner(last))))
+                .isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setVersion(Long.MAX_VALUE))))
+                .isEqualTo(Cause.MALFORMED);
 
         agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setFollow(true)));
-        agent.call(0, ForwarderCall.newBuilder().setAttend(Attendance.newBuilder().setEpoch(last.getEpoch())));
-        assertThat(agent.last(ForwarderEvent::hasRoster, ForwarderEvent::getRoster).getEntriesList()).isEmpty();
+        agent.call(
+                0, ForwarderCall.newBuilder().setAttend(Attendance.newBuilder().setEpoch(last.getEpoch())));
+        assertThat(agent.last(ForwarderEvent::hasRoster, ForwarderEvent::getRoster)
+                        .getEntriesList())
+                .isEmpty();
         assertThat(agent.install(install(1_000_000)).hasInstalled()).isTrue();
     }
 

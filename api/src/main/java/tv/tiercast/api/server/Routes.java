@@ -50,7 +50,7 @@ final class Routes {
                                         ? request.toBuilder().setDryRun(true).build()
                                         : request,
                                 who)),
-                new Route<>(Endpoints.READINGS, (request, who) -> budgets.readings(request)),
+                new Route<>(Endpoints.READINGS, (request, who) -> budgets.readings(request, who)),
                 new Route<>(Endpoints.WHAT_IF, (request, who) -> replanner.whatIf(request)),
                 new Route<>(Endpoints.CONFIG, (request, who) -> configs.config(request)),
                 new Route<>(Endpoints.CONFIG_HISTORY, (none, who) -> configs.history()),

@@ -77,12 +77,14 @@ public final class BudgetCalls {
     }
 
     /** A wrong reading is refused alone: the others may be cuts. */
-    public BudgetAnswer readings(ReadingsRequest request) {
+    public BudgetAnswer readings(ReadingsRequest request, String who) {
         long validS = request.getValidS() == 0 ? READING_VALID_S : request.getValidS();
         Declaration common = common(request.getSource(), "monitoring", request.getSequence(), validS);
         Declaration.Builder template = common.toBuilder()
                 .setSource(Budgets.readingOf(common.getSource()))
-                .setLinkReading(true);
+                .setLinkReading(true)
+                .setWho(who)
+                .setMadeWallMs(backend.wallMs());
         if (!request.getLapse()) {
             template.setOverdueWallMs(common.getExpiresWallMs()).clearExpiresWallMs();
         }
@@ -121,8 +123,12 @@ public final class BudgetCalls {
         if (!source.isEmpty() && !SOURCE.matcher(source).matches()) {
             throw new BadInputException("'source' must be 1 to 64 letters, digits and any of _ . : @ / -");
         }
-        if (lastsS < 0 || lastsS > LONGEST_S || sequence < 0) {
-            throw new BadInputException("an expiry is at most " + LONGEST_S + " s away, and a sequence is below 2^63");
+        if (lastsS < 0 || lastsS > LONGEST_S) {
+            throw new BadInputException("an expiry is at most " + LONGEST_S + " s away");
+        }
+        // The limit keeps growing, so that a source can always follow its own declaration with a newer one.
+        if (sequence < 0 || sequence > TimeUnit.MILLISECONDS.toNanos(backend.wallMs() + TimeUnit.DAYS.toMillis(1))) {
+            throw new BadInputException("a 'sequence' is at most the Unix time in nanoseconds");
         }
         return Declaration.newBuilder()
                 .setSource(source.isEmpty() ? usualSource : source)

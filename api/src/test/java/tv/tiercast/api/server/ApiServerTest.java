@@ -196,6 +196,12 @@ class ApiServerTest {
     }
 
     @Test
+    void theLastSequenceIsRefused() {
+        String batch = "{'sequence': %d, 'readings': [{'site': 2, 'uplink_kbps': 8000}]}".formatted(Long.MAX_VALUE);
+        assertThat(cluster.call("POST", "/v1/link-readings", batch).body()).contains("at most the Unix time");
+    }
+
+    @Test
     void aNegativeReadingIsRefusedAloneAndAFractionCounts() throws Exception {
         String batch =
                 "{'source': 'odd', 'readings': [{'site': 1, 'uplink_kbps': -1}, {'site': 2, 'uplink_kbps': 8000.25}]}";

@@ -1,9 +1,9 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.core.ledger.CountLimit;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.Attach;
@@ -41,7 +41,8 @@ final class Claims {
         Attach attach = message.getAttach();
         if (wantsIt
                 && (attach.getViewerAddress().length() > MAX_ADDRESS_CHARS
-                        || !isPossible(attach.getForwarderEpoch(), log.ledger().owner().getEpoch()))) {
+                        || !isPossible(
+                                attach.getForwarderEpoch(), log.ledger().owner().getEpoch()))) {
             reply(origin, ToSite.newBuilder().setError("the viewer address or the forwarder's epoch is out of range"));
             return;
         }

@@ -95,10 +95,9 @@ final class HeldDeclarations {
             Held one, SiteLog log, SiteContact contact, SiteHost host) {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
-        if (committed == null || committed.getSequence() < one.declaration.getSequence()) {
+        if (committed == null || Budgets.isNewer(one.declaration, committed)) {
             return host.isLeading() && Budgets.take(budget, one.declaration).equals(budget)
-                    ? outcome(State.ERROR)
-                            .setError("the site already has " + Budgets.MAX_SOURCES + " live declarations")
+                    ? outcome(State.ERROR).setError(noRoomFor(one.declaration))
                     : null;
         }
         if (!isSame(committed, one.declaration)) {
@@ -118,6 +117,13 @@ final class HeldDeclarations {
         return host.isLeading() && hopeless
                 ? outcome(State.PENDING).setNothingToWithdraw(committed.getFoundNothing())
                 : null;
+    }
+
+    private static String noRoomFor(Declaration declaration) {
+        return declaration.getLinkReading()
+                ? "a site takes live link readings from " + Budgets.MAX_READINGS_PER_TOKEN
+                        + " sources of one token, and from " + Budgets.MAX_SOURCES + " in all"
+                : "the site already has " + Budgets.MAX_SOURCES + " live declarations";
     }
 
     /** A call that was hedged to two controllers has its expiry worked out twice, so that is not compared. */

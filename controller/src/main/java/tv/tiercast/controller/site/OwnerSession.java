@@ -30,7 +30,7 @@ final class OwnerSession {
     }
 
     void onMessage(Site.Origin origin, FromSite message, boolean withStates) {
-        contact.onMessage(message, host.nowMs());
+        contact.onMessage(message, host.nowMs(), host.node().wallMs().getAsLong());
         log.forgetRecordsThrough(contact.installedVersion());
         AgentLink link = origin.link();
         if (link != null) {
@@ -62,6 +62,10 @@ final class OwnerSession {
 
     void dropMend() {
         mend = null;
+    }
+
+    long latestSiteMs() {
+        return contact.latestSiteMs(host.nowMs(), host.node().wallMs().getAsLong());
     }
 
     /** For how long this replica has listened without hearing the owner. */

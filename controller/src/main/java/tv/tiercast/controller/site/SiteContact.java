@@ -10,18 +10,16 @@ final class SiteContact {
     /** A site that has been silent for longer counts as cut off. */
     static final long SILENCE_MS = 1500;
 
-    /** The site's clock is assumed to lose at most 1 ms in this many against ours, when either is slewed. */
-    private static final long DRIFT_DIVISOR = 10;
-
     /** A clock that stays further behind for this long has slept, and what was measured before has expired since. */
     private static final long SLEPT_AFTER_MS = 5000;
+    /** What waited while we slept is read within this time. If the site still seems behind, our wall clock was set. */
+    private static final long STEPPED_AFTER_MS = 500;
 
+    private final ClockOffset offset = new ClockOffset(SLEPT_AFTER_MS);
+    private final ClockOffset wallOffset = new ClockOffset(STEPPED_AFTER_MS);
     private boolean heard;
     private long heardMs;
     private long newestSiteMs;
-    private long offsetMs;
-    private long offsetAtMs;
-    private long behindSinceMs = Long.MAX_VALUE;
     private long haveVersion;
     private long installedVersion;
 
@@ -32,17 +30,9 @@ final class SiteContact {
     private long sentBytes;
     private long sentKbps;
 
-    void onMessage(FromSite message, long nowMs) {
-        // Delay only ever makes the site's clock look slow, so the highest offset is the truest.
-        long seenOffsetMs = message.getNowMs() - nowMs;
-        behindSinceMs = Math.min(behindSinceMs, nowMs);
-        if (!heard
-                || seenOffsetMs >= offsetMs - Math.min(nowMs - offsetAtMs, SLEPT_AFTER_MS) / DRIFT_DIVISOR
-                || nowMs - behindSinceMs > SLEPT_AFTER_MS) {
-            offsetMs = seenOffsetMs;
-            offsetAtMs = nowMs;
-            behindSinceMs = Long.MAX_VALUE;
-        }
+    void onMessage(FromSite message, long nowMs, long wallMs) {
+        offset.onSeen(message.getNowMs() - nowMs, nowMs);
+        wallOffset.onSeen(message.getNowMs() - wallMs, nowMs);
         if (message.getNowMs() > newestSiteMs || !heard) {
             newestSiteMs = message.getNowMs();
             installedVersion = message.getInstalledVersion();
@@ -86,7 +76,12 @@ final class SiteContact {
     }
 
     long siteNowMs(long nowMs) {
-        return heard ? nowMs + offsetMs : 0;
+        return heard ? nowMs + offset.ms() : 0;
+    }
+
+    /** The site time by which to age measurements. While this machine sleeps, only its wall clock runs. */
+    long latestSiteMs(long nowMs, long wallMs) {
+        return heard ? Math.max(nowMs + offset.ms(), wallMs + wallOffset.ms()) : 0;
     }
 
     boolean isHeard() {

@@ -160,7 +160,8 @@ public final class SiteLead {
     /** None if a record that rested on them would be stale on arrival, as it always would at a cut-off site. */
     private Measurements measurements(long commitMs) {
         Measurements measurements = site.measurements();
-        return site.isConnected() && Measurements.isUsable(measurements.oldestMs(), site.siteNowMs() + commitMs)
+        return site.isConnected()
+                        && Measurements.isUsable(measurements.oldestMs(), site.session.latestSiteMs() + commitMs)
                 ? measurements
                 : unmeasured;
     }
@@ -168,7 +169,8 @@ public final class SiteLead {
     /** The same for the link state that a request carries. */
     private SiteRequest usable(SiteRequest request, long commitMs) {
         return request.getLink() == LinkState.NONE
-                        || Measurements.isUsable(request.getOldestMeasurementMs(), site.siteNowMs() + commitMs)
+                        || Measurements.isUsable(
+                                request.getOldestMeasurementMs(), site.session.latestSiteMs() + commitMs)
                 ? request
                 : request.toBuilder().clearLink().build();
     }
@@ -232,7 +234,7 @@ public final class SiteLead {
     private static Budget declareAll(Budget budget, List<Declaration> declarations) {
         Budget next = budget;
         for (Declaration declaration : declarations) {
-            next = Budgets.hasRoomFor(next, declaration.getSource()) ? Budgets.declare(next, declaration) : next;
+            next = Budgets.hasRoomFor(next, declaration) ? Budgets.declare(next, declaration) : next;
         }
         return next;
     }

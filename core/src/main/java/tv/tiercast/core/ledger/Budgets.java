@@ -1,6 +1,7 @@
 package tv.tiercast.core.ledger;
 
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
@@ -8,8 +9,10 @@ import tv.tiercast.protocol.ledger.Declaration;
 
 /** The rules of a site's budget. A function that changes nothing returns the very budget it was given. */
 public final class Budgets {
-    /** Sources remembered per site, withdrawn ones included. */
+    /** Sources remembered per site, withdrawn ones included: so many of declarations, and as many of link readings. */
     public static final int MAX_SOURCES = 64;
+    /** The sources of a site's link readings that one token may have. */
+    public static final int MAX_READINGS_PER_TOKEN = 16;
 
     // An operator's sources cannot contain a space, which keeps these apart from them.
     private static final String READING_PREFIX = "reading ";
@@ -54,29 +57,40 @@ public final class Budgets {
         return index < 0 ? null : budget.getDeclarations(index);
     }
 
-    /** Whether {@link #declare} has room for this source: it is known, or another can be forgotten. */
-    public static boolean hasRoomFor(Budget budget, String source) {
-        return budget.getDeclarationsCount() < MAX_SOURCES
-                || indexOf(budget, source) >= 0
-                || oldestWithdrawn(budget) >= 0;
+    /** Whether {@link #declare} has room for it: its source is known, or another can be forgotten. */
+    public static boolean hasRoomFor(Budget budget, Declaration declaration) {
+        Predicate<Declaration> quota = fullQuota(budget, declaration);
+        return quota == null || oldestWithdrawn(budget, quota) >= 0;
     }
 
     /**
-     * Replaces the source's declaration, unless it already has one with this sequence or a later one.
-     * Past {@link #MAX_SOURCES}, the source that has been withdrawn for longest is forgotten.
+     * Whether {@code next} would replace {@code known}, which has the same source. Two tokens' readings go by when they
+     * were made, since otherwise a high sequence would silence the source even after its token was revoked.
+     */
+    public static boolean isNewer(Declaration next, @Nullable Declaration known) {
+        if (known == null) {
+            return true;
+        }
+        boolean otherToken = next.getLinkReading()
+                && !next.getWho().isEmpty()
+                && !next.getWho().equals(known.getWho());
+        return otherToken ? next.getMadeWallMs() > known.getMadeWallMs() : next.getSequence() > known.getSequence();
+    }
+
+    /**
+     * Replaces the source's declaration if this one {@link #isNewer}. When a quota is full, the source in it that has been
+     * withdrawn for longest is forgotten.
      *
-     * @throws IllegalStateException unless {@link #hasRoomFor} the source
+     * @throws IllegalStateException unless {@link #hasRoomFor} the declaration
      */
     public static Budget declare(Budget budget, Declaration declaration) {
-        int replaced = indexOf(budget, declaration.getSource());
-        if (replaced >= 0 && budget.getDeclarations(replaced).getSequence() >= declaration.getSequence()) {
+        if (!isNewer(declaration, find(budget, declaration.getSource()))) {
             return budget;
         }
-        if (replaced < 0 && budget.getDeclarationsCount() >= MAX_SOURCES) {
-            replaced = oldestWithdrawn(budget);
-            if (replaced < 0) {
-                throw new IllegalStateException("a site takes at most " + MAX_SOURCES + " live declarations");
-            }
+        Predicate<Declaration> quota = fullQuota(budget, declaration);
+        int replaced = quota == null ? indexOf(budget, declaration.getSource()) : oldestWithdrawn(budget, quota);
+        if (quota != null && replaced < 0) {
+            throw new IllegalStateException("the site has no room for the source " + declaration.getSource());
         }
         Budget.Builder next = budget.toBuilder();
         if (replaced >= 0) {
@@ -91,7 +105,7 @@ public final class Budgets {
      */
     public static Budget take(Budget budget, Declaration declaration) {
         Declaration before = find(budget, declaration.getSource());
-        if (before != null && before.getSequence() >= declaration.getSequence()) {
+        if (!isNewer(declaration, before)) {
             return budget;
         }
         Budget next = budget;
@@ -108,7 +122,7 @@ public final class Budgets {
                 taken = declaration.toBuilder().setFoundNothing(true).build();
             }
         }
-        return hasRoomFor(next, taken.getSource()) ? declare(next, taken) : budget;
+        return hasRoomFor(next, taken) ? declare(next, taken) : budget;
     }
 
     public static Budget withdraw(Budget budget, String source, long sequence) {
@@ -199,9 +213,26 @@ public final class Budgets {
         return -1;
     }
 
-    private static int oldestWithdrawn(Budget budget) {
+    /** The declarations of which one must go before this one's source is added; null if none must. */
+    private static @Nullable Predicate<Declaration> fullQuota(Budget budget, Declaration added) {
+        if (budget.getDeclarationsCount() < MAX_READINGS_PER_TOKEN || indexOf(budget, added.getSource()) >= 0) {
+            return null;
+        }
+        Predicate<Declaration> ofKind = other -> other.getLinkReading() == added.getLinkReading();
+        Predicate<Declaration> ofToken = ofKind.and(other -> other.getWho().equals(added.getWho()));
+        if (added.getLinkReading() && count(budget, ofToken) >= MAX_READINGS_PER_TOKEN) {
+            return ofToken;
+        }
+        return count(budget, ofKind) >= MAX_SOURCES ? ofKind : null;
+    }
+
+    private static long count(Budget budget, Predicate<Declaration> which) {
+        return budget.getDeclarationsList().stream().filter(which).count();
+    }
+
+    private static int oldestWithdrawn(Budget budget, Predicate<Declaration> among) {
         for (int i = 0; i < budget.getDeclarationsCount(); i++) {
-            if (budget.getDeclarations(i).getWithdrawn()) {
+            if (budget.getDeclarations(i).getWithdrawn() && among.test(budget.getDeclarations(i))) {
                 return i;
             }
         }

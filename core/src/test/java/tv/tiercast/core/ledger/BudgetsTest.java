@@ -50,7 +50,7 @@ class BudgetsTest {
         for (int source = 0; source < Budgets.MAX_SOURCES; source++) {
             full = Budgets.declare(full, declaration("s" + source, 1, 500).build());
         }
-        assertThat(Budgets.hasRoomFor(full, "new")).isFalse();
+        assertThat(Budgets.hasRoomFor(full, declaration("new", 1, 400).build())).isFalse();
 
         Budget next = Budgets.declare(
                 Budgets.withdraw(full, "s3", 2), declaration("new", 1, 400).build());
@@ -86,6 +86,46 @@ class BudgetsTest {
         assertThat(Budgets.effectiveKbps(Budgets.take(polledAgain, withdrawal))).isEqualTo(300);
         assertThat(Budgets.take(base, withdrawal).getDeclarations(0).getFoundNothing())
                 .isTrue();
+    }
+
+    @Test
+    void aPollerCrowdsOutNeitherOperatorsNorOtherPollers() {
+        Budget flooded = base;
+        for (int source = 0; source < 2 * Budgets.MAX_SOURCES; source++) {
+            flooded = Budgets.take(flooded, reading("s" + source, "flood", 1, 900));
+        }
+        assertThat(flooded.getDeclarationsCount()).isEqualTo(Budgets.MAX_READINGS_PER_TOKEN);
+        assertThat(Budgets.effectiveKbps(Budgets.take(flooded, reading("snmp", "other", 1, 600))))
+                .isEqualTo(600);
+
+        for (int source = 0; source < 2 * Budgets.MAX_SOURCES; source++) {
+            flooded = Budgets.take(flooded, reading("t" + source, "token" + source, 1, 900));
+        }
+        assertThat(flooded.getDeclarationsCount()).isEqualTo(Budgets.MAX_SOURCES);
+        assertThat(Budgets.effectiveKbps(
+                        Budgets.take(flooded, declaration("noc", 1, 300).build())))
+                .isEqualTo(300);
+    }
+
+    @Test
+    void aReadingsSequenceBindsOnlyItsOwnToken() {
+        Declaration highest = reading("snmp", "revoked", Long.MAX_VALUE, 900);
+        Declaration later =
+                reading("snmp", "new", 2, 600).toBuilder().setMadeWallMs(2).build();
+        Budget next = Budgets.take(Budgets.take(base, highest), later);
+        assertThat(Budgets.effectiveKbps(next)).isEqualTo(600);
+        assertThat(Budgets.take(next, highest)).isSameAs(next);
+        assertThat(Budgets.take(
+                        next, later.toBuilder().setSequence(1).setMadeWallMs(3).build()))
+                .isSameAs(next);
+    }
+
+    private static Declaration reading(String source, String token, long sequence, long kbps) {
+        return declaration(Budgets.readingOf(source), sequence, kbps)
+                .setLinkReading(true)
+                .setWho(token)
+                .setMadeWallMs(1)
+                .build();
     }
 
     private static Declaration.Builder declaration(String source, long sequence, long kbps) {
