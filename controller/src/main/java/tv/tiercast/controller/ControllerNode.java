@@ -43,6 +43,11 @@ public final class ControllerNode {
         return operator;
     }
 
+    /** Those that this controller enforces. After a restore, its agents know some that the settings lack. */
+    public List<String> revocations() {
+        return platform.network().guard().revocations();
+    }
+
     /** For membership and replication status. */
     public Cluster cluster() {
         return cluster;

@@ -5,12 +5,15 @@ import tv.tiercast.protocol.ledger.Reason;
 
 /** The reasons of moves and refusals, in words. */
 public final class Reasons {
+    /** For a move that has the reason {@code REQUESTED}, though the viewer asked for nothing. */
+    public static final String NEW_PRIORITY = "its priority changed";
+
     private Reasons() {}
 
     /** A phrase in which "it" is the viewer. */
     public static String describe(Reason reason) {
         return switch (reason) {
-            case REQUESTED -> "its own request";
+            case REQUESTED -> "it asked for this channel";
             case OWN_LINK -> "its own link";
             case LOSS -> "packet loss on its link";
             case BUDGET -> "no room in the site's budget";

@@ -136,6 +136,7 @@ final class Digests {
         surveyDue = false;
         repeatDue = false;
         audience.localRefusals().listNew(digest);
+        audience.listUntold(digest);
         if (seq % DIGESTS_PER_VITALS == 0) {
             listVitals(digest);
         }

@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
@@ -23,6 +24,8 @@ final class Announcer {
 
     /** Looking at a viewer that has confirmed costs this many times less than telling one. */
     private static final int LOOKS_PER_TELLING = 8;
+
+    private static final int MOST_LISTED = 256;
 
     /** When to look at a viewer next. It lapses when the viewer is owed something newer. */
     private record Reminder(long dueMs, long order, Session session) implements Comparable<Reminder> {
@@ -95,6 +98,19 @@ final class Announcer {
                     send(session, to, ToViewer.newBuilder(), nowMs);
                 }
                 reminders.add(new Reminder(dueMs(session), reminder.order, session));
+            }
+        }
+    }
+
+    /** Lists the members that have confirmed none of several tellings. */
+    void listUntold(Digest.Builder digest) {
+        for (Reminder reminder : reminders) {
+            Session session = reminder.session;
+            if (session.reminderOrder == reminder.order
+                    && session.tellings > TELLINGS_IN_AN_ANSWER
+                    && isOwed(session)
+                    && digest.getUntoldCount() < MOST_LISTED) {
+                digest.addUntold(session.viewer);
             }
         }
     }

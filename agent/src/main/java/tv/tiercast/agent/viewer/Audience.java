@@ -84,6 +84,10 @@ public final class Audience {
         herald.onGained(nowMs);
     }
 
+    public void listUntold(Digest.Builder digest) {
+        announcer.listUntold(digest);
+    }
+
     public LocalRefusals localRefusals() {
         return queue.localRefusals;
     }

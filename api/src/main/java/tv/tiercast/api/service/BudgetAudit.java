@@ -60,15 +60,16 @@ final class BudgetAudit {
         LongSummaryStatistics kbps = parts.stream()
                 .flatMapToLong(part -> LongStream.of(part.getLeastKbps(), part.getMostKbps()))
                 .summaryStatistics();
+        boolean expired = DeclarationHistory.isExpiry(first);
         String figure = first.getWithdrawn()
-                ? "withdrawn"
+                ? (expired ? "expired" : "withdrawn")
                 : Units.mbps(kbps.getMin()) + (kbps.getMin() == kbps.getMax() ? "" : " to " + Units.mbps(kbps.getMax()))
                         + " Mbit/s";
-        String until = first.getExpiresWallMs() == 0
+        String until = first.getExpiresWallMs() == 0 || expired
                 ? ""
                 : " until " + Instant.ofEpochMilli(first.getExpiresWallMs()).truncatedTo(ChronoUnit.SECONDS);
         return AuditLog.entry(
-                        first.getWho(),
+                        expired ? AuditLog.NOBODY : first.getWho(),
                         "budget",
                         first.getSource() + " #" + first.getSequence() + ": " + figure + until + " at sites " + sites)
                 .toBuilder()

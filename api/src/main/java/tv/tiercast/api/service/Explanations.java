@@ -5,9 +5,14 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.protocol.Reasons;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 /** A viewer's moves, in words for whoever is on call. */
 final class Explanations {
@@ -17,6 +22,42 @@ final class Explanations {
         return unsure
                 ? "Nobody can tell whether it is watching: without a quorum, the newest part of its story may be missing."
                 : "It is not admitted now.";
+    }
+
+    /** The move that the controllers have committed, if the viewer does not hold it yet. */
+    static String pending(Ledger applied, Ledger committed, long viewer) {
+        int slot = committed.slotOf(viewer);
+        if (slot == Ledger.NONE) {
+            return " Its session ends once the site has caught up.";
+        }
+        if (committed.number(slot) <= applied.version()) {
+            return "";
+        }
+        return " A move is pending, and the site has not confirmed it: once it is applied, it will "
+                + (committed.kbps(slot) == 0 ? "be parked" : "have " + committed.kbps(slot) + " kbit/s") + " ("
+                + Reasons.describe(committed.reason(slot)) + ").";
+    }
+
+    /** Whether the assignment with this number has reached the site, and the viewer. */
+    static String delivery(ViewerTrace trace, long number, boolean knownApplied) {
+        if (trace.getUntold()) {
+            return " It has not been told, as far as its agent knows: it confirms no repeat of this assignment, so it"
+                    + " may be tuned to a group that it no longer gets.";
+        }
+        return knownApplied
+                        || trace.getSite().getConnected()
+                        || number <= trace.getSite().getInstalledVersion()
+                ? ""
+                : " The site is not known to have applied this assignment, so it may still hold an earlier one.";
+    }
+
+    static String override(@Nullable Priority ruling) {
+        if (ruling == null) {
+            return "";
+        }
+        return ruling == PriorityOverrides.REVOKED
+                ? " Its tickets are revoked: it may watch on as basic, but neither join nor change channel."
+                : " An override makes it " + Priorities.label(ruling) + ", whatever its ticket says.";
     }
 
     /** What the state of its site adds to any explanation. */
@@ -33,7 +74,7 @@ final class Explanations {
 
     /** @param previous the last event that was not a refusal */
     static String event(ViewerEvent event, @Nullable ViewerEvent previous, String channel) {
-        String cause = Reasons.describe(event.getReason());
+        String cause = cause(event);
         if (event.getRefused()) {
             String figures = event.getKbps() == 0
                     ? ""
@@ -58,10 +99,14 @@ final class Explanations {
         if (event.getReason() == Reason.CONSOLIDATION && event.getKbps() > previous.getKbps()) {
             cause = "it shares a group that the site carries for other viewers";
         }
-        if (event.getReason() == Reason.REQUESTED) {
-            cause = "it asked for the same channel, or its priority changed"; // the records are alike
-        }
         return direction + rate + ": " + cause + measurement(event);
+    }
+
+    private static String cause(ViewerEvent event) {
+        String cause = event.getNewPriority() ? Reasons.NEW_PRIORITY : Reasons.describe(event.getReason());
+        return event.getReason() == Reason.REQUESTED && event.getRationed()
+                ? cause + ", and the site's budget kept it below its goal"
+                : cause;
     }
 
     private static String measurement(ViewerEvent event) {

@@ -9,9 +9,11 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
 
 /** Why a viewer has the picture that it has, worked out from its tier, its goal, its link and the budget as they are now. */
-record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link) {
+record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link, long wallMs) {
     /** Below "fair", on the scale from 1 to 5. */
     private static final double POOR_SCORE = 3;
 
@@ -78,7 +80,20 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link) {
 
     private String budget() {
         return "The site has committed " + Units.mbps(ledger.loadKbps()) + " of its " + Units.mbps(ledger.budgetKbps())
-                + " Mbit/s";
+                + " Mbit/s" + origin();
+    }
+
+    /** What sets the budget, unless it is the normal one. */
+    private String origin() {
+        Budget budget = ledger.budget();
+        for (Declaration limit : budget.getDeclarationsList()) {
+            if (!limit.getWithdrawn() && limit.getKbps() == ledger.budgetKbps()) {
+                boolean overdue = limit.getOverdueWallMs() != 0 && limit.getOverdueWallMs() < wallMs;
+                return ", set by '" + limit.getSource() + "'"
+                        + (overdue ? ", which its poller has stopped renewing, so the link may be well by now" : "");
+            }
+        }
+        return budget.hasLinkKbps() && budget.getLinkKbps() == ledger.budgetKbps() ? ", set by its link monitor" : "";
     }
 
     private Ladder ladder() {

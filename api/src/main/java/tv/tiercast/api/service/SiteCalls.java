@@ -43,7 +43,7 @@ public final class SiteCalls {
         Shards.Answer answer = shards.copy(config.getId(), true).get();
         SiteCopy copy = answer.reply().getCopy();
         SiteState state = copy.getState();
-        Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
+        Ledger ledger = Ledger.fromSnapshot(applied(copy).getLedger());
         Site.Builder site = Site.newBuilder()
                 .setSummary(Fleet.summary(config, state, answer.stale()))
                 .setShard(backend.shardOf(config.getId()))
@@ -52,11 +52,16 @@ public final class SiteCalls {
                 .setInstalledVersion(state.getInstalledVersion())
                 .setAgent(state.getAgent())
                 .setSentBytes(state.getSentBytes())
-                .setBudget(ledger.budget())
+                .setBudget(copy.getLedger().getBudget())
                 .addAllSeries(copy.getSeriesList());
         addGroups(site, ledger, index);
-        addCohorts(site, ledger, linksBySlot(copy, ledger), index.lineup());
+        addCohorts(site, ledger, linksBySlot(applied(copy), ledger), index.lineup());
         return site.build();
+    }
+
+    /** What viewers hold, which leaves out pending moves. */
+    static SiteCopy applied(SiteCopy copy) {
+        return copy.hasApplied() ? copy.getApplied() : copy;
     }
 
     static int[] linksBySlot(SiteCopy copy, Ledger ledger) {

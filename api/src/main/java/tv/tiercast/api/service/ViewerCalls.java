@@ -10,6 +10,7 @@ import tv.tiercast.api.model.Tier;
 import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Query;
@@ -44,27 +45,35 @@ public final class ViewerCalls {
         SiteSummary site = Fleet.summary(index.site(trace.getSite().getSite()), trace.getSite(), found.stale());
         Viewer.Builder viewer =
                 Viewer.newBuilder().setViewer(request.getViewer()).setSite(site);
+        SiteCopy copy = shards.copy(site.getSite(), false).get().reply().getCopy();
+        SiteCopy held = SiteCalls.applied(copy);
+        Ledger ledger = Ledger.fromSnapshot(held.getLedger());
         ViewerEvent previous = null;
         for (ViewerEvent event : trace.getEventsList()) {
             String words = Explanations.event(event, previous, index.channelName(event.getChannel()));
-            viewer.addEventsBuilder().setRecord(event).setExplanation(words);
+            boolean pending = event.getVersion() > ledger.version();
+            viewer.addEventsBuilder()
+                    .setRecord(event)
+                    .setExplanation((pending ? "pending, not yet made: " : "") + words);
             previous = event.getRefused() ? previous : event;
         }
-        if (!trace.hasPlace()) {
-            return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + Explanations.caveat(site))
-                    .build();
-        }
-        SiteCopy copy = shards.copy(site.getSite(), false).get().reply().getCopy();
-        Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
+        String context = Explanations.override(SettingsEdits.overridesOf(backend.settings(), site.getSite())
+                        .get(request.getViewer()))
+                + Explanations.caveat(site);
         int slot = ledger.slotOf(request.getViewer());
         if (slot == Ledger.NONE) {
-            return viewer.setExplanation(Explanations.absent(found.stale()) + Explanations.caveat(site))
+            return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + context)
                     .build();
         }
-        int link = SiteCalls.linksBySlot(copy, ledger)[slot];
-        PlaceExplanation why = new PlaceExplanation(index.lineup(), ledger, slot, link);
+        int link = SiteCalls.linksBySlot(held, ledger)[slot];
+        String pending = copy.hasApplied()
+                ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
+                : "";
         return viewer.setPlace(place(index, ledger, slot, link))
-                .setExplanation(why.words() + Explanations.caveat(site))
+                .setExplanation(new PlaceExplanation(index.lineup(), ledger, slot, link, backend.wallMs()).words()
+                        + pending
+                        + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
+                        + context)
                 .build();
     }
 

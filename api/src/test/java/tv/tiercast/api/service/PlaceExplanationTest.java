@@ -9,11 +9,14 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 class PlaceExplanationTest {
+    private static final long NOW_MS = 1000;
     private static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
 
     private final Lineup lineup = Lineup.builtIn();
@@ -47,8 +50,26 @@ class PlaceExplanationTest {
         assertThat(words(100_000, "toaster", 0, FAST)).contains("the configuration");
     }
 
+    @Test
+    void whatSetsTheBudgetIsNamedAndSoIsADeadPoller() {
+        Budget.Builder budget = Budgets.of(100_000).toBuilder().setLinkKbps(300);
+        assertThat(words(budget.build(), "tv", 0, FAST)).contains("set by its link monitor");
+        Declaration.Builder reading = budget.addDeclarationsBuilder()
+                .setSource("reading snmp")
+                .setLinkReading(true)
+                .setKbps(200)
+                .setOverdueWallMs(NOW_MS + 1);
+        assertThat(words(budget.build(), "tv", 0, FAST)).contains("set by 'reading snmp'.");
+        reading.setOverdueWallMs(NOW_MS - 1);
+        assertThat(words(budget.build(), "tv", 0, FAST)).contains("'reading snmp', which its poller has stopped");
+    }
+
     private String words(long budgetKbps, String device, int kbps, int link) {
-        SiteRecord.Builder record = SiteRecord.newBuilder().setVersion(1).setBudget(Budgets.of(budgetKbps));
+        return words(Budgets.of(budgetKbps), device, kbps, link);
+    }
+
+    private String words(Budget budget, String device, int kbps, int link) {
+        SiteRecord.Builder record = SiteRecord.newBuilder().setVersion(1).setBudget(budget);
         record.addChangesBuilder()
                 .setViewer(1)
                 .setChannel(1)
@@ -58,6 +79,6 @@ class PlaceExplanationTest {
                 .setReason(Reason.REQUESTED);
         Ledger ledger = new Ledger(0);
         ledger.apply(record.build());
-        return new PlaceExplanation(lineup, ledger, 0, link).words();
+        return new PlaceExplanation(lineup, ledger, 0, link, NOW_MS).words();
     }
 }

@@ -16,6 +16,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
@@ -82,7 +83,10 @@ final class WatchLog implements ViewerListener {
     @Override
     public synchronized void onAssignment(Assignment next) {
         Instant now = Instant.now();
-        say(TIME.format(now) + "  " + describe(next) + ": " + Reasons.describe(next.getReason()));
+        // This viewer asks only to join, so any later request is its agent's.
+        boolean reranked = next.getReason() == Reason.REQUESTED && held.getChannel() != 0;
+        say(TIME.format(now) + "  " + describe(next) + ": "
+                + (reranked ? Reasons.NEW_PRIORITY : Reasons.describe(next.getReason())));
         if (assignments.size() == MOST_KEPT) {
             assignments.remove(0);
         }
@@ -94,7 +98,8 @@ final class WatchLog implements ViewerListener {
                 .put("kbps", next.getKbps())
                 .put("group", next.getKbps() == 0 ? null : GroupAddress.format(next.getAddress()))
                 .put("source", next.getSource() == 0 ? null : GroupAddress.formatSource(next.getSource()))
-                .put("reason", lowerCase(next.getReason()));
+                .put("reason", lowerCase(next.getReason()))
+                .put("new_priority", reranked);
         held = next;
     }
 

@@ -34,7 +34,7 @@ class ViewersIT {
     void watchShowsEachMoveWithItsReasonAndLeavesWhenStopped() throws Exception {
         Distribution.Command watch = tiercast.start("watch", "--site", "harbour");
         watch.says("Viewer \\d+ .* at site 0");
-        watch.says("films at 4000 kbit/s \\(group 239.20.3.3:5004\\): its own request");
+        watch.says("films at 4000 kbit/s \\(group 239.20.3.3:5004\\): it asked for this channel");
 
         tiercast.run("budget", 0, 1);
         watch.says("down to 900 kbit/s .*: no room in the site's budget");

@@ -11,6 +11,16 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 public interface SiteView {
     Ledger ledger();
 
+    /** What its viewers hold: an earlier ledger while moves are known to be pending, and otherwise {@link #ledger}. */
+    default Ledger appliedLedger() {
+        return ledger();
+    }
+
+    /** Whether the agent keeps repeating this viewer's assignment, unconfirmed. */
+    default boolean isUntold(long viewer) {
+        return false;
+    }
+
     /** They count only while {@code isFresh(ledger().owner().getClockId(), siteNowMs())}. */
     Measurements measurements();
 

@@ -132,8 +132,10 @@ public final class Queries implements QueryHandler {
         if (slot == Ledger.NONE && events.isEmpty()) {
             return;
         }
-        ViewerTrace.Builder trace =
-                reply.addViewersBuilder().setSite(state(shard, site)).addAllEvents(events);
+        ViewerTrace.Builder trace = reply.addViewersBuilder()
+                .setSite(state(shard, site))
+                .addAllEvents(events)
+                .setUntold(site.isUntold(viewer));
         if (slot != Ledger.NONE) {
             trace.setNumber(ledger.number(slot))
                     .setLink(isFresh(site) ? site.measurements().link(viewer) : LinkState.NONE)
@@ -156,17 +158,25 @@ public final class Queries implements QueryHandler {
     }
 
     private SiteCopy copy(ShardView shard, SiteView site, boolean withSeries) {
-        SiteSnapshot ledger = site.ledger().snapshot();
-        SiteCopy.Builder copy = SiteCopy.newBuilder()
+        SiteCopy.Builder copy = copy(site, site.ledger())
                 .setState(state(shard, site))
-                .setLedger(ledger)
                 .setSiteNowMs(site.siteNowMs())
                 .addAllSeries(withSeries ? site.series() : List.of());
+        Ledger applied = site.appliedLedger();
+        if (applied.version() < site.ledger().version()) {
+            copy.setApplied(copy(site, applied));
+        }
+        return copy.build();
+    }
+
+    private static SiteCopy.Builder copy(SiteView site, Ledger original) {
+        SiteSnapshot ledger = original.snapshot();
+        SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger);
         boolean fresh = isFresh(site);
         for (int i = 0; i < ledger.getViewerCount(); i++) {
             copy.addLinks(fresh ? site.measurements().link(ledger.getViewer(i)) : LinkState.NONE);
         }
-        return copy.build();
+        return copy;
     }
 
     private static boolean isFresh(SiteView site) {
@@ -189,7 +199,7 @@ public final class Queries implements QueryHandler {
                 .setOwner(ledger.owner())
                 .setVersion(ledger.version())
                 .setViewers(ledger.size())
-                .setParked(ledger.parked())
+                .setParked(site.appliedLedger().parked())
                 .setLowered(shortage.lowered())
                 .setRecovering(shortage.lowered() > 0 && !shortage.binding())
                 .setGroups(ledger.groups().carried())

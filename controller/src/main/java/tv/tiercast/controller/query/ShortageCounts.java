@@ -40,7 +40,7 @@ final class ShortageCounts {
             return null;
         }
         boolean usable = Math.abs(site.siteNowMs() - last.siteMs) < REUSE_MS
-                && last.budget.equals(site.ledger().budget());
+                && last.budget.equals(site.appliedLedger().budget());
         return usable ? last.shortage : null;
     }
 
@@ -48,14 +48,14 @@ final class ShortageCounts {
         if (!isPossible(shard, site)) {
             return Shortage.NONE;
         }
-        Shortage shortage = Shortage.of(shard.lineup(), site.ledger(), site.measurements());
-        counts.put(site, new Count(shortage, site.ledger().budget(), site.siteNowMs()));
+        Shortage shortage = Shortage.of(shard.lineup(), site.appliedLedger(), site.measurements());
+        counts.put(site, new Count(shortage, site.appliedLedger().budget(), site.siteNowMs()));
         return shortage;
     }
 
     private static boolean isPossible(ShardView shard, SiteView site) {
         return Shortage.isPossible(
-                site.ledger(),
+                site.appliedLedger(),
                 shard.lineup().cache(HighestTier.class, HighestTier::of).kbps());
     }
 }

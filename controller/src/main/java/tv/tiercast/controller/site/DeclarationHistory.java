@@ -10,7 +10,7 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /**
- * The operators' declarations that took effect at a site. They are read off the committed records, so the audit trail
+ * The operators' declarations that took effect at a site, and their expiries. They are read off the committed records, so the audit trail
  * has a declaration exactly if the ledger had it. They wait here until the trail is next copied into the settings.
  */
 public final class DeclarationHistory {
@@ -28,13 +28,26 @@ public final class DeclarationHistory {
 
     private final ArrayDeque<Declaration> declared = new ArrayDeque<>(0);
 
-    void add(Budget before, Budget after) {
+    /** Whether it ended by itself: an operator's withdrawal has no expiry. */
+    public static boolean isExpiry(Declaration declaration) {
+        return declaration.getWithdrawn() && declaration.getExpiresWallMs() != 0;
+    }
+
+    void add(Budget before, Budget after, long wallMs) {
         for (Declaration declaration : after.getDeclarationsList()) {
             Declaration earlier = Budgets.find(before, declaration.getSource());
             boolean isNew = earlier == null || earlier.getSequence() < declaration.getSequence();
-            boolean lapsedUnused = declaration.getWithdrawn() && declaration.getExpiresWallMs() != 0;
-            if (isNew && declaration.getCall() != 0 && !declaration.getFoundNothing() && !lapsedUnused) {
+            boolean lapsed = isExpiry(declaration);
+            if (declaration.getCall() == 0 || declaration.getFoundNothing()) {
+                continue;
+            }
+            if (isNew && !lapsed) {
                 keep(declaration);
+            } else if (lapsed && earlier != null && !earlier.getWithdrawn()) {
+                keep(declaration.toBuilder()
+                        .setCall(~declaration.getCall())
+                        .setMadeWallMs(wallMs)
+                        .build());
             }
         }
     }
@@ -47,7 +60,7 @@ public final class DeclarationHistory {
         image.getDeclaredList().forEach(this::keep);
         Budget budget = image.getLedger().getBudget();
         if (!image.getListsDeclared() && !budget.getDeclarationsList().stream().allMatch(Declaration::getLinkReading)) {
-            add(Budget.getDefaultInstance(), budget);
+            add(Budget.getDefaultInstance(), budget, wallMs);
             keep(Declaration.newBuilder()
                     .setCall(GAP_CALL)
                     .setMadeWallMs(wallMs)

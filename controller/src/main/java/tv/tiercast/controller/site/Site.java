@@ -35,6 +35,7 @@ public final class Site implements SiteView {
 
     private final LoadSeries series = new LoadSeries();
     private final SiteReports reports = new SiteReports();
+    private final UnappliedMoves unapplied = new UnappliedMoves();
     private long nextSampleMs;
 
     public Site(SiteLog log, SiteHost host) {
@@ -78,6 +79,7 @@ public final class Site implements SiteView {
     /** Throws what {@link Ledger#apply} throws, with no effect. */
     public void apply(long index, Step step) {
         OptionalLong capacityBefore = log.capacityKbps();
+        keepIfItMayPend(step.record());
         if (!log.apply(index, step)) {
             return;
         }
@@ -103,6 +105,7 @@ public final class Site implements SiteView {
 
     /** Called several times a second, and when this replica starts to lead. */
     public void tick() {
+        unapplied.onInstalled(session.contact.installedVersion());
         declarations.settle(log, session.contact, host);
         if (session.feed.isSource()) {
             session.feed.push();
@@ -140,6 +143,18 @@ public final class Site implements SiteView {
     @Override
     public Ledger ledger() {
         return log.ledger();
+    }
+
+    @Override
+    public Ledger appliedLedger() {
+        unapplied.onInstalled(session.contact.installedVersion());
+        Ledger held = unapplied.held(host.nowMs() - (isConnected() ? HeldDeclarations.CONFIRM_MS : 0));
+        return held == null ? ledger() : held;
+    }
+
+    @Override
+    public boolean isUntold(long viewer) {
+        return isConnected() && reports.isUntold(viewer);
     }
 
     @Override
@@ -183,6 +198,16 @@ public final class Site implements SiteView {
     @Override
     public List<LoadSample> series() {
         return series.samples();
+    }
+
+    private void keepIfItMayPend(SiteRecord record) {
+        long installed = session.contact.installedVersion();
+        if (record.getChangesCount() > 0
+                && installed > 0
+                && (record.hasBudget() || installed < log.budgetVersion() || !isConnected())) {
+            unapplied.onInstalled(installed);
+            unapplied.keep(ledger(), host.nowMs());
+        }
     }
 
     private void changeOwner() {

@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class SiteLog {
         Ledger target = step.hasAdopted() ? Ledger.fromSnapshot(step.getAdopted()) : ledger;
         long clockIdBefore = target.owner().getClockId();
         Budget budgetBefore = ledger.budget();
+        LongSet reranked = ViewerHistory.reranked(record, target);
         target.apply(record);
         ledger = target;
         if (step.hasAdopted()) {
@@ -61,11 +63,11 @@ public final class SiteLog {
         }
         if (record.hasBudget() || step.hasAdopted()) {
             budgetVersion = record.getVersion();
-            declared.add(budgetBefore, ledger.budget());
+            declared.add(budgetBefore, ledger.budget(), record.getWallMs());
         }
         mendId = Math.max(mendId, record.getMendId());
         tail.add(step.getRecord());
-        history.add(record, ledger.size());
+        history.add(record, reranked, ledger.size());
         return true;
     }
 

@@ -23,6 +23,7 @@ final class SiteReports {
     private final Map<Key, Refused> refusals = new LinkedHashMap<>(0);
 
     private List<NodeVitals> vitals = List.of();
+    private List<Long> untold = List.of();
     private long clockId;
 
     /** Takes a message from the site's owner. */
@@ -32,12 +33,19 @@ final class SiteReports {
             clockId = message.getClockId();
             vitals = List.of();
         }
+        if (message.hasDigest()) {
+            untold = digest.getUntoldList();
+        }
         if (digest.getVitalsCount() > 0) {
             vitals = digest.getVitalsList().stream().limit(KEPT_VITALS).toList();
         }
         for (LocalRefusal refusal : digest.getLocalRefusalsList()) {
             keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
         }
+    }
+
+    boolean isUntold(long viewer) {
+        return untold.contains(viewer);
     }
 
     List<NodeVitals> vitals() {

@@ -1,16 +1,20 @@
 package tv.tiercast.controller.site;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * A site's recent moves and refusals. A row holds: the viewer; version, flags, reason and channel; wall
- * time and loss; rate and ceiling, or for a refusal the uplink needed and free.
+ * time and loss; rate, notes and ceiling, or for a refusal the uplink needed and free.
  */
 final class ViewerHistory {
     private static final int ROWS_PER_VIEWER = 4;
@@ -26,19 +30,42 @@ final class ViewerHistory {
     private static final int WALL_SHIFT = 20;
     private static final int LOSS_MASK = (1 << WALL_SHIFT) - 1;
 
+    // Notes are above any real ceiling, where an earlier release takes them for no measurement.
+    private static final int RATIONED = 1 << 30;
+    private static final int NEW_PRIORITY = 1 << 29;
+    private static final int CEILING_MASK = NEW_PRIORITY - 1;
+
     private final RowRing rows = new RowRing();
 
-    void add(SiteRecord record, int viewers) {
+    /** The viewers that a record, not yet applied, ranks anew. An agent asks for that under the key of the last request. */
+    static LongSet reranked(SiteRecord record, Ledger before) {
+        LongSet viewers = LongSets.emptySet();
+        for (int i = 0; i < record.getChangesCount(); i++) {
+            Change change = record.getChanges(i);
+            int slot = change.getPriorityValue() == 0 ? Ledger.NONE : before.slotOf(change.getViewer());
+            if (slot != Ledger.NONE
+                    && before.requestKey(slot) == change.getRequestKey()
+                    && before.priority(slot) != change.getPriority()) {
+                viewers = viewers.isEmpty() ? new LongOpenHashSet() : viewers;
+                viewers.add(change.getViewer());
+            }
+        }
+        return viewers;
+    }
+
+    void add(SiteRecord record, LongSet reranked, int viewers) {
         int kept = Math.max(MIN_ROWS, ROWS_PER_VIEWER * viewers);
         long when = record.getWallMs() << WALL_SHIFT;
         for (int i = 0; i < record.getChangesCount(); i++) {
             Change change = record.getChanges(i);
+            int notes =
+                    (change.getRationed() ? RATIONED : 0) | (reranked.contains(change.getViewer()) ? NEW_PRIORITY : 0);
             rows.add(
                     kept,
                     change.getViewer(),
                     what(record, change.getGone() ? GONE : 0, change.getReasonValue(), change.getChannel()),
                     when | (change.getLossPpm() & LOSS_MASK),
-                    RowRing.pair(unsigned(change.getKbps()), unsigned(change.getCeilingKbps())));
+                    RowRing.pair(unsigned(change.getKbps()), notes | (change.getCeilingKbps() & CEILING_MASK)));
         }
         for (int i = 0; i < record.getRefusalsCount(); i++) {
             Refusal refusal = record.getRefusals(i);
@@ -97,7 +124,13 @@ final class ViewerHistory {
                 .setLossPpm((int) when & LOSS_MASK)
                 .setKbps((int) RowRing.high(rates));
         int second = (int) RowRing.low(rates);
-        return (event.getRefused() ? event.setFreeKbps(second) : event.setCeilingKbps(second)).build();
+        if (event.getRefused()) {
+            return event.setFreeKbps(second).build();
+        }
+        return event.setCeilingKbps(second & CEILING_MASK)
+                .setRationed((second & RATIONED) != 0)
+                .setNewPriority((second & NEW_PRIORITY) != 0)
+                .build();
     }
 
     private static long unsigned(int value) {
