@@ -2,21 +2,17 @@ package tv.tiercast.config.network;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import tv.tiercast.config.field.TierFields;
+import java.util.stream.Collectors;
 import tv.tiercast.config.field.Written;
-import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.GroupAddress;
@@ -25,46 +21,31 @@ import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.TextFile;
 
-/** An operator's M3U list. It gives names, numbers and addresses; the network file says what each entry carries. */
+/**
+ * An operator's M3U list. It gives names, numbers and addresses; the network file says what each entry carries. Lists
+ * are made for players, so an entry that cannot be used is named and left out.
+ */
 final class ChannelList {
     private static final int MAX_MIB = 8;
     private static final int MAX_LINE_CHARS = 10_000;
-    private static final Pattern INFO = Pattern.compile("#EXTINF:((?:[^\",]++|\"[^\"]*+\")*+),(.*)");
-    private static final Pattern ATTRIBUTE = Pattern.compile("(?<![\\w-])([\\w-]++)=(?:\"([^\"]*)\"|(\\S+))");
-    private static final Pattern UNICAST = Pattern.compile("(?i)(?!rtp:|udp:|igmp:)[a-z]+://(?![^/]+/(rtp|udp)/).*");
+    private static final String GROUP = "#EXTGRP:";
 
     /** A channel, and the line of its first entry. */
     record Channel(ChannelConfig config, int line) {}
 
-    private record Entry(int line, String name, Map<String, String> attributes, GroupAddress address) {
-        String number() {
-            return attributes.getOrDefault("tvg-chno", attributes.getOrDefault("channel-number", ""));
-        }
-
-        String words() {
-            return name + " " + attributes.getOrDefault("group-title", "")
-                    + ("true".equals(attributes.get("radio")) ? " radio" : "");
-        }
-    }
-
-    private record Rule(Pattern match, TierConfig tier) {}
+    private record Draft(ListEntry first, SortedMap<Integer, TierConfig> tiers) {}
 
     private final Path file;
     private final Consumer<String> warnings;
-    private final List<Rule> rules = new ArrayList<>();
+    private final ListTiers rules;
+    private final AddressPlan addresses = new AddressPlan(true);
+    private final Map<Integer, Draft> byNumber = new LinkedHashMap<>();
 
     /** @param tiers the network file's {@code list_tiers} */
     ChannelList(Path file, List<YamlValue> tiers, List<String> devices, Consumer<String> warnings) {
         this.file = file;
         this.warnings = warnings;
-        for (YamlValue written : tiers) {
-            YamlMap rule = written.map()
-                    .allow("match", "kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "scores");
-            String match = rule.has("match") ? "(?iuU)(?<!\\w)" + Pattern.quote(rule.text("match")) + "(?!\\w)" : "";
-            rules.add(new Rule(
-                    Pattern.compile(match),
-                    TierFields.finish(ChannelSection.tier(rule, OptionalDouble.empty()), devices)));
-        }
+        this.rules = new ListTiers(tiers, devices);
     }
 
     static boolean isOne(Path file) {
@@ -73,119 +54,114 @@ final class ChannelList {
 
     /** Entries with one number are tiers of one channel. One without a number takes the next that the list leaves free. */
     List<Channel> read() {
-        List<Entry> entries = entries();
-        Set<Integer> taken = new HashSet<>();
-        entries.stream().filter(entry -> !entry.number().isEmpty()).forEach(entry -> taken.add(number(entry)));
-        Map<Integer, List<Entry>> byNumber = new LinkedHashMap<>();
+        Map<ListEntry, GroupAddress> entries = entries();
+        Set<Integer> taken = entries.keySet().stream().map(ChannelList::number).collect(Collectors.toSet());
         int free = 1;
-        for (Entry entry : entries) {
-            while (entry.number().isEmpty() && !taken.add(free)) {
+        for (Map.Entry<ListEntry, GroupAddress> each : entries.entrySet()) {
+ ListEntry entry = each.getKey();
+            while (taken.contains(free) || byNumber.containsKey(free)) {
                 free++;
             }
-            byNumber.computeIfAbsent(entry.number().isEmpty() ? free : number(entry), number -> new ArrayList<>())
-                    .add(entry);
+            if (number(entry) == 0 && !entry.number().isEmpty()) {
+                warn(entry, Written.quoted(entry.name()) + " gets number " + free + ", as "
+                        + Written.quoted(entry.number()) + " is not from 1 to " + Ledger.MAX_CHANNEL);
+            }
+            add(entry, number(entry) == 0 ? free : number(entry), each.getValue());
         }
-        if (entries.stream().anyMatch(entry -> entry.number().isEmpty())) {
+        if (byNumber.isEmpty()) {
+            throw error(1, "the list has no multicast channel that can be used");
+        }
+        if (taken.contains(0)) {
             warnings.accept(
                     file + ": entries without tvg-chno are numbered in order, so a new one renumbers those after it");
         }
         Set<String> names = new HashSet<>();
         List<Channel> channels = new ArrayList<>();
-        byNumber.forEach((number, own) -> {
-            String name = own.get(0).name();
+        byNumber.forEach((number, draft) -> {
+            String name = draft.first().name();
             channels.add(new Channel(
                     ChannelConfig.newBuilder()
                             .setNumber(number)
                             .setName(names.add(name) ? name : name + " (" + number + ")")
                             .setComplexity(1)
-                            .addAllTiers(tiers(own))
+                            .addAllTiers(draft.tiers().values())
                             .build(),
-                    own.get(0).line()));
+                    draft.first().line()));
         });
         return channels;
     }
 
-    private List<TierConfig> tiers(List<Entry> entries) {
-        Map<Integer, TierConfig> byRate = new HashMap<>();
-        for (Entry entry : entries) {
-            TierConfig tier = rules.stream()
-                    .filter(rule -> rule.match().matcher(entry.words()).find())
-                    .map(rule -> entry.address().setIn(rule.tier().toBuilder()).build())
-                    .findFirst()
-                    .orElseThrow(() -> error(
-                            entry.line(),
-                            "a list does not say what " + Written.quoted(entry.name())
-                                    + " costs. Say it in the network file, such as"
-                                    + " 'list_tiers: [{kbps: 8000, height: 1080, fps: 25, codec: h264}]'"));
-            if (byRate.putIfAbsent(tier.getKbps(), tier) != null) {
-                throw error(entry.line(), "an earlier entry has the same number, and the same rate from 'list_tiers'");
-            }
-        }
-        return byRate.values().stream()
-                .sorted(Comparator.comparingInt(TierConfig::getKbps))
-                .toList();
+    BadInputException error(int line, String problem) {
+        return BadInputException.at(file, line, problem);
     }
 
-    private List<Entry> entries() {
-        List<Entry> entries = new ArrayList<>();
+    private void add(ListEntry entry, int number, GroupAddress address) {
+        TierConfig tier = rules.of(entry, doubt -> warn(entry, doubt))
+                .map(rule -> address.setIn(rule.toBuilder()).build())
+                .orElseThrow(() -> error(
+                        entry.line(),
+                        "a list does not say what " + Written.quoted(entry.name())
+                                + " costs. Say it in the network file, such as"
+                                + " 'list_tiers: [{kbps: 8000, height: 1080, fps: 25, codec: h264}]'"));
+        Draft draft = byNumber.getOrDefault(number, new Draft(entry, new TreeMap<>()));
+        if (draft.tiers().containsKey(tier.getKbps())) {
+            leaveOut(entry, "an earlier entry has the same number, and the same rate from 'list_tiers'");
+            return;
+        }
+        try {
+            addresses.add(ChannelConfig.newBuilder().setName(entry.name()).addTiers(tier).build(), later -> {});
+            draft.tiers().put(tier.getKbps(), tier);
+            byNumber.put(number, draft);
+        } catch (BadInputException e) {
+            leaveOut(entry, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Those that have a multicast address, in their order. */
+    private Map<ListEntry, GroupAddress> entries() {
+        Map<ListEntry, GroupAddress> entries = new LinkedHashMap<>();
         String info = "";
+        String group = "";
         int line = 0;
         for (String text :
                 TextFile.read(file, MAX_MIB).lines().map(String::strip).toList()) {
             line++;
             if (text.length() > MAX_LINE_CHARS) {
                 throw error(line, "a line may have at most " + MAX_LINE_CHARS + " characters");
-            } else if (text.startsWith("#EXTINF")) {
+            } else if (hasTag(text, "#EXTINF")) {
                 info = text;
+            } else if (hasTag(text, GROUP)) {
+                group = text.substring(GROUP.length());
             } else if (!text.isEmpty() && !text.startsWith("#")) {
-                if (UNICAST.matcher(text).matches()) {
-                    warnings.accept(file + ":" + line + ": left out, as it is not multicast");
-                } else {
-                    entries.add(entry(line, info, text));
+                ListEntry entry = ListEntry.parse(line, info, group, text);
+                try {
+                    entries.put(entry, GroupAddress.parse(entry.address()));
+                } catch (BadInputException e) {
+                    // The address is not quoted: that of a unicast stream often holds a password.
+                    leaveOut(entry, "its address is not a multicast IPv4 group and port, such as rtp://239.1.2.3:5004");
                 }
                 info = "";
+                group = "";
             }
-        }
-        if (entries.isEmpty()) {
-            throw error(1, "the list has no multicast channel");
         }
         return entries;
     }
 
-    private Entry entry(int line, String info, String address) {
-        Matcher parts = INFO.matcher(info);
-        if (!parts.matches()) {
-            throw error(line, "this address needs a line such as '#EXTINF:-1 tvg-chno=\"1\",Name' before it");
-        }
-        Map<String, String> attributes = new HashMap<>();
-        ATTRIBUTE
-                .matcher(parts.group(1))
-                .results()
-                .forEach(each -> attributes.put(
-                        each.group(1).toLowerCase(Locale.ROOT),
-                        each.group(each.group(2) != null ? 2 : 3).strip()));
-        String name = parts.group(2).isBlank()
-                ? attributes.getOrDefault("tvg-name", "")
-                : parts.group(2).strip();
-        try {
-            return new Entry(line, name, attributes, GroupAddress.parse(address));
-        } catch (BadInputException e) {
-            throw error(line, String.valueOf(e.getMessage()));
-        }
+    private static boolean hasTag(String line, String tag) {
+        return line.regionMatches(true, 0, tag, 0, tag.length());
     }
 
-    private int number(Entry entry) {
+    /** 0 if it has none that can be used. */
+    private static int number(ListEntry entry) {
         int number = entry.number().matches("\\d{1,9}") ? Integer.parseInt(entry.number()) : 0;
-        if (number < 1 || number > Ledger.MAX_CHANNEL) {
-            throw error(
-                    entry.line(),
-                    "a channel's number must be 1 to " + Ledger.MAX_CHANNEL + ", not "
-                            + Written.quoted(entry.number()));
-        }
-        return number;
+        return number > Ledger.MAX_CHANNEL ? 0 : number;
     }
 
-    BadInputException error(int line, String problem) {
-        return BadInputException.at(file, line, problem);
+    private void leaveOut(ListEntry entry, String cause) {
+        warn(entry, "left out " + Written.quoted(entry.name()) + ": " + cause);
+    }
+
+    private void warn(ListEntry entry, String text) {
+        warnings.accept(file + ":" + entry.line() + ": " + text);
     }
 }

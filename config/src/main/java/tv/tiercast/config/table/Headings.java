@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** The columns that one kind of table has, and the ways in which people spell their headings. */
 public final class Headings {
     private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]+");
+    private static final Pattern UNIT = Pattern.compile("_(percent|kbps|mbps|s)$");
 
     /** A name this long is still recognised with two slips; in a shorter one they make another word. */
     private static final int LONG_NAME_CHARS = 7;
@@ -46,14 +47,26 @@ public final class Headings {
     Optional<String> meant(String unknown, List<String> columns) {
         List<String> lacking = new ArrayList<>(known);
         lacking.removeAll(columns);
-        String written = letters(unknown);
+        List<String> words = PUNCTUATION.splitAsStream(unknown).toList();
         return lacking.stream()
-                .filter(name -> isWithin(written, letters(name), letters(name).length() < LONG_NAME_CHARS ? 1 : 2))
+                .filter(name -> isNearly(letters(unknown), letters(name)) || isAmong(name, words))
                 .findFirst();
     }
 
+    /** Whether a heading has all of a name's words, whatever their order and its unit, and whatever else it has. */
+    private static boolean isAmong(String name, List<String> words) {
+        String bare = UNIT.matcher(name).replaceFirst("");
+        String joined = letters(bare);
+        return PUNCTUATION.splitAsStream(bare).allMatch(word -> words.contains(word) || words.contains(word + "s"))
+                || (joined.length() >= LONG_NAME_CHARS && words.stream().anyMatch(word -> word.contains(joined) || isNearly(word, joined)));
+    }
+
+    private static boolean isNearly(String written, String name) {
+        return isWithin(written, name, name.length() < LONG_NAME_CHARS ? 1 : 2);
+    }
+
     private static String letters(String name) {
-        return PUNCTUATION.matcher(name.replace("%", "percent")).replaceAll("");
+        return PUNCTUATION.matcher(name.replace("%", "percent").replace("bit/s", "bps")).replaceAll("");
     }
 
     /** A slip is a letter added, dropped or changed, or two letters swapped. */

@@ -146,11 +146,14 @@ class NetworkFileTest extends NetworkFolder {
     @Test
     void aHeadingIsReadOrRefusedOrNamed() {
         assertThat(Budgets.baseKbps(input("sites-typo").getSites(0))).isEqualTo(400_000);
-        for (String heading : List.of("tv_shrae", "tv shares", "share", "regoin", "nme")) {
+        for (String heading : List.of("tv_shrae", "tv shares", "share", "regoin", "nme", "share [%]", "tvshare (0-1)", "sales regions")) {
             write("s.csv", "site,uplink_mbps," + heading + "\n0,1000,0.4\n");
             refused("sites: s.csv\ncatalog: built-in", "s.csv:1: column '" + heading + "' is nearly");
         }
-        Path table = write("s.csv", "Site,Uplink (Mbps),TV quota,date\n0,1000,0.4,today\n");
+        refused("catalog: built-in\nsites: " + INPUTS.resolve("heading-with-unit.csv"), "is nearly tv_share");
+        write("c.csv", "channel,kbit/s,height,fps,codec,TV score (MOS)\na,400,360,25,hevc,3\n");
+        refused(SITE + "catalog: c.csv", "is nearly score_tv");
+        Path table = write("s.csv", "Site,Uplink (Mbit/s),TV quota,date\n0,1000,0.4,today\n");
         read("sites: s.csv\ncatalog: built-in");
         assertThat(warnings).containsExactly(table + ":1: ignored columns: 'tv quota', 'date'");
     }
