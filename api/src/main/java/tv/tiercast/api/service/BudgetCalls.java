@@ -93,15 +93,17 @@ public final class BudgetCalls {
         Map<Integer, Long> lowestKbps = new LinkedHashMap<>();
         for (int i = 0; i < request.getReadingsCount(); i++) {
             Reading reading = request.getReadings(i);
-            if (!reading.hasSite()) {
-                throw new BadInputException("readings[" + i + "] needs site and uplink_kbps");
-            }
             int number = reading.getSite();
-            SiteConfig site = index.find(number);
-            if (site == null) {
-                outcomes.put(number, refused(number, index.noSite(number)));
+            SiteConfig site = reading.hasSite() ? index.find(number) : null;
+            // A refusal has a key of its own, so that it neither hides nor is hidden by another reading of its site.
+            int entry = -1 - i;
+            if (!reading.hasSite()) {
+                String error = reading.getError().isEmpty() ? "readings[" + i + "] needs site and uplink_kbps" : reading.getError();
+                outcomes.put(entry, refused(0, error).toBuilder().clearSite().build());
+            } else if (site == null || !reading.getError().isEmpty()) {
+                outcomes.put(entry, refused(number, site == null ? index.noSite(number) : reading.getError()));
             } else if (!reading.getDown() && (!reading.hasUplinkKbps() || reading.getUplinkKbps() < 0)) {
-                outcomes.put(number, refused(number, "a reading needs uplink_kbps of 0 or more, or \"down\": true"));
+                outcomes.put(entry, refused(number, "a reading needs uplink_kbps of 0 or more, or \"down\": true"));
             } else {
                 // A bare zero is taken for a fault of the poller: it would park a whole site that may be well.
                 outcomes.put(number, outcome(number, State.IGNORED).build());
@@ -111,8 +113,9 @@ public final class BudgetCalls {
                 }
             }
         }
-        if (!outcomes.isEmpty() && outcomes.keySet().stream().allMatch(site -> index.find(site) == null)) {
-            throw ApiException.notFound(index.noSite(request.getReadings(0).getSite()));
+        BudgetOutcome first = outcomes.get(-1);
+        if (first != null && outcomes.values().stream().noneMatch(one -> one.hasSite() && index.find(one.getSite()) != null)) {
+            throw first.hasSite() ? ApiException.notFound(first.getError()) : new BadInputException(first.getError());
         }
         List<SiteDeclaration> declarations = new ArrayList<>();
         lowestKbps.forEach((site, kbps) -> declarations.add(at(site, template.setKbps(kbps))));

@@ -8,7 +8,12 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.model.Reading;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.runtime.BadInputException;
@@ -24,7 +29,8 @@ public final class JsonReader {
     /** Errors name {@code origin} as they would a file. */
     public static <B extends Message.Builder> B read(Object origin, String json, B into) {
         try (JsonParser in = JsonWriter.FACTORY.createParser(json)) {
-            in.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+            // Pollers write NaN. It is then refused as a value, with its path.
+            in.enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS.mappedFeature());
             try {
                 in.nextToken();
                 new JsonReader(in).object(into, "");
@@ -46,42 +52,75 @@ public final class JsonReader {
 
     private void object(Message.Builder into, String path) throws IOException {
         expect(JsonToken.START_OBJECT, path, "a JSON object");
+        Set<String> names = new HashSet<>();
         GroupAddress written = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
-            String name = in.currentName();
-            String fieldPath = path.isEmpty() ? name : path + "." + name;
-            if (PackedAddresses.isTextOfOne(into, name)) {
-                in.nextToken();
-                in.skipChildren();
-                continue;
-            }
-            FieldDescriptor field = find(into, name, fieldPath);
-            if (in.nextToken() == JsonToken.VALUE_NULL) {
-                continue;
-            }
-            OneofDescriptor choice = field.getRealContainingOneof();
-            if (choice != null && into.hasOneof(choice)) {
-                throw new BadInputException("'" + fieldPath + "' cannot be given together with '"
-                        + into.getOneofFieldDescriptor(choice).getName() + "'");
-            }
-            if (field.isMapField()) {
-                map(into, field, fieldPath);
-            } else if (field.isRepeated()) {
-                expect(JsonToken.START_ARRAY, fieldPath, "a list");
-                for (int i = 0; in.nextToken() != JsonToken.END_ARRAY; i++) {
-                    into.addRepeatedField(field, value(into, field, fieldPath + "[" + i + "]"));
-                }
-            } else if (into instanceof TierConfig.Builder
-                    && PackedAddresses.isOne(field)
-                    && in.getText().contains(":")) {
-                written = GroupAddress.parse(in.getText());
-            } else {
-                into.setField(field, value(into, field, fieldPath));
-            }
+            GroupAddress address = field(into, path, names);
+            written = address != null ? address : written;
         }
         if (written != null && into instanceof TierConfig.Builder tier) {
             tier.setAddress(written.packed()).setSource(written.source() == 0 ? tier.getSource() : written.source());
         }
+    }
+
+    /** A wrong reading keeps its error and spoils no other, since they may be cuts. */
+    private Reading reading(String path) throws IOException {
+        Reading.Builder reading = Reading.newBuilder();
+        if (in.currentToken() != JsonToken.START_OBJECT) {
+            in.skipChildren();
+            return reading.setError("'" + path + "' must be a JSON object").build();
+        }
+        Set<String> names = new HashSet<>();
+        while (in.nextToken() == JsonToken.FIELD_NAME) {
+            try {
+                field(reading, path, names);
+            } catch (BadInputException e) {
+                reading.setError(String.valueOf(e.getMessage()));
+                in.skipChildren();
+            }
+        }
+        return reading.build();
+    }
+
+    /** Moves from a field's name to its value before any error. Returns a tier's address, if that is given as text. */
+    private @Nullable GroupAddress field(Message.Builder into, String parent, Set<String> names) throws IOException {
+        String name = key(parent, names);
+        String path = parent.isEmpty() ? name : parent + "." + name;
+        if (PackedAddresses.isTextOfOne(into, name)) {
+            in.skipChildren();
+            return null;
+        }
+        FieldDescriptor field = find(into, name, path);
+        if (in.currentToken() == JsonToken.VALUE_NULL) {
+            return null;
+        }
+        OneofDescriptor choice = field.getRealContainingOneof();
+        if (choice != null && into.hasOneof(choice)) {
+            throw new BadInputException("'" + path + "' cannot be given together with '"
+                    + into.getOneofFieldDescriptor(choice).getName() + "'");
+        }
+        if (field.isMapField()) {
+            map(into, field, path);
+        } else if (field.isRepeated()) {
+            expect(JsonToken.START_ARRAY, path, "a list");
+            for (int i = 0; in.nextToken() != JsonToken.END_ARRAY; i++) {
+                into.addRepeatedField(field, value(into, field, path + "[" + i + "]"));
+            }
+        } else if (into instanceof TierConfig.Builder && PackedAddresses.isOne(field) && in.getText().contains(":")) {
+            return GroupAddress.parse(in.getText());
+        } else {
+            into.setField(field, value(into, field, path));
+        }
+        return null;
+    }
+
+    private String key(String path, Set<String> earlier) throws IOException {
+        String key = in.currentName();
+        in.nextToken();
+        if (!earlier.add(key)) {
+            throw new BadInputException("Duplicate field '" + Scalars.shorten(key) + "'" + (path.isEmpty() ? "" : " in '" + path + "'"));
+        }
+        return key;
     }
 
     /** The field of that name, or an error that lists those there are. */
@@ -99,11 +138,11 @@ public final class JsonReader {
 
     private void map(Message.Builder into, FieldDescriptor field, String path) throws IOException {
         expect(JsonToken.START_OBJECT, path, "a JSON object");
+        Set<String> keys = new HashSet<>();
         while (in.nextToken() == JsonToken.FIELD_NAME) {
-            String key = in.currentName();
+            String key = key(path, keys);
             Message.Builder entry = into.newBuilderForField(field);
             FieldDescriptor valueField = find(entry, "value", path);
-            in.nextToken();
             entry.setField(find(entry, "key", path), key)
                     .setField(valueField, value(entry, valueField, path + "." + key));
             into.addRepeatedField(field, entry.build());
@@ -113,6 +152,9 @@ public final class JsonReader {
     private Object value(Message.Builder parent, FieldDescriptor field, String path) throws IOException {
         if (field.getType() == FieldDescriptor.Type.MESSAGE) {
             Message.Builder child = parent.newBuilderForField(field);
+            if (child instanceof Reading.Builder) {
+                return reading(path);
+            }
             object(child, path);
             return child.build();
         }

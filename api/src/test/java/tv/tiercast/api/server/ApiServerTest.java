@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.SiteRequest;
@@ -207,6 +208,24 @@ class ApiServerTest {
                 "{'source': 'odd', 'readings': [{'site': 1, 'uplink_kbps': -1}, {'site': 2, 'uplink_kbps': 8000.25}]}";
         assertThat(states("/v1/link-readings", batch)).containsExactly("refused", "pending");
         assertThat(budgetKbps(2)).isEqualTo(4000);
+        states("/v1/budgets", "{'source': 'odd', 'budgets': [{'site': 2, 'withdraw': true}]}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "{'site': 1, 'uplink_kbps': 'No Such Instance'}",
+        "{'site': 1, 'uplink_kbps': NaN}",
+        "{'site': 2, 'uplink_kbps': [{'value': 5}]}",
+        "{'speed': {'in': 5}, 'site': 1}",
+        "{'site': 1, 'uplink_kbps': 5, 'uplink_kbps': 6}",
+        "{'site': 'quay', 'uplink_kbps': 5}",
+        "{'uplink_kbps': 5}",
+        "null",
+        "[1, 5]"})
+    void onlyTheWrongReadingIsRefusedWhateverIsWrongWithIt(String wrong) throws Exception {
+        String batch = "{'source': 'odd', 'readings': [" + wrong + ", {'site': 2, 'uplink_kbps': 8000}]}";
+        assertThat(states("/v1/link-readings", batch)).containsExactly("refused", "pending");
+        assertThat(List.of(budgetKbps(0), budgetKbps(2))).containsExactly(1_600_000L, 4000L);
         states("/v1/budgets", "{'source': 'odd', 'budgets': [{'site': 2, 'withdraw': true}]}");
     }
 
