@@ -98,7 +98,9 @@ public final class BudgetCalls {
             // A refusal has a key of its own, so that it neither hides nor is hidden by another reading of its site.
             int entry = -1 - i;
             if (!reading.hasSite()) {
-                String error = reading.getError().isEmpty() ? "readings[" + i + "] needs site and uplink_kbps" : reading.getError();
+                String error = reading.getError().isEmpty()
+                        ? "readings[" + i + "] needs site and uplink_kbps"
+                        : reading.getError();
                 outcomes.put(entry, refused(0, error).toBuilder().clearSite().build());
             } else if (site == null || !reading.getError().isEmpty()) {
                 outcomes.put(entry, refused(number, site == null ? index.noSite(number) : reading.getError()));
@@ -114,7 +116,8 @@ public final class BudgetCalls {
             }
         }
         BudgetOutcome first = outcomes.get(-1);
-        if (first != null && outcomes.values().stream().noneMatch(one -> one.hasSite() && index.find(one.getSite()) != null)) {
+        if (first != null
+                && outcomes.values().stream().noneMatch(one -> one.hasSite() && index.find(one.getSite()) != null)) {
             throw first.hasSite() ? ApiException.notFound(first.getError()) : new BadInputException(first.getError());
         }
         List<SiteDeclaration> declarations = new ArrayList<>();

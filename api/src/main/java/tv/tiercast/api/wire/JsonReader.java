@@ -4,11 +4,11 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
 import java.io.IOException;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -106,7 +106,9 @@ public final class JsonReader {
             for (int i = 0; in.nextToken() != JsonToken.END_ARRAY; i++) {
                 into.addRepeatedField(field, value(into, field, path + "[" + i + "]"));
             }
-        } else if (into instanceof TierConfig.Builder && PackedAddresses.isOne(field) && in.getText().contains(":")) {
+        } else if (into instanceof TierConfig.Builder
+                && PackedAddresses.isOne(field)
+                && in.getText().contains(":")) {
             return GroupAddress.parse(in.getText());
         } else {
             into.setField(field, value(into, field, path));
@@ -118,7 +120,8 @@ public final class JsonReader {
         String key = in.currentName();
         in.nextToken();
         if (!earlier.add(key)) {
-            throw new BadInputException("Duplicate field '" + Scalars.shorten(key) + "'" + (path.isEmpty() ? "" : " in '" + path + "'"));
+            throw new BadInputException(
+                    "Duplicate field '" + Scalars.shorten(key) + "'" + (path.isEmpty() ? "" : " in '" + path + "'"));
         }
         return key;
     }

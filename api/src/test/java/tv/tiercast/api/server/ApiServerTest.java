@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.SiteRequest;
@@ -212,16 +211,18 @@ class ApiServerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "{'site': 1, 'uplink_kbps': 'No Such Instance'}",
-        "{'site': 1, 'uplink_kbps': NaN}",
-        "{'site': 2, 'uplink_kbps': [{'value': 5}]}",
-        "{'speed': {'in': 5}, 'site': 1}",
-        "{'site': 1, 'uplink_kbps': 5, 'uplink_kbps': 6}",
-        "{'site': 'quay', 'uplink_kbps': 5}",
-        "{'uplink_kbps': 5}",
-        "null",
-        "[1, 5]"})
+    @ValueSource(
+            strings = {
+                "{'site': 1, 'uplink_kbps': 'No Such Instance'}",
+                "{'site': 1, 'uplink_kbps': NaN}",
+                "{'site': 2, 'uplink_kbps': [{'value': 5}]}",
+                "{'speed': {'in': 5}, 'site': 1}",
+                "{'site': 1, 'uplink_kbps': 5, 'uplink_kbps': 6}",
+                "{'site': 'quay', 'uplink_kbps': 5}",
+                "{'uplink_kbps': 5}",
+                "null",
+                "[1, 5]"
+            })
     void onlyTheWrongReadingIsRefusedWhateverIsWrongWithIt(String wrong) throws Exception {
         String batch = "{'source': 'odd', 'readings': [" + wrong + ", {'site': 2, 'uplink_kbps': 8000}]}";
         assertThat(states("/v1/link-readings", batch)).containsExactly("refused", "pending");

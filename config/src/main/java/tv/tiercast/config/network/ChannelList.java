@@ -58,13 +58,15 @@ final class ChannelList {
         Set<Integer> taken = entries.keySet().stream().map(ChannelList::number).collect(Collectors.toSet());
         int free = 1;
         for (Map.Entry<ListEntry, GroupAddress> each : entries.entrySet()) {
- ListEntry entry = each.getKey();
+            ListEntry entry = each.getKey();
             while (taken.contains(free) || byNumber.containsKey(free)) {
                 free++;
             }
             if (number(entry) == 0 && !entry.number().isEmpty()) {
-                warn(entry, Written.quoted(entry.name()) + " gets number " + free + ", as "
-                        + Written.quoted(entry.number()) + " is not from 1 to " + Ledger.MAX_CHANNEL);
+                warn(
+                        entry,
+                        Written.quoted(entry.name()) + " gets number " + free + ", as " + Written.quoted(entry.number())
+                                + " is not from 1 to " + Ledger.MAX_CHANNEL);
             }
             add(entry, number(entry) == 0 ? free : number(entry), each.getValue());
         }
@@ -109,7 +111,12 @@ final class ChannelList {
             return;
         }
         try {
-            addresses.add(ChannelConfig.newBuilder().setName(entry.name()).addTiers(tier).build(), later -> {});
+            addresses.add(
+                    ChannelConfig.newBuilder()
+                            .setName(entry.name())
+                            .addTiers(tier)
+                            .build(),
+                    later -> {});
             draft.tiers().put(tier.getKbps(), tier);
             byNumber.put(number, draft);
         } catch (BadInputException e) {

@@ -20,8 +20,8 @@ record ListEntry(int line, String name, Map<String, String> attributes, String a
             + "(?:\\s*+\"(?<double>[^\"]*+)\"|\\s*+'(?<single>.*?)(?:'(?=[\\s,]|$)|$)|(?<bare>[^\\s,]*+))";
 
     /** The name follows the first comma that is in no value, and that no further attribute follows. */
-    private static final Pattern PART = Pattern.compile(
-            ATTRIBUTE + "|,(?![\\s,]*+(?:[\\w-]++\\s*+=\\s*+[\"']|\\w++-[\\w-]++=|radio=))(?<name>.*)");
+    private static final Pattern PART =
+            Pattern.compile(ATTRIBUTE + "|,(?![\\s,]*+(?:[\\w-]++\\s*+=\\s*+[\"']|\\w++-[\\w-]++=|radio=))(?<name>.*)");
 
     /**
      * @param info its {@code #EXTINF} line, or nothing
@@ -41,7 +41,8 @@ record ListEntry(int line, String name, Map<String, String> attributes, String a
             }
         }
         String address = url.replaceFirst("\\|.*", ""); // Kodi's options
-        String shown = CharMatcher.javaIsoControl().replaceFrom(firstOf(name, attributes.get("tvg-name"), address), ' ');
+        String shown =
+                CharMatcher.javaIsoControl().replaceFrom(firstOf(name, attributes.get("tvg-name"), address), ' ');
         return new ListEntry(line, Ascii.truncate(shown, MAX_NAME_CHARS, "..."), attributes, address);
     }
 

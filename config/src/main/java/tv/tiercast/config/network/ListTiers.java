@@ -21,7 +21,8 @@ import tv.tiercast.protocol.config.TierConfig;
  * charging too much wastes uplink, but charging too little overfills it.
  */
 final class ListTiers {
-    private static final Comparator<Rule> BY_RATE = Comparator.comparingInt(rule -> rule.tier().getKbps());
+    private static final Comparator<Rule> BY_RATE =
+            Comparator.comparingInt(rule -> rule.tier().getKbps());
 
     /** @param letters empty for a rule that takes any entry */
     private record Rule(String letters, TierConfig tier) {
@@ -32,8 +33,8 @@ final class ListTiers {
 
     /** A text without its case, accents, spaces and punctuation, and the places in it where a word begins or ends. */
     private record Words(String letters, BitSet edges) {
-        private static final Pattern WORD = Pattern.compile(
-                "\\p{Lu}?[\\p{Ll}]+|\\p{Lu}+?(?=\\p{Lu}\\p{Ll}{2})|\\p{Lu}+|\\p{N}+|[\\p{L}+]");
+        private static final Pattern WORD =
+                Pattern.compile("\\p{Lu}?[\\p{Ll}]+|\\p{Lu}+?(?=\\p{Lu}\\p{Ll}{2})|\\p{Lu}+|\\p{N}+|[\\p{L}+]");
 
         static Words of(String text) {
             StringBuilder letters = new StringBuilder();
@@ -41,7 +42,8 @@ final class ListTiers {
             edges.set(0);
             WORD.matcher(Normalizer.normalize(text, Normalizer.Form.NFKD).replaceAll("\\p{M}", ""))
                     .results()
-                    .forEach(word -> edges.set(letters.append(word.group().toLowerCase(Locale.ROOT)).length()));
+                    .forEach(word -> edges.set(letters.append(word.group().toLowerCase(Locale.ROOT))
+                            .length()));
             return new Words(letters.toString(), edges);
         }
 
@@ -75,7 +77,8 @@ final class ListTiers {
     /** Empty if no rule takes the entry. */
     Optional<TierConfig> of(ListEntry entry, Consumer<String> warnings) {
         List<Rule> ofItsKind = rules.stream()
-                .filter(rule -> entry.isRadio().map(radio -> radio == rule.isRadio()).orElse(true))
+                .filter(rule ->
+                        entry.isRadio().map(radio -> radio == rule.isRadio()).orElse(true))
                 .toList();
         boolean radio = entry.isRadio().orElse(false);
         List<Rule> open = radio && ofItsKind.isEmpty() ? rules : ofItsKind;
@@ -83,7 +86,8 @@ final class ListTiers {
         List<Rule> matching = open.stream()
                 .filter(rule -> !rule.letters().isEmpty() && words.fit(rule.letters()) > 0)
                 .toList();
-        List<Rule> whole = matching.stream().filter(rule -> words.fit(rule.letters()) == 2).toList();
+        List<Rule> whole =
+                matching.stream().filter(rule -> words.fit(rule.letters()) == 2).toList();
         List<Rule> candidates = new ArrayList<>(matching);
         candidates.removeIf(rule -> whole.stream()
                 .anyMatch(longer -> longer.letters().length() > rule.letters().length()
@@ -91,10 +95,12 @@ final class ListTiers {
         if (whole.isEmpty()) {
             open.stream().filter(rule -> rule.letters().isEmpty()).findFirst().ifPresent(candidates::add);
         }
-        Optional<Rule> chosen = (candidates.isEmpty() && radio ? ofItsKind : candidates).stream().max(BY_RATE);
+        Optional<Rule> chosen = (candidates.isEmpty() && radio ? ofItsKind : candidates)
+                .stream().max(BY_RATE);
         chosen.filter(rule -> !matching.isEmpty() && !matching.equals(List.of(rule)))
-                .ifPresent(rule -> warnings.accept(Written.quoted(entry.name()) + " fits several of 'list_tiers', and is charged "
-                        + rule.tier().getKbps() + " kbit/s"));
+                .ifPresent(rule ->
+                        warnings.accept(Written.quoted(entry.name()) + " fits several of 'list_tiers', and is charged "
+                                + rule.tier().getKbps() + " kbit/s"));
         return chosen.map(Rule::tier);
     }
 }

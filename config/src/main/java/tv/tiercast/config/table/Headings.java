@@ -58,7 +58,8 @@ public final class Headings {
         String bare = UNIT.matcher(name).replaceFirst("");
         String joined = letters(bare);
         return PUNCTUATION.splitAsStream(bare).allMatch(word -> words.contains(word) || words.contains(word + "s"))
-                || (joined.length() >= LONG_NAME_CHARS && words.stream().anyMatch(word -> word.contains(joined) || isNearly(word, joined)));
+                || (joined.length() >= LONG_NAME_CHARS
+                        && words.stream().anyMatch(word -> word.contains(joined) || isNearly(word, joined)));
     }
 
     private static boolean isNearly(String written, String name) {
@@ -66,7 +67,9 @@ public final class Headings {
     }
 
     private static String letters(String name) {
-        return PUNCTUATION.matcher(name.replace("%", "percent").replace("bit/s", "bps")).replaceAll("");
+        return PUNCTUATION
+                .matcher(name.replace("%", "percent").replace("bit/s", "bps"))
+                .replaceAll("");
     }
 
     /** A slip is a letter added, dropped or changed, or two letters swapped. */

@@ -121,8 +121,9 @@ public final class Table {
             }
             if (!headings.isKnown(column) && !column.isEmpty()) {
                 headings.meant(column, columns()).ifPresent(name -> {
-                    throw error("column " + Written.quoted(column) + " is nearly " + name
-                            + "; if it is that column, name it so and write its values in that unit, and if not, give it a name that is further off");
+                    throw error(
+                            "column " + Written.quoted(column) + " is nearly " + name
+                                    + "; if it is that column, name it so and write its values in that unit, and if not, give it a name that is further off");
                 });
                 ignored.add(Written.quoted(column));
             }

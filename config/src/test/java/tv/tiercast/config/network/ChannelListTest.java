@@ -51,7 +51,8 @@ class ChannelListTest extends NetworkFolder {
             ` radio=True,Jazz HD`      | 210   | false
             """)
     void aRuleMatchesHoweverTheNameIsWrittenAndDoubtIsNeverCheapOrSilent(String rest, int kbps, boolean warned) {
-        assertThat(rates(list("#EXTINF:-1 tvg-chno=1" + rest, "rtp://239.1.1.1:5000"))).containsExactly(kbps);
+        assertThat(rates(list("#EXTINF:-1 tvg-chno=1" + rest, "rtp://239.1.1.1:5000")))
+                .containsExactly(kbps);
         assertThat(warnings).hasSize(warned ? 1 : 0);
     }
 
@@ -79,8 +80,11 @@ class ChannelListTest extends NetworkFolder {
         "7, rtp://239.1.1.2:5000"
     })
     void anEntryThatCannotBeUsedIsNamedAndLeftOut(int number, String address) {
-        NetworkConfig network =
-                list("#EXTINF:-1 tvg-chno=7,Alpha", "rtp://239.1.1.1:5000", "#EXTINF:-1 tvg-chno=" + number + ",Beta", address);
+        NetworkConfig network = list(
+                "#EXTINF:-1 tvg-chno=7,Alpha",
+                "rtp://239.1.1.1:5000",
+                "#EXTINF:-1 tvg-chno=" + number + ",Beta",
+                address);
         assertThat(listed(network)).containsExactly("7 Alpha 3200");
         assertThat(warnings).singleElement().asString().contains("l.m3u:4: left out 'Beta': ");
     }
@@ -98,7 +102,8 @@ class ChannelListTest extends NetworkFolder {
 
     private static List<String> listed(NetworkConfig network) {
         return network.getChannelsList().stream()
-                .map(channel -> channel.getNumber() + " " + channel.getName() + " " + channel.getTiers(0).getKbps())
+                .map(channel -> channel.getNumber() + " " + channel.getName() + " "
+                        + channel.getTiers(0).getKbps())
                 .toList();
     }
 }

@@ -146,7 +146,8 @@ class NetworkFileTest extends NetworkFolder {
     @Test
     void aHeadingIsReadOrRefusedOrNamed() {
         assertThat(Budgets.baseKbps(input("sites-typo").getSites(0))).isEqualTo(400_000);
-        for (String heading : List.of("tv_shrae", "tv shares", "share", "regoin", "nme", "share [%]", "tvshare (0-1)", "sales regions")) {
+        for (String heading : List.of(
+                "tv_shrae", "tv shares", "share", "regoin", "nme", "share [%]", "tvshare (0-1)", "sales regions")) {
             write("s.csv", "site,uplink_mbps," + heading + "\n0,1000,0.4\n");
             refused("sites: s.csv\ncatalog: built-in", "s.csv:1: column '" + heading + "' is nearly");
         }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class AddressPorts {
     private static final Logger LOG = LoggerFactory.getLogger(AddressPorts.class);
     private static final int MAX_ADDRESSES = 256;
-    private static final long SCAN_EVERY_MS = 10_000;
+    private static final long SCAN_EVERY_MS = 1_000;
 
     private final Channel wildcard;
     private final Function<InetSocketAddress, RealDatagramPort> open;
@@ -39,17 +39,20 @@ final class AddressPorts {
         if (!recipient.getAddress().isAnyLocalAddress()) {
             return add(recipient.getAddress());
         }
+        if (nowMs < scanAtMs) {
+            return null;
+        }
+        scanAtMs = nowMs + SCAN_EVERY_MS;
+        // A bind fails while an IPv6 address is tentative, so it is tried again.
+        ports.values().removeIf(port -> !port.isOpen());
         // Only Linux names the recipient, and only for IPv4. Once an address has its port, its datagrams arrive there.
-        if (nowMs >= scanAtMs) {
-            scanAtMs = nowMs + SCAN_EVERY_MS;
-            try {
-                NetworkInterface.networkInterfaces()
-                        .flatMap(NetworkInterface::inetAddresses)
-                        .filter(address -> !Transport.EPOLL || address instanceof Inet6Address)
-                        .forEach(this::add);
-            } catch (SocketException e) {
-                LOG.warn("Cannot list this machine's addresses, so replies may leave from another: {}", e.toString());
-            }
+        try {
+            NetworkInterface.networkInterfaces()
+                    .flatMap(NetworkInterface::inetAddresses)
+                    .filter(address -> !Transport.EPOLL || address instanceof Inet6Address)
+                    .forEach(this::add);
+        } catch (SocketException e) {
+            LOG.warn("Cannot list this machine's addresses, so replies may leave from another: {}", e.toString());
         }
         return null;
     }

@@ -90,6 +90,10 @@ final class RealDatagramPort implements DatagramPort {
         return bootstrap;
     }
 
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
     boolean isActive() {
         return channel.isActive();
     }
