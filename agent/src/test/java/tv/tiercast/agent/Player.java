@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tv.tiercast.client.AgentPair;
+import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.SessionHost;
 import tv.tiercast.client.ViewerSession;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -40,9 +40,12 @@ final class Player implements SessionHost {
     boolean reporting = true;
     boolean deaf;
     InetSocketAddress agent = Rig.AGENT.resolve();
-    InetSocketAddress standby;
+    List<InetSocketAddress> others = List.of();
     /** False for a client of the first release. */
     boolean checksIn = true;
+
+    /** As a client of the second release, which knows only the standby that was named last. */
+    boolean knowsOneStandby;
 
     boolean behindNat;
     private final Map<InetSocketAddress, Long> writtenUs = new HashMap<>();
@@ -132,26 +135,28 @@ final class Player implements SessionHost {
 
     @Override
     public void onRedirect(Address next) {
-        AgentPair moved = new AgentPair(agent, standby).movedTo(next.resolve());
+        KnownAgents moved = new KnownAgents(agent, others).movedTo(next.resolve());
         agent = moved.agent();
-        standby = moved.standby();
+        others = moved.others();
     }
 
     @Override
     public boolean hasStandby() {
-        return checksIn && standby != null;
+        return checksIn && !others.isEmpty();
     }
 
     @Override
-    public void onStandby(Address address) {
-        standby = address.resolve();
+    public void onStandbys(List<Address> standbys) {
+        others = new KnownAgents(agent, others).withStandbys(standbys.stream().map(Address::resolve).toList()).others();
     }
 
     @Override
-    public void sendToStandby(int length) {
-        writtenUs.put(standby, nowUs());
+    public void sendToStandbys(int count, int length) {
         checkIns.add(Arrays.copyOf(buffer, length));
-        port.send(standby, buffer, length);
+        for (InetSocketAddress standby : new KnownAgents(agent, others).standbys(knowsOneStandby ? 1 : count)) {
+            writtenUs.put(standby, nowUs());
+            port.send(standby, buffer, length);
+        }
     }
 
     @Override

@@ -34,7 +34,7 @@ class ReturningAgentTest {
         viewer.ask(0);
         rig.run(100);
         rig.agent.restart();
-        rig.run(17_000);
+        rig.run(19_500);
         cut.heal();
         rig.await("the grant", 5_000, () -> rig.controllers.ledger.owner().getEpoch() == 2);
         assertThat(viewer.outcome(300).getOutcome()).isEqualTo(ADMITTED);

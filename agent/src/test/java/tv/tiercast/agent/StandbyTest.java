@@ -131,7 +131,7 @@ class StandbyTest {
         rig.run(300);
         Player newcomer = rig.player(2);
         newcomer.agent = STANDBY.resolve();
-        newcomer.standby = Rig.AGENT.resolve();
+        newcomer.others = List.of(Rig.AGENT.resolve());
 
         assertThat(newcomer.tune(5).getOutcome()).isEqualTo(ADMITTED);
         rig.run(1_500);

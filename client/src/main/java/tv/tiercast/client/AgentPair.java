@@ -1,19 +1,45 @@
 package tv.tiercast.client;
 
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** The agent that a viewer talks to, and the one that it turns to if that fails. For a {@link SessionHost} to keep. */
-public record AgentPair(InetSocketAddress agent, @Nullable InetSocketAddress standby) {
-    /** After a redirect. An agent that is left for its standby is the likeliest to stand by next. */
-    public AgentPair movedTo(InetSocketAddress next) {
+/**
+ * The agent that a viewer talks to, and those that it turns to if that fails. For a {@link SessionHost} to keep.
+ *
+ * @param others the standbys that were named last, and then the agents that it knew before, which may come back
+ */
+public record KnownAgents(InetSocketAddress agent, List<InetSocketAddress> others) {
+    public static final int MAX_OTHERS = 4;
+
+    public KnownAgents(InetSocketAddress agent) {
+        this(agent, List.of());
+    }
+
+    /** After a redirect. The agent that is left goes to the end of the line. */
+    public KnownAgents movedTo(InetSocketAddress next) {
         if (next.isUnresolved() || next.equals(agent)) {
             return this;
         }
-        return new AgentPair(next, standby == null || next.equals(standby) ? agent : standby);
+        return of(next, others, List.of(agent));
     }
 
-    public AgentPair withStandby(InetSocketAddress next) {
-        return next.isUnresolved() || next.equals(agent) || next.equals(standby) ? this : new AgentPair(agent, next);
+    public KnownAgents withStandbys(List<InetSocketAddress> named) {
+        return of(agent, named, others);
+    }
+
+    /** The first of the others, up to this many. */
+    public List<InetSocketAddress> standbys(int count) {
+        return count >= others.size() ? others : others.subList(0, count);
+    }
+
+    private static KnownAgents of(InetSocketAddress agent, List<InetSocketAddress> first, List<InetSocketAddress> last) {
+        return new KnownAgents(
+                agent,
+                Stream.concat(first.stream(), last.stream())
+                        .filter(other -> !other.isUnresolved() && !other.equals(agent))
+                        .distinct()
+                        .limit(MAX_OTHERS)
+                        .toList());
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.client;
 
+import java.util.List;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
@@ -26,7 +27,7 @@ public interface SessionHost {
     /** The open request was admitted or refused. The session is ready for another. */
     void onSettled(Answer answer);
 
-    /** Datagrams go to this agent from now on. See {@link AgentPair} for what becomes of the standby. */
+    /** Datagrams go to this agent from now on. See {@link KnownAgents} for what becomes of the others. */
     void onRedirect(Address agent);
 
     /** Whether the host knows a standby agent's address. One that never does stays with its agent if that fails. */
@@ -34,11 +35,11 @@ public interface SessionHost {
         return false;
     }
 
-    /** The site's standby agent is at this address from now on. */
-    default void onStandby(Address standby) {}
+    /** The site's standby agents are at these addresses from now on. */
+    default void onStandbys(List<Address> standbys) {}
 
-    /** Sends the start of {@link #buffer} to the standby, from the same port. */
-    default void sendToStandby(int length) {}
+    /** Sends the start of {@link #buffer} to {@link KnownAgents#standbys}, from the same port. */
+    default void sendToStandbys(int count, int length) {}
 
     /** The agent has long been silent, and is about to be tried again. Its name may have a new address by now. */
     default void onAgentLost() {}

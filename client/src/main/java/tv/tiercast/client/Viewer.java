@@ -7,7 +7,6 @@ import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ public final class Viewer {
     private final Function<Address, InetSocketAddress> resolver;
 
     private Address agentName;
-    private AgentPair agents;
+    private KnownAgents agents;
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
 
@@ -82,8 +81,8 @@ public final class Viewer {
             throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
         }
         this.agents = standby == null
-                ? new AgentPair(first, null)
-                : new AgentPair(first, null).withStandby(resolver.apply(standby));
+                ? new KnownAgents(first)
+                : new KnownAgents(first).withStandbys(List.of(resolver.apply(standby)));
         this.agentName = agent;
         this.resolver = resolver;
         this.platform = platform;
@@ -208,17 +207,17 @@ public final class Viewer {
 
         @Override
         public boolean hasStandby() {
-            return agents.standby() != null;
+            return !agents.others().isEmpty();
         }
 
         @Override
-        public void onStandby(Address standby) {
-            agents = agents.withStandby(resolver.apply(standby));
+        public void onStandbys(List<Address> standbys) {
+            agents = agents.withStandbys(standbys.stream().map(resolver).toList());
         }
 
         @Override
-        public void sendToStandby(int length) {
-            port.send(Objects.requireNonNull(agents.standby()), buffer, length);
+        public void sendToStandbys(int count, int length) {
+            agents.standbys(count).forEach(standby -> port.send(standby, buffer, length));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package tv.tiercast.client;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -316,7 +317,8 @@ public final class ViewerSession {
     private void onStandby(Standby standby, long nowUs) {
         if (standby.getNonce() == 0) {
             if (checkIns.onAnnounced(standby)) {
-                parse(standby.getAddress()).ifPresent(host::onStandby);
+                host.onStandbys(Stream.concat(Stream.of(standby.getAddress()), standby.getOthersList().stream())
+ .flatMap(address -> parse(address).stream()).toList());
             }
         } else if (checkIns.onAnswer(standby, nowUs) && standby.getStandsIn()) {
             moveTo(standby.getAddress(), followedEpoch, true, nowUs);
@@ -355,7 +357,7 @@ public final class ViewerSession {
                     .setClaims(ByteString.copyFrom(claims))
                     .setNonce(checkIns.onSending(host, nowUs))
                     .setSentMs(welcomed ? siteMs(nowUs) : 0);
-            host.sendToStandby(write(envelope().setCheckIn(checkIn)));
+            host.sendToStandbys(checkIns.recipients(), write(envelope().setCheckIn(checkIn)));
         }
     }
 

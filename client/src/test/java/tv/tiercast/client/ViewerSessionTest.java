@@ -297,7 +297,7 @@ class ViewerSessionTest implements SessionHost {
     }
 
     @Override
-    public void sendToStandby(int length) {
+    public void sendToStandbys(int count, int length) {
         checkIns++;
     }
 

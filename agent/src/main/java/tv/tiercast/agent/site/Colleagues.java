@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.protocol.viewer.Standby;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,16 @@ import tv.tiercast.protocol.standby.Attendance;
  * @param alive those whose pulses the forwarder hears, this agent among them
  * @param owner another agent that is alive and owns the site
  * @param ownerIsSilent the owner still has its link, but its pulses have stopped
- * @param nextInLine the one that takes over if the owner fails; it may be this agent
+ * @param line those that own nothing, in the order in which they would take over; this agent may be among them
  */
 record Colleagues(
         List<Attendance> alive,
         @Nullable Attendance owner,
         boolean ownerIsSilent,
-        @Nullable Attendance nextInLine) {
+        List<Attendance> line) {
+
+    private static final int MAX_NAMED = 4;
+    private static final int MAX_NAMED_BYTES = 300;
 
     /** @param epoch the highest that this agent knows of */
     static Colleagues of(AgentRoster roster, long ownLaneId, long epoch) {
@@ -30,21 +34,46 @@ record Colleagues(
                 .filter(agent -> agent.getLaneId() != ownLaneId && agent.getEpoch() >= Math.max(1, epoch))
                 .findFirst()
                 .orElse(null);
-        Attendance nextInLine = alive.stream()
+        List<Attendance> line = alive.stream()
                 .filter(agent -> agent.getEpoch() == 0)
-                .min(Comparator.comparing(agent -> !agent.getInTouch()))
-                .orElse(null);
+                .sorted(Comparator.comparing(agent -> !agent.getInTouch()))
+                .toList();
         boolean ownerIsSilent = roster.getEntriesList().stream()
                 .anyMatch(entry -> entry.getSilent() && entry.getAttendance().getEpoch() >= Math.max(1, epoch));
-        return new Colleagues(alive, owner, ownerIsSilent, nextInLine);
+        return new Colleagues(alive, owner, ownerIsSilent, line);
     }
 
     boolean isAlive(long laneId) {
         return alive.stream().anyMatch(agent -> agent.getLaneId() == laneId);
     }
 
+    /** The one that takes over if the owner fails. */
+    @Nullable
+    Attendance nextInLine() {
+        return line.isEmpty() ? null : line.get(0);
+    }
+
     boolean isNextInLine(long laneId) {
-        return nextInLine != null && nextInLine.getLaneId() == laneId;
+        return !line.isEmpty() && line.get(0).getLaneId() == laneId;
+    }
+
+    /** The line as viewers are told it, as far as a datagram has room; null unless another agent heads it. */
+    @Nullable
+    Standby notice(long ownLaneId) {
+        if (line.isEmpty() || isNextInLine(ownLaneId)) {
+            return null;
+        }
+        Standby.Builder notice = Standby.newBuilder()
+                .setAddress(line.get(0).getViewerAddress())
+                .setId(line.get(0).getLaneId());
+        int bytes = notice.getAddressBytes().size();
+        for (Attendance agent : line.subList(1, Math.min(MAX_NAMED, line.size()))) {
+            bytes += agent.getViewerAddressBytes().size();
+            if (agent.getLaneId() != ownLaneId && bytes <= MAX_NAMED_BYTES) {
+                notice.addOthers(agent.getViewerAddress()).setId(31 * notice.getId() + agent.getLaneId());
+            }
+        }
+        return notice.build();
     }
 
     boolean anyAt(String viewerAddress) {

@@ -50,6 +50,10 @@ final class Takeover implements Whereabouts {
     private long epoch;
     private long epochSinceMs;
     private boolean ownerSeen;
+    // What the last roster showed. They outlast it, so that the forwarder's failure changes nobody's part.
+    private boolean ownerGone;
+    private boolean passedOver;
+    private long passedOverMs;
     private long aliveSinceMs = NEVER;
     private long lastSilentMs = -NEVER;
     private long shakyUntilMs;
@@ -80,11 +84,16 @@ final class Takeover implements Whereabouts {
             epoch = claim.highestEpoch();
             epochSinceMs = nowMs;
             ownerSeen = false;
+            ownerGone = false;
         }
         colleagues = roster == null ? null : Colleagues.of(roster, lane.id(), epoch);
         Attendance owner = colleagues == null ? null : colleagues.owner();
-        Attendance next = colleagues == null ? null : colleagues.nextInLine();
         ownerSeen |= owner != null;
+        passedOverMs = passedOver ? nowMs : passedOverMs;
+        if (colleagues != null) {
+            ownerGone = owner == null;
+            passedOver = !claim.owned() && colleagues.nextInLine() != null && !colleagues.isNextInLine(lane.id());
+        }
         complaintMs = owner == null || owner.getInTouch() ? NEVER : Math.min(complaintMs, nowMs);
         boolean silent = colleagues != null && colleagues.ownerIsSilent();
         ownerSilentSinceMs = silent ? Math.min(ownerSilentSinceMs, nowMs) : NEVER;
@@ -98,19 +107,14 @@ final class Takeover implements Whereabouts {
         Owner known = claim.other();
         toOwner = owner != null
                 ? redirect(owner.getViewerAddress(), owner.getEpoch())
-                : colleagues == null && known.getEpoch() != 0
+                : colleagues == null && !ownerGone && known.getEpoch() != 0
                         ? redirect(known.getViewerAddress(), known.getEpoch())
                         : null;
         if (claim.owned() || (toOwner != null && toOwner.getAddress().equals(lane.viewerAddress()))) {
             toOwner = null;
         }
         listeners = colleagues == null || !claim.owned() ? 0 : colleagues.fingerprintWithout(lane.id());
-        standby = next == null || next.getLaneId() == lane.id()
-                ? null
-                : Standby.newBuilder()
-                        .setAddress(next.getViewerAddress())
-                        .setId(next.getLaneId())
-                        .build();
+        standby = colleagues == null ? null : colleagues.notice(lane.id());
     }
 
     void advance(Shard shard, long nowMs) {
@@ -223,7 +227,16 @@ final class Takeover implements Whereabouts {
 
     @Override
     public boolean standsIn(long nowMs) {
-        return !claim.owned() && hearing.isCutOff() && toOwner == null && cause(nowMs) != null;
+        return !claim.owned()
+                && hearing.isCutOff()
+                && toOwner == null
+                && !passedOver
+                && ((colleagues == null && ownerGone) || cause(nowMs) != null);
+    }
+
+    @Override
+    public long passedOverMs() {
+        return passedOverMs;
     }
 
     @Override

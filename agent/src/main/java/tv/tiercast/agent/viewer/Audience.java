@@ -60,7 +60,9 @@ public final class Audience {
             int slot = ledger.slotOf(session.viewer);
             session.requests.inheritedMember = slot != Ledger.NONE;
             session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
-            sessions.restartSilence(session);
+            if (session.isMember()) {
+                sessions.resumeSilence(session);
+            }
         }
     }
 
@@ -114,7 +116,7 @@ public final class Audience {
 
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
-        silence.look();
+        silence.look(elapsedMs);
         sessions.run(elapsedMs, silent -> queue.add(Ask.expiry(silent, nowMs)));
     }
 

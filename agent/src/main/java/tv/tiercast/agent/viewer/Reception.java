@@ -96,6 +96,7 @@ public final class Reception {
             if (from.isLossless() || isNewestCheckIn(session, clockId, checkIn.getSentMs())) {
                 session.checkInClockId = clockId | 1;
                 session.checkInMs = checkIn.getSentMs();
+                session.checkInHeardMs = nowMs;
                 session.settleAt(ticket, from);
                 session.away = true;
                 sessions.restartSilence(session);

@@ -32,6 +32,8 @@ public final class Session {
     long newestReportMs;
     long newestMessageMs;
     long heardAtRunningMs;
+    /** On a standby: how long it had been silent at the owner, as of {@link #heardAtRunningMs}. */
+    int briefedSilenceMs;
 
     // What it holds. Channel 0: nothing.
     int channel;
@@ -48,6 +50,7 @@ public final class Session {
     byte standbyNotices;
     long checkInClockId;
     long checkInMs;
+    long checkInHeardMs;
 
     /** The agent that it may still be writing to, if it has not been heard since a takeover. */
     @Nullable

@@ -21,6 +21,12 @@ final class Sessions {
     /** The promise's 260 s, and the coarseness of the running clock. */
     static final long SILENCE_MS = 261_500;
 
+    /** Three rounds of briefs. An older one may have been overtaken by a sign of life that we never heard of. */
+    private static final long BRIEF_LASTS_MS = 15_000;
+
+    /** It leaves a viewer that has just woken the time to find us. */
+    private static final long MAX_CARRIED_MS = SILENCE_MS - 10_000;
+
     private final Long2ObjectOpenHashMap<Session> byViewer = new Long2ObjectOpenHashMap<>();
     private final List<Session> all = new ArrayList<>();
     private final Announcer announcer;
@@ -43,7 +49,7 @@ final class Sessions {
         this.announcer = announcer;
     }
 
-    /** The listener hears of a viewer that has spoken from a new address, with a new ticket, or since it was stranded. */
+    /** The listener hears of a viewer that has spoken from a new address, with a new ticket, or after a silence. */
     void onContactChange(Consumer<Session> listener) {
         onContactChange = listener;
     }
@@ -99,6 +105,25 @@ final class Sessions {
 
     void restartSilence(Session session) {
         session.heardAtRunningMs = runningMs;
+        session.briefedSilenceMs = 0;
+    }
+
+    long silentMs(Session session) {
+        return runningMs - session.heardAtRunningMs;
+    }
+
+    /** Tells the standbys of a member's silence, and again when it ends. */
+    void passOnSilence(Session member) {
+        member.contactChanged = true;
+        onContactChange.accept(member);
+    }
+
+    /** As the new owner: a member's silence goes on from where the last owner had just counted it to. */
+    void resumeSilence(Session member) {
+        long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs);
+        restartSilence(member);
+        member.heardAtRunningMs -= carriedMs;
+        sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs + SILENCE_MS);
     }
 
     /** The time that {@link #run} is next told of does not count. */
@@ -116,7 +141,7 @@ final class Sessions {
         long oldestMs = runningMs;
         int kept = 0;
         for (Session session : all) {
-            boolean silent = runningMs - session.heardAtRunningMs >= SILENCE_MS && session.requests.idle();
+            boolean silent = silentMs(session) >= SILENCE_MS && session.requests.idle();
             if (silent && !session.isMember()) {
                 byViewer.remove(session.viewer);
                 doubted.remove(session);

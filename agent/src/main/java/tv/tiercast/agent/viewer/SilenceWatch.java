@@ -56,7 +56,7 @@ public final class SilenceWatch {
     }
 
     /** Call it as the owner, before the sessions' clock runs on. */
-    void look() {
+    void look(long elapsedMs) {
         long nowMs = sessions.runningMs();
         if (lastOwner != null) {
             findStranded(lastOwner);
@@ -65,7 +65,7 @@ public final class SilenceWatch {
         stranded.removeIf(session -> session.lastAgent == null || !session.isMember());
         for (Session session : stranded) {
             if (session.lastAgent != null && !agents.answersAt(session.lastAgent)) {
-                sessions.restartSilence(session);
+                session.heardAtRunningMs = Math.min(nowMs, session.heardAtRunningMs) + elapsedMs;
             }
         }
         expired = nowMs >= waveEndsMs ? 0 : expired;
@@ -79,7 +79,9 @@ public final class SilenceWatch {
         stranded.clear();
         for (Session session : sessions.all()) {
             boolean saidHello = !session.away && session.endpoint() != null;
-            if (saidHello || session.checkInClockId != 0 || !session.isMember()) {
+            // One that was told of another standby since may have forgotten us.
+            boolean knowsUs = session.checkInClockId != 0 && session.checkInHeardMs > agents.passedOverMs();
+            if (saidHello || knowsUs || !session.isMember()) {
                 session.lastAgent = null;
             } else if (session.lastAgent != null || !lastAgent.isEmpty()) {
                 session.lastAgent = session.lastAgent == null ? lastAgent : session.lastAgent;
@@ -97,6 +99,9 @@ public final class SilenceWatch {
                 long heardMs = session.lastAgent == null ? session.heardAtRunningMs : gainedAtMs;
                 members++;
                 silent += nowMs - heardMs >= SILENT_AFTER_MS ? 1 : 0;
+                if (sessions.silentMs(session) >= SILENT_AFTER_MS) {
+                    sessions.passOnSilence(session);
+                }
             }
         }
     }

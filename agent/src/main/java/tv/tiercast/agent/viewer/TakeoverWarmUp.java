@@ -187,6 +187,11 @@ public final class TakeoverWarmUp implements Standing, Whereabouts, Endpoint, In
     }
 
     @Override
+    public long passedOverMs() {
+        return 0;
+    }
+
+    @Override
     public boolean answersAt(String viewerAddress) {
         return false;
     }

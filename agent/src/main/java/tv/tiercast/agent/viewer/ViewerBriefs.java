@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.net.InetAddress;
@@ -13,7 +14,8 @@ import tv.tiercast.protocol.standby.ViewerBrief;
 
 /**
  * What a site's owner tells its standbys of each viewer: its hold-downs, and how to reach it in case it is a client that
- * never checks in. A standby hears of every viewer once, and afterwards only of those whose address or ticket changes.
+ * never checks in. A standby hears of every viewer once, and afterwards only of those whose address or ticket changes,
+ * and of those that are silent.
  */
 public final class ViewerBriefs {
     private static final int PER_BRIEFING = 256;
@@ -40,8 +42,15 @@ public final class ViewerBriefs {
     public void restart(boolean anyListener) {
         listenedTo = anyListener;
         due.clear();
-        if (anyListener) {
-            due.addAll(sessions.all());
+        if (!anyListener) {
+            return;
+        }
+        for (Session session : sessions.all()) {
+            if (session.isMember() || sessions.silentMs(session) < SilenceWatch.SILENT_AFTER_MS) {
+                due.add(session);
+            } else {
+                session.contactChanged = true; // it has probably gone, and agents must not hand it on for ever
+            }
         }
     }
 
@@ -66,6 +75,10 @@ public final class ViewerBriefs {
         Session session = sessions.findOrAdd(brief.getViewer());
         session.lastAgent =
                 brief.getLastAgent().isEmpty() ? null : brief.getLastAgent().intern();
+        if (session.isMember()) {
+            sessions.restartSilence(session);
+            session.briefedSilenceMs = Math.max(0, brief.getSilentMs());
+        }
         // Otherwise a move has overtaken the brief, and the filter has already seen that.
         if (session.number == brief.getNumber()) {
             session.filter.restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
@@ -93,11 +106,14 @@ public final class ViewerBriefs {
         session.away = true;
     }
 
-    private static ViewerBrief describe(Session session, long nowMs) {
+    private ViewerBrief describe(Session session, long nowMs) {
         ViewerBrief.Builder brief = ViewerBrief.newBuilder()
                 .setViewer(session.viewer)
                 .setNumber(session.number)
                 .addAllHolds(Longs.asList(session.filter.saveHolds(nowMs)));
+        if (session.contactChanged && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
+            brief.setSilentMs(Ints.saturatedCast(sessions.silentMs(session)));
+        }
         if (session.lastAgent != null) {
             brief.setLastAgent(session.lastAgent);
         }

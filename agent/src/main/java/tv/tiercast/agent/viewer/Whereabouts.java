@@ -14,7 +14,7 @@ public interface Whereabouts {
     @Nullable
     Redirect toOwner();
 
-    /** The other agent that is next in line, if there is one. */
+    /** The other agents that are in line, if there are any. */
     @Nullable
     Standby standby();
 
@@ -23,6 +23,9 @@ public interface Whereabouts {
 
     /** Whether the owner has failed and the site cannot be granted to us, so that only we can answer its viewers. */
     boolean standsIn(long nowMs);
+
+    /** When another agent was last ahead of us in line; 0 if none ever was. */
+    long passedOverMs();
 
     /** Whether a viewer that writes to this address is heard by an agent of the site. */
     boolean answersAt(String viewerAddress);
