@@ -147,7 +147,9 @@ final class Player implements SessionHost {
 
     @Override
     public void onStandbys(List<Address> standbys) {
-        others = new KnownAgents(agent, others).withStandbys(standbys.stream().map(Address::resolve).toList()).others();
+        others = new KnownAgents(agent, others)
+                .withStandbys(standbys.stream().map(Address::resolve).toList())
+                .others();
     }
 
     @Override

@@ -1,12 +1,12 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.protocol.viewer.Identify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
@@ -101,7 +101,8 @@ class SuccessionTest {
         takeTurns(6, 50_000);
         viewer.deaf = false;
         viewer.hints.clear();
-        viewer.agent = Address.parse(rig.controllers.ledger.owner().getViewerAddress()).resolve();
+        viewer.agent =
+                Address.parse(rig.controllers.ledger.owner().getViewerAddress()).resolve();
         viewer.ask(5);
         rig.run(20);
         assertThat(viewer.hints).startsWith(Identify.Cause.UNKNOWN_VIEWER);
@@ -133,7 +134,8 @@ class SuccessionTest {
     private void takeTurns(int takeovers, long pauseMs) {
         for (int turn = 0; turn < takeovers; turn++) {
             rig.run(pauseMs - 500);
-            boolean secondOwns = rig.controllers.ledger.owner().getViewerAddress().equals(SECOND.toString());
+            boolean secondOwns =
+                    rig.controllers.ledger.owner().getViewerAddress().equals(SECOND.toString());
             Machine owner = secondOwns ? second : rig.agent;
             owner.kill();
             rig.run(500);

@@ -1,8 +1,8 @@
 package tv.tiercast.client;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -318,7 +318,8 @@ public final class ViewerSession {
         if (standby.getNonce() == 0) {
             if (checkIns.onAnnounced(standby)) {
                 host.onStandbys(Stream.concat(Stream.of(standby.getAddress()), standby.getOthersList().stream())
- .flatMap(address -> parse(address).stream()).toList());
+                        .flatMap(address -> parse(address).stream())
+                        .toList());
             }
         } else if (checkIns.onAnswer(standby, nowUs) && standby.getStandsIn()) {
             moveTo(standby.getAddress(), followedEpoch, true, nowUs);

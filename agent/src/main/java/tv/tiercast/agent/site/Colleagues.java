@@ -1,11 +1,11 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.viewer.Standby;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.protocol.viewer.Standby;
 
 /**
  * One roster of a site's agents, as one of them reads it.
@@ -15,11 +15,7 @@ import tv.tiercast.protocol.standby.Attendance;
  * @param ownerIsSilent the owner still has its link, but its pulses have stopped
  * @param line those that own nothing, in the order in which they would take over; this agent may be among them
  */
-record Colleagues(
-        List<Attendance> alive,
-        @Nullable Attendance owner,
-        boolean ownerIsSilent,
-        List<Attendance> line) {
+record Colleagues(List<Attendance> alive, @Nullable Attendance owner, boolean ownerIsSilent, List<Attendance> line) {
 
     private static final int MAX_NAMED = 4;
     private static final int MAX_NAMED_BYTES = 300;

@@ -4,8 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import tv.tiercast.client.AgentPair;
+import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.Viewer;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -23,7 +24,7 @@ final class AgentPort {
     private static final int LONGEST_ECHO_MS = 200;
 
     private final Lane lane;
-    private final AgentPair agents;
+    private final KnownAgents agents;
     private final DatagramPort port;
     private final Scenario.Reports reports;
     private final double messagesLost;
@@ -36,7 +37,7 @@ final class AgentPort {
         if (agent.isUnresolved()) {
             throw new BadInputException("the agent's host '" + route.agent().host() + "' is not known");
         }
-        this.agents = new AgentPair(agent, route.standby() == null ? null : resolve(route.standby()));
+        this.agents = new KnownAgents(agent, route.standby() == null ? List.of() : List.of(resolve(route.standby())));
         this.reports = lane.population.scenario().reports();
         this.messagesLost = lane.population.scenario().messagesLost();
         this.port = network.bind(Viewer.localAddressFor(agent), loop, this::onDatagram);
@@ -46,7 +47,7 @@ final class AgentPort {
         sites.put(site.number, site);
     }
 
-    AgentPair agents() {
+    KnownAgents agents() {
         return agents;
     }
 

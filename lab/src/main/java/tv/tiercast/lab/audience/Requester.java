@@ -2,6 +2,7 @@ package tv.tiercast.lab.audience;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.client.SessionHost;
@@ -116,13 +117,13 @@ final class Requester implements SessionHost, Runnable {
     }
 
     @Override
-    public void onStandby(Address standby) {
-        viewer.onStandby(standby);
+    public void onStandbys(List<Address> standbys) {
+        viewer.onStandbys(standbys);
     }
 
     @Override
-    public void sendToStandby(int length) {
-        viewer.sendToStandby(length);
+    public void sendToStandbys(int count, int length) {
+        viewer.sendToStandbys(count, length);
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Uplink;
-import tv.tiercast.client.AgentPair;
+import tv.tiercast.client.KnownAgents;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.summary.DeliveryTable;
@@ -29,7 +29,7 @@ final class SimSite {
     final LastMileEvents[] lastMile;
 
     /** What comes with a newcomer's ticket: where the site's viewers were last sent. */
-    AgentPair agents;
+    KnownAgents agents;
 
     private final SiteKey key;
     private final int firstAudience;

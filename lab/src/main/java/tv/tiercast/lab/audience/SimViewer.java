@@ -1,10 +1,9 @@
 package tv.tiercast.lab.audience;
 
 import java.net.InetSocketAddress;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import tv.tiercast.checker.history.SiteEvent;
-import tv.tiercast.client.AgentPair;
+import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.ViewerSession;
 import tv.tiercast.core.ledger.Priorities;
@@ -42,9 +41,9 @@ final class SimViewer {
     private final Requester requester;
     private final ViewerSession session;
     private final long[] trail = ReportTrail.create();
-    private AgentPair agents;
-    // It sits behind a NAT, which lets in only its agent, and one other address for a while after it wrote there.
-    private @Nullable InetSocketAddress alsoOpenTo;
+    private KnownAgents agents;
+    // It sits behind a NAT, which lets in only its agent, and for a while the others that it last wrote to.
+    private List<InetSocketAddress> alsoOpenTo = List.of();
     private long openUntilUs;
 
     private long bounds = TrailBounds.NONE;
@@ -153,7 +152,7 @@ final class SimViewer {
 
     void onDatagram(InetSocketAddress from, byte[] data, int length) {
         boolean natOpen =
-                from.equals(agents.agent()) || (from.equals(alsoOpenTo) && site.lane.inbox.clockUs() < openUntilUs);
+                from.equals(agents.agent()) || (alsoOpenTo.contains(from) && site.lane.inbox.clockUs() < openUntilUs);
         if (natOpen && !isAsleep()) {
             session.onDatagram(data, length, ownClockUs());
         }
@@ -217,32 +216,31 @@ final class SimViewer {
         InetSocketAddress before = agents.agent();
         share(agents.movedTo(site.port.resolve(next)));
         if (!agents.agent().equals(before)) {
-            openTo(before);
+            openTo(List.of(before));
         }
     }
 
-    void onStandby(Address standby) {
-        share(agents.withStandby(site.port.resolve(standby)));
+    void onStandbys(List<Address> standbys) {
+        share(agents.withStandbys(standbys.stream().map(site.port::resolve).toList()));
     }
 
     boolean hasStandby() {
-        return agents.standby() != null;
+        return !agents.others().isEmpty();
     }
 
-    void sendToStandby(int length) {
-        InetSocketAddress standby = Objects.requireNonNull(agents.standby());
-        openTo(standby);
-        site.port.sendMessage(standby, length);
+    void sendToStandbys(int count, int length) {
+        openTo(agents.standbys(count));
+        alsoOpenTo.forEach(standby -> site.port.sendMessage(standby, length));
     }
 
-    /** A site's viewers share one pair, which then stays in the processor's cache. */
-    private void share(AgentPair next) {
+    /** A site's viewers share one record, which then stays in the processor's cache. */
+    private void share(KnownAgents next) {
         site.agents = next.equals(site.agents) ? site.agents : next;
         agents = site.agents;
     }
 
-    private void openTo(InetSocketAddress address) {
-        alsoOpenTo = address;
+    private void openTo(List<InetSocketAddress> addresses) {
+        alsoOpenTo = addresses;
         openUntilUs = site.lane.inbox.clockUs() + NAT_MEMORY_US;
     }
 

@@ -33,7 +33,8 @@ public record KnownAgents(InetSocketAddress agent, List<InetSocketAddress> other
         return count >= others.size() ? others : others.subList(0, count);
     }
 
-    private static KnownAgents of(InetSocketAddress agent, List<InetSocketAddress> first, List<InetSocketAddress> last) {
+    private static KnownAgents of(
+            InetSocketAddress agent, List<InetSocketAddress> first, List<InetSocketAddress> last) {
         return new KnownAgents(
                 agent,
                 Stream.concat(first.stream(), last.stream())
