@@ -156,7 +156,7 @@ final class Intake {
         }
     }
 
-    private long version() {
+    long version() {
         return base.version() + unsaved.size();
     }
 

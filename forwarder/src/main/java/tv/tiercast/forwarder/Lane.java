@@ -129,17 +129,20 @@ final class Lane {
     void checkpoint(int fromIndex, Runnable whenSaved) {
         followLog();
         List<byte[]> entries = new ArrayList<>();
+        List<Runnable> answers = new ArrayList<>();
         int index = fromIndex;
         for (int bytes = 0; index < sites.size() && bytes < CHECKPOINT_BYTES_PER_TURN; index++) {
             Site site = sites.get(index);
             byte[] entry = TableLog.entry(site.id(), site.intake().checkpoint());
             entries.add(entry);
+            answers.add(durability(site));
             wholeInLog.add(site.id());
             bytes += entry.length;
         }
         int next = index;
         Runnable more = () -> loop.schedule(CHECKPOINT_PAUSE_MS, MILLISECONDS, () -> checkpoint(next, whenSaved));
-        afterSaving(entries, List.of(next < sites.size() ? more : whenSaved));
+        answers.add(next < sites.size() ? more : whenSaved);
+        afterSaving(entries, answers);
     }
 
     private Runnable install(Link link, Site site, ForwarderCall call, List<byte[]> entries) {
@@ -153,11 +156,26 @@ final class Lane {
             // A site's first entry is whole, so that reading the log can always start from a snapshot.
             entries.add(TableLog.entry(
                     site.id(), wholeInLog.add(site.id()) ? site.intake().checkpoint() : install));
-            return () -> site.onSaved(link, install, accepted, acceptedUs, clockUs.getAsLong());
+            Runnable durability = durability(site);
+            return () -> {
+                durability.run();
+                site.onSaved(link, install, accepted, acceptedUs, clockUs.getAsLong());
+            };
         }
         Rejected rejected = ((Intake.Refused) outcome).rejected();
         return () ->
                 outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected));
+    }
+
+    /** To be run once all that the site has accepted so far has been through the present log. */
+    private Runnable durability(Site site) {
+        TableLog writtenTo = log;
+        long version = site.intake().version();
+        return () -> {
+            if (writtenTo.failure() == null) {
+                site.onDurable(version);
+            }
+        };
     }
 
     private void followLog() {

@@ -32,12 +32,14 @@ final class Site {
     private final SiteAgents colleagues;
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
+    private long savedVersion;
 
     Site(SavedTable saved, DataPlane plane, Outbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
         this.intake = new Intake(saved.ledger(), saved.epoch(), saved.note());
         this.fanout = new Fanout(saved.ledger(), plane, nowUs);
         this.outbox = outbox;
+        this.savedVersion = saved.ledger().version();
         this.colleagues = new SiteAgents(id, outbox, pulses);
     }
 
@@ -53,7 +55,12 @@ final class Site {
         return colleagues;
     }
 
-    /** Delivers and confirms an install that is now on the disk. */
+    /** The disk holds the table through this version. */
+    void onDurable(long version) {
+        savedVersion = version;
+    }
+
+    /** Delivers and confirms an install that is now on the disk, or that the disk has failed to take. */
     void onSaved(Link from, Install sent, Intake.Accepted install, long acceptedUs, long nowUs) {
         Ledger table = install.table();
         long versionBefore = fanout.ledger().version();
@@ -70,7 +77,7 @@ final class Site {
         intake.onApplied(fanout.ledger(), install.records().size());
         outbox.add(
                 from,
-                event().setInstalled(Installed.newBuilder()
+                toAgent().setInstalled(Installed.newBuilder()
                         .setVersion(fanout.ledger().version())));
         colleagues.onSaved(from, sent, fanout.ledger().version());
         if (!changed.isEmpty() || fanout.ledger().version() != versionBefore) {
@@ -95,7 +102,7 @@ final class Site {
                 : table.snapshot();
         outbox.add(
                 agent,
-                event().setTable(Table.newBuilder()
+                toAgent().setTable(Table.newBuilder()
                         .setEpoch(epoch)
                         .setNote(note)
                         .setSnapshot(snapshot)
@@ -141,7 +148,7 @@ final class Site {
     void sendCounters(long nowUs, NodeVitals vitals) {
         agents.forEach(agent -> outbox.add(
                 agent,
-                event().setCounters(
+                toAgent().setCounters(
                                 Readouts.counters(fanout, nowUs, false).setVitals(Readouts.vitals(fanout, vitals)))));
         for (Watcher watcher : watchers) {
             outbox.add(
@@ -160,6 +167,10 @@ final class Site {
                 outbox.add(watcher.link, event().setDelivery(shown));
             }
         }
+    }
+
+    private ForwarderEvent.Builder toAgent() {
+        return savedVersion < fanout.ledger().version() ? event().setSavedVersion(savedVersion) : event();
     }
 
     private ForwarderEvent.Builder event() {

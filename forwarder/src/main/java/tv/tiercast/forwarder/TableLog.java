@@ -44,14 +44,15 @@ final class TableLog {
      */
     void open(AppendLog.Loops loops, Disk disk, Map<Integer, SavedTable> tables) throws IOException {
         AppendLog.Reader reader = (position, entry) -> replay(entry, tables);
+        int reserveBytes = (int) (compactAfterBytes / 4);
         AppendLog log;
         try {
-            log = AppendLog.open(loops, disk, NAME, reader, this::onFailure);
+            log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
         } catch (DamagedFileException e) {
             LOG.warn("Setting the saved tables aside, for the agents to replace: {}", e.getMessage());
             tables.clear();
             AppendLog.setAside(disk, NAME);
-            log = AppendLog.open(loops, disk, NAME, reader, this::onFailure);
+            log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
         }
         compactAt = log.start() + compactAfterBytes;
         opened = log;

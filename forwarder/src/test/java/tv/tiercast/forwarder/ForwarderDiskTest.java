@@ -101,6 +101,9 @@ class ForwarderDiskTest {
         IntStream.range(0, 4_000).forEach(round -> sendRound(rig, agent, round));
         assertThat(confirmedVersion(agent, 3)).isEqualTo(500);
         assertThat(concerns(agent)).singleElement().asString().contains("No space left");
+        assertThat(agent.last(ForwarderEvent::hasInstalled, ForwarderEvent::getSavedVersion))
+                .as("the last version that the reserved space took")
+                .isBetween(50L, 499L);
 
         rig.forwarder.disk().unfill();
         // Site 7 has no more installs, and is saved all the same.
@@ -109,6 +112,7 @@ class ForwarderDiskTest {
                 .forEach(round -> sendRound(rig, agent, round));
         rig.world.runFor(ofMillis(50));
         assertThat(concerns(agent)).isEmpty();
+        assertThat(agent.last(ForwarderEvent::hasInstalled, ForwarderEvent::hasSavedVersion)).isFalse();
         rig.forwarder.powerLoss();
         rig.forwarder.restart();
         Rig.Peer successor = rig.connect(Role.AGENT, "all");

@@ -54,14 +54,14 @@ public final class AppendLog {
 
     private record Waiter(long position, Loop loop, Runnable task) {}
 
-    private AppendLog(Disk disk, String name, LogRecovery.Result found, Loops loops, Consumer<IOException> onFailure)
+    private AppendLog(Disk disk, String name, LogRecovery.Result found, int reserveBytes, Loops loops, Consumer<IOException> onFailure)
             throws IOException {
         this.onFailure = onFailure;
         end = found.end();
         durable = end;
         writer = loops.writer();
         upkeep = loops.upkeep();
-        segments = new Segments(disk, new SegmentNames(name), found, upkeep, onFailure);
+        segments = new Segments(disk, new SegmentNames(name), found, reserveBytes, upkeep, onFailure);
     }
 
     /**
@@ -76,14 +76,19 @@ public final class AppendLog {
                 disk,
                 name,
                 found,
+                0,
                 Loops.named(name, platform),
                 error -> platform.fail("cannot write the " + name + " log: " + error.getMessage(), error));
     }
 
-    /** The same for a node that can do without its log. On a failure, which any thread may report, it calls {@link #abandon}. */
-    public static AppendLog open(Loops loops, Disk disk, String name, Reader reader, Consumer<IOException> onFailure)
+    /**
+     * The same for a node that can do without its log. On a failure, which any thread may report, it calls {@link #abandon}.
+     *
+     * @param reserveBytes taken from the disk beforehand, so that this much can be written after the disk has filled
+     */
+    public static AppendLog open(Loops loops, Disk disk, String name, int reserveBytes, Reader reader, Consumer<IOException> onFailure)
             throws IOException {
-        return new AppendLog(disk, name, LogRecovery.run(disk, new SegmentNames(name), reader), loops, onFailure);
+        return new AppendLog(disk, name, LogRecovery.run(disk, new SegmentNames(name), reader), reserveBytes, loops, onFailure);
     }
 
     /** Writes and deletes nothing more. From now on {@link #afterSync} does not wait, nor do the tasks that it holds. */

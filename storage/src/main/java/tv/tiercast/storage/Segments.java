@@ -1,5 +1,6 @@
 package tv.tiercast.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -13,14 +14,18 @@ import tv.tiercast.storage.LogRecovery.Segment;
 
 /**
  * A log's files. The next one is filled with zeros ahead of time on the upkeep loop, so that a sync
- * overwrites blocks and waits for no file-system journal. Until it is ready the present one just grows.
+ * overwrites blocks and waits for no file-system journal. Until it is ready the present one just grows. A log with a
+ * reserve goes on writing into those zeros when there is no room for another file.
  */
 final class Segments {
     private static final int FIRST_BYTES = 64 << 10;
     private static final int LARGEST_BYTES = 8 << 20;
     private static final int ZERO_STEP_BYTES = 512 << 10;
 
+    private static final long RETRY_MS = 1_000;
+
     private final Disk disk;
+    private final int reserveBytes;
     private final SegmentNames names;
     private final Loop upkeep;
     private final Consumer<IOException> onFailure;
@@ -38,9 +43,10 @@ final class Segments {
 
     private record Open(long number, DiskFile file, int zeroedBytes) {}
 
-    Segments(Disk disk, SegmentNames names, LogRecovery.Result found, Loop upkeep, Consumer<IOException> onFailure)
+    Segments(Disk disk, SegmentNames names, LogRecovery.Result found, int reserveBytes, Loop upkeep, Consumer<IOException> onFailure)
             throws IOException {
         this.disk = disk;
+        this.reserveBytes = reserveBytes;
         this.names = names;
         this.upkeep = upkeep;
         this.onFailure = onFailure;
@@ -51,7 +57,7 @@ final class Segments {
         offset = last == null ? 0 : last.usedBytes();
         current = new Open(number, disk.open(names.of(number)), 0);
         disk.syncFolder();
-        upkeep.execute(() -> prepare(number + 1, FIRST_BYTES));
+        upkeep.execute(() -> prepare(number + 1, Math.max(FIRST_BYTES, reserveBytes)));
     }
 
     /** The position of the oldest record on disk. */
@@ -142,7 +148,11 @@ final class Segments {
             upkeep.execute(() -> spare = ready);
         } catch (IOException e) {
             close(file);
-            onFailure.accept(e);
+            if (reserveBytes == 0) {
+                onFailure.accept(e);
+            } else {
+                upkeep.schedule(RETRY_MS, MILLISECONDS, () -> prepare(number, bytes));
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Gate;
@@ -17,6 +18,7 @@ import tv.tiercast.protocol.site.Mend;
 final class Courier {
     private static final long LONGEST_HEDGE_MS = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
+    private static final long ALL_SAVED = Long.MAX_VALUE;
 
     private final int site;
     private final Claim claim;
@@ -35,6 +37,7 @@ final class Courier {
     private int hedges;
     private boolean catchUpDue;
     private boolean installedDue;
+    private long savedVersion = ALL_SAVED;
 
     Courier(int site, Claim claim, Backlog backlog, Gate gate, Audience audience, Digests digests) {
         this.site = site;
@@ -55,18 +58,24 @@ final class Courier {
         installedDue = true;
     }
 
+    /** Takes what a forwarder's event says of its disk. */
+    void noteSaved(ForwarderEvent event) {
+        savedVersion = event.hasSavedVersion() ? event.getSavedVersion() : ALL_SAVED;
+    }
+
     void onNewClock() {
         route = null;
         sentSeq = 0;
     }
 
     FromSite.Builder header(long nowMs) {
-        return FromSite.newBuilder()
+        FromSite.Builder header = FromSite.newBuilder()
                 .setSite(site)
                 .setClockId(claim.clockId())
                 .setNowMs(nowMs)
                 .setHaveVersion(backlog.version())
                 .setInstalledVersion(backlog.installed().version());
+        return savedVersion == ALL_SAVED ? header : header.setSavedVersion(savedVersion);
     }
 
     /** Claims the site, or asks for its keys. Every other attempt goes through a relay. Returns whether it went. */

@@ -44,11 +44,11 @@ public final class Site implements Standing {
     private final Audience audience;
     private final Digests digests;
     private final Courier courier;
+    private final LedgerOffer offer;
     private final Briefings briefings;
     private final SiteConcerns concerns;
     private long viewerClockId;
     private boolean tableSeen;
-    private @Nullable ControllerLink adopter;
 
     private boolean caughtUp;
     private boolean awake;
@@ -73,6 +73,7 @@ public final class Site implements Standing {
         concerns = new SiteConcerns(id, audience.silence(), lane.log());
         digests = new Digests(audience, backlog);
         courier = new Courier(id, claim, backlog, gate, audience, digests);
+        offer = new LedgerOffer(claim, takeover, installer);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         surveyAtMs = lane.clock().nowMs() + Digests.offsetMs(phase);
     }
@@ -102,21 +103,24 @@ public final class Site implements Standing {
         if (message.getWantFullDigest()) {
             digests.resendAllTo(from);
         }
-        if (message.getWantSnapshot() && adopter == null && !takeover.ownerIsAlive() && shard().isLedThrough(from)) {
-            // The forwarder may know more than we do, if another agent has replaced us unnoticed.
-            adopter = from;
-            installer.readTable(claim.epoch());
+        if (message.getWantSnapshot() && shard().isLedThrough(from)) {
+            takeover.onAnswer(nowMs);
+            offer.onAsked(from, nowMs);
         }
         wake();
     }
 
     public void onForwarderLink(boolean up) {
         takeover.onRoster(null, lane.clock().nowMs());
+        offer.cancel();
         installer.onLink(up, claim.epoch());
         wake();
     }
 
     public void onForwarderEvent(ForwarderEvent event) {
+        if (event.hasTable() || event.hasInstalled() || event.hasCounters()) {
+            courier.noteSaved(event);
+        }
         switch (event.getBodyCase()) {
             case TABLE -> onTable(event.getTable());
             case INSTALLED -> installer.onInstalled(event.getInstalled().getVersion());
@@ -272,11 +276,11 @@ public final class Site implements Standing {
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.
         installer.onTable(table, takeover.ownerIsAlive() ? 0 : claim.highestEpoch(), keyring.note());
-        if (adopter != null && installer.inStep()) {
+        ControllerLink adopter = offer.onTable(table.getEpoch());
+        if (adopter != null) {
             adopter.send(courier.header(lane.clock().nowMs())
                     .setAdopt(backlog.newest().snapshot())
                     .build());
-            adopter = null;
         }
     }
 

@@ -107,7 +107,7 @@ final class HeldDeclarations {
             one.version = log.budgetVersion();
             one.committedAtMs = host.nowMs();
         }
-        if (contact.installedVersion() >= one.version) {
+        if (contact.savedVersion() >= one.version) {
             return outcome(State.IN_FORCE).setNothingToWithdraw(committed.getFoundNothing());
         }
         // Only the leader gives up, since a follower may be the one that is cut off from the site.

@@ -174,7 +174,7 @@ public final class Site implements SiteView {
                 isConnected(),
                 contact.silentMs(host.nowMs()),
                 contact.installedVersion(),
-                log.isOwned() && contact.installedVersion() < log.budgetVersion(),
+                log.isOwned() && contact.savedVersion() < log.budgetVersion(),
                 contact.forwarderDown(),
                 contact.sentBytes(),
                 contact.sentKbps());

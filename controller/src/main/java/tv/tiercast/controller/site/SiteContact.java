@@ -22,6 +22,7 @@ final class SiteContact {
     private long newestSiteMs;
     private long haveVersion;
     private long installedVersion;
+    private long unsavedAfterVersion = Long.MAX_VALUE;
 
     private long digestSeq;
     private @Nullable OptionalLong capacityKbps;
@@ -33,6 +34,9 @@ final class SiteContact {
     void onMessage(FromSite message, long nowMs, long wallMs) {
         offset.onSeen(message.getNowMs() - nowMs, nowMs);
         wallOffset.onSeen(message.getNowMs() - wallMs, nowMs);
+        if (message.getNowMs() >= newestSiteMs) {
+            unsavedAfterVersion = message.hasSavedVersion() ? message.getSavedVersion() : Long.MAX_VALUE;
+        }
         if (message.getNowMs() > newestSiteMs || !heard) {
             newestSiteMs = message.getNowMs();
             installedVersion = message.getInstalledVersion();
@@ -102,6 +106,11 @@ final class SiteContact {
 
     long installedVersion() {
         return installedVersion;
+    }
+
+    /** What is installed and would also outlast a restart of the forwarder. */
+    long savedVersion() {
+        return Math.min(installedVersion, unsavedAfterVersion);
     }
 
     boolean forwarderDown() {

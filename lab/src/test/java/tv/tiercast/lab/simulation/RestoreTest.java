@@ -1,0 +1,32 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.checker.history.HistoryStore;
+
+/** The cluster is made anew from a backup while a node of the site is down, and the site's agents know different ledgers. */
+class RestoreTest {
+    private static final String SCENARIO = """
+            duration_s: 14
+            round_trip_ms: 10
+            sites: {count: 2, viewers: 20}
+            zaps_per_hour: 6000
+            events:
+              - {at_s: 4, do: kill, node: %s, for_s: %d}
+            """;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"forwarder-of-site-0", "agent-of-site-0"})
+    void theSiteAndTheControllersEndWithOneHistory(String node) {
+        IntStream.range(0, 12).parallel().forEach(seed -> {
+            Twist restore = new Twist(Twist.Kind.RESTORE, 4 + seed / 20.0, 0.5, 0);
+            Plot plot = new Plot(seed, SCENARIO.formatted(node, 3 + seed % 3), 2, LadderShape.BUILT_IN, List.of(restore));
+
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems()).as("seed %d", seed).isEmpty();
+        });
+    }
+}
