@@ -138,7 +138,7 @@ class RestartsTest {
     }
 
     @Test
-    void anAgentThatMissedItsReplacementOffersTheForwardersLedgerNotItsOwn() {
+    void anAgentThatMissedItsReplacementLeavesTheOfferToTheOwner() {
         rig.controllers.deafToStrangers = true;
         long replacedClock = rig.controllers.ledger.owner().getClockId();
         SimNetwork.Partition unaware = rig.world.network().partition(rig.agent, rig.forwarder);
@@ -148,7 +148,9 @@ class RestartsTest {
         rig.run(50);
         unaware.heal();
         rig.run(1_000);
-        assertThat(rig.controllers.adopted).isEqualTo(rig.controllers.ledger.snapshot());
+        assertThat(rig.controllers.adopted).isNull();
+
+        aRestoredClusterIsGivenTheSitesLedger();
     }
 
     @Test

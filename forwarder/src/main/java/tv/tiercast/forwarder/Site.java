@@ -77,8 +77,9 @@ final class Site {
         intake.onApplied(fanout.ledger(), install.records().size());
         outbox.add(
                 from,
-                toAgent().setInstalled(Installed.newBuilder()
-                        .setVersion(fanout.ledger().version())));
+                toAgent()
+                        .setInstalled(Installed.newBuilder()
+                                .setVersion(fanout.ledger().version())));
         colleagues.onSaved(from, sent, fanout.ledger().version());
         if (!changed.isEmpty() || fanout.ledger().version() != versionBefore) {
             announce(changed, decisions, nowUs, nowUs - acceptedUs);
@@ -102,11 +103,12 @@ final class Site {
                 : table.snapshot();
         outbox.add(
                 agent,
-                toAgent().setTable(Table.newBuilder()
-                        .setEpoch(epoch)
-                        .setNote(note)
-                        .setSnapshot(snapshot)
-                        .setCapacity(Readouts.capacity(fanout))));
+                toAgent()
+                        .setTable(Table.newBuilder()
+                                .setEpoch(epoch)
+                                .setNote(note)
+                                .setSnapshot(snapshot)
+                                .setCapacity(Readouts.capacity(fanout))));
     }
 
     void watch(Link link, Watch wants, long nowUs) {
@@ -148,7 +150,8 @@ final class Site {
     void sendCounters(long nowUs, NodeVitals vitals) {
         agents.forEach(agent -> outbox.add(
                 agent,
-                toAgent().setCounters(
+                toAgent()
+                        .setCounters(
                                 Readouts.counters(fanout, nowUs, false).setVitals(Readouts.vitals(fanout, vitals)))));
         for (Watcher watcher : watchers) {
             outbox.add(

@@ -112,7 +112,8 @@ class ForwarderDiskTest {
                 .forEach(round -> sendRound(rig, agent, round));
         rig.world.runFor(ofMillis(50));
         assertThat(concerns(agent)).isEmpty();
-        assertThat(agent.last(ForwarderEvent::hasInstalled, ForwarderEvent::hasSavedVersion)).isFalse();
+        assertThat(agent.last(ForwarderEvent::hasInstalled, ForwarderEvent::hasSavedVersion))
+                .isFalse();
         rig.forwarder.powerLoss();
         rig.forwarder.restart();
         Rig.Peer successor = rig.connect(Role.AGENT, "all");

@@ -54,7 +54,13 @@ public final class AppendLog {
 
     private record Waiter(long position, Loop loop, Runnable task) {}
 
-    private AppendLog(Disk disk, String name, LogRecovery.Result found, int reserveBytes, Loops loops, Consumer<IOException> onFailure)
+    private AppendLog(
+            Disk disk,
+            String name,
+            LogRecovery.Result found,
+            int reserveBytes,
+            Loops loops,
+            Consumer<IOException> onFailure)
             throws IOException {
         this.onFailure = onFailure;
         end = found.end();
@@ -86,9 +92,11 @@ public final class AppendLog {
      *
      * @param reserveBytes taken from the disk beforehand, so that this much can be written after the disk has filled
      */
-    public static AppendLog open(Loops loops, Disk disk, String name, int reserveBytes, Reader reader, Consumer<IOException> onFailure)
+    public static AppendLog open(
+            Loops loops, Disk disk, String name, int reserveBytes, Reader reader, Consumer<IOException> onFailure)
             throws IOException {
-        return new AppendLog(disk, name, LogRecovery.run(disk, new SegmentNames(name), reader), reserveBytes, loops, onFailure);
+        return new AppendLog(
+                disk, name, LogRecovery.run(disk, new SegmentNames(name), reader), reserveBytes, loops, onFailure);
     }
 
     /** Writes and deletes nothing more. From now on {@link #afterSync} does not wait, nor do the tasks that it holds. */

@@ -1,6 +1,7 @@
 package tv.tiercast.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -43,7 +44,13 @@ final class Segments {
 
     private record Open(long number, DiskFile file, int zeroedBytes) {}
 
-    Segments(Disk disk, SegmentNames names, LogRecovery.Result found, int reserveBytes, Loop upkeep, Consumer<IOException> onFailure)
+    Segments(
+            Disk disk,
+            SegmentNames names,
+            LogRecovery.Result found,
+            int reserveBytes,
+            Loop upkeep,
+            Consumer<IOException> onFailure)
             throws IOException {
         this.disk = disk;
         this.reserveBytes = reserveBytes;

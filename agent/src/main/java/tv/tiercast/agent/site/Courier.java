@@ -1,12 +1,12 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Gate;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.Shard;
 import tv.tiercast.agent.viewer.Audience;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;

@@ -24,9 +24,12 @@ class RestoreTest {
     void theSiteAndTheControllersEndWithOneHistory(String node) {
         IntStream.range(0, 12).parallel().forEach(seed -> {
             Twist restore = new Twist(Twist.Kind.RESTORE, 4 + seed / 20.0, 0.5, 0);
-            Plot plot = new Plot(seed, SCENARIO.formatted(node, 3 + seed % 3), 2, LadderShape.BUILT_IN, List.of(restore));
+            Plot plot =
+                    new Plot(seed, SCENARIO.formatted(node, 3 + seed % 3), 2, LadderShape.BUILT_IN, List.of(restore));
 
-            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems()).as("seed %d", seed).isEmpty();
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                    .as("seed %d", seed)
+                    .isEmpty();
         });
     }
 }
