@@ -6,7 +6,10 @@ import static tv.tiercast.checker.Story.twoViewers;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.protocol.config.NetworkConfig;
 
 /** When a request may be refused for budget, and what follows. In each test the last story is not allowed. */
 class RefusalTest {
@@ -48,6 +51,19 @@ class RefusalTest {
         assertThat(freedAfterARefusal(1_200).refuses(14, 3).broken()).isEmpty();
         assertThat(freedAfterARefusal(1_200).at(22).refuses(14, 3).broken()).containsExactly("priority");
         assertThat(freedAfterARefusal(1_200).joins(14, 3, 400).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void roomIsKeptForTheLowestTierOfThePresentCatalog() {
+        for (boolean dearer : new boolean[] {true, false}) {
+            Story story = freedAfterARefusal(1_200);
+            NetworkConfig.Builder network =
+                    story.header.getNetwork().toBuilder().setVersion(2);
+            network.getChannelsBuilder(3).removeTiers(0).removeTiers(0);
+            story.run(RunEvent.newBuilder().setNetwork(network)).configVersion = dearer ? 2 : 1;
+            assertThat(story.at(12).delivers().joins(14, 3, 400).broken())
+                    .isEqualTo(dearer ? List.of() : List.of("priority"));
+        }
     }
 
     /** Two viewers at 4,500 use the whole budget. */

@@ -143,8 +143,7 @@ public final class PriorityRule implements Rule {
                     : kept;
             site.judge(PRIORITY);
             // Whoever is parked so that another may resume must leave alone the room that is kept for a request.
-            long keptKbps =
-                    resumes && move.to().isParked() ? refusals.keptKbps(viewer.priority(), after.budgetKbps()) : 0;
+            long keptKbps = resumes && move.to().isParked() ? refusals.keptKbps(viewer.priority(), after) : 0;
             int kbps = after.lessKbps(keptKbps).tierKbps(viewer, ceiling);
             if (kbps != 0) {
                 site.report(

@@ -116,7 +116,7 @@ final class Raising {
             Takings takings = new Takings(commit, priority, state);
             if (!takings.isEmpty()) {
                 site.judge(Promise.PRIORITY);
-                takings.from(claims(priority, commit), refusals.keptKbps(priority, state.budgetKbps()))
+                takings.from(claims(priority, commit), refusals.keptKbps(priority, state))
                         .ifPresent(loss -> report(loss.viewer(), commit.acceptedUs(), describe(loss, commit), state));
             }
         }
@@ -157,7 +157,7 @@ final class Raising {
     }
 
     private long keptFromKbps(Viewer viewer, PassedOver state) {
-        return refusals.keptKbps(viewer.priority(), state.budgetKbps());
+        return refusals.keptKbps(viewer.priority(), state);
     }
 
     private void report(Viewer viewer, long atUs, String what, PassedOver state) {

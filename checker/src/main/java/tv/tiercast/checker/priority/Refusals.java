@@ -15,8 +15,7 @@ final class Refusals {
     private static final long KEPT_US = 10_000_000;
 
     /** {@code lackedKbps} is how much more room the request needed. */
-    private record Claim(
-            Refused request, int lowestKbps, long lackedKbps, int requestsSent, long decidedAfterUs, long acceptedUs) {}
+    private record Claim(Refused request, long lackedKbps, int requestsSent, long decidedAfterUs, long acceptedUs) {}
 
     private final Site site;
     private final ArrayDeque<Claim> claims = new ArrayDeque<>();
@@ -29,12 +28,9 @@ final class Refusals {
     }
 
     void remember(Refused request, PassedOver state, Commit commit) {
-        int lowestKbps =
-                state.occupancy().menu(request.viewer(), request.channel()).lowestKbps();
-        long lackedKbps = floorWithKbps(request, lowestKbps, state) - state.budgetKbps();
+        long lackedKbps = floorWithKbps(request, state) - state.budgetKbps();
         claims.add(new Claim(
                 request,
-                lowestKbps,
                 lackedKbps,
                 request.viewer().requestsSentBy(commit.acceptedUs()),
                 commit.decidedAfterUs(),
@@ -55,12 +51,12 @@ final class Refusals {
     }
 
     /** The most that the site may keep from this priority, for higher ones that it has refused. */
-    long keptKbps(int priority, long budgetKbps) {
+    long keptKbps(int priority, PassedOver state) {
+        long budgetKbps = state.budgetKbps();
         long keptKbps = someHidden && priority > 1 ? budgetKbps + 1 : 0;
         for (Claim claim : claims) {
-            keptKbps += claim.request.viewer().priority() < priority && claim.lowestKbps <= budgetKbps
-                    ? claim.lowestKbps
-                    : 0;
+            int lowestKbps = lowestKbps(claim.request, state);
+            keptKbps += claim.request.viewer().priority() < priority && lowestKbps <= budgetKbps ? lowestKbps : 0;
         }
         return keptKbps;
     }
@@ -71,10 +67,10 @@ final class Refusals {
      */
     void check(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
         Viewer viewer = request.viewer();
-        int lowestKbps = state.occupancy().menu(viewer, request.channel()).lowestKbps();
+        int lowestKbps = lowestKbps(request, state);
         long costKbps = state.occupancy()
                         .costWithKbps(Squeeze.below(viewer.priority() - 1), viewer, request.channel(), lowestKbps)
-                + keptKbps(viewer.priority(), state.budgetKbps());
+                + keptKbps(viewer.priority(), state);
         site.judge(Promise.PRIORITY);
         if (lowestKbps == 0 || costKbps > state.budgetKbps()) {
             return;
@@ -101,7 +97,7 @@ final class Refusals {
         for (Claim claim : claims) {
             Viewer viewer = claim.request.viewer();
             // A resumption that parks a still lower priority uses that one's room.
-            List<Placement> lower = stands(claim, commit)
+            List<Placement> lower = stands(claim, commit, state)
                     ? commit.placements().stream()
                             .filter(taker -> taker.viewer().priority() > viewer.priority()
                                     && taker.to().isMember())
@@ -114,7 +110,7 @@ final class Refusals {
                 continue;
             }
             site.judge(Promise.PRIORITY);
-            LongSupplier lack = () -> floorWithKbps(claim.request, claim.lowestKbps, state) - state.budgetKbps();
+            LongSupplier lack = () -> floorWithKbps(claim.request, state) - state.budgetKbps();
             long wouldLackKbps = state.occupancy().without(lower, lack);
             boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lackedKbps;
             LongSupplier floor = () -> state.occupancy().costKbps(Squeeze.EVERYONE);
@@ -134,8 +130,8 @@ final class Refusals {
     }
 
     /** The viewer's next request takes its place. */
-    private static boolean stands(Claim claim, Commit commit) {
-        return claim.lowestKbps != 0
+    private static boolean stands(Claim claim, Commit commit, PassedOver state) {
+        return lowestKbps(claim.request, state) != 0
                 && commit.acceptedUs() <= claim.decidedAfterUs + KEPT_US
                 && claim.request.viewer().requestsSentBy(commit.acceptedUs()) == claim.requestsSent;
     }
@@ -143,11 +139,18 @@ final class Refusals {
     private static boolean couldEverFit(Claim claim, PassedOver state) {
         Viewer viewer = claim.request.viewer();
         Squeeze lowerOnesGone = new Squeeze(viewer.priority() - 1, viewer.priority());
-        return state.occupancy().costWithKbps(lowerOnesGone, viewer, claim.request.channel(), claim.lowestKbps)
+        return state.occupancy()
+                        .costWithKbps(lowerOnesGone, viewer, claim.request.channel(), lowestKbps(claim.request, state))
                 <= state.budgetKbps();
     }
 
-    private static long floorWithKbps(Refused request, int lowestKbps, PassedOver state) {
-        return state.occupancy().costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps);
+    private static long floorWithKbps(Refused request, PassedOver state) {
+        return state.occupancy()
+                .costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps(request, state));
+    }
+
+    /** In the present catalog, which may be newer than the refusal. */
+    private static int lowestKbps(Refused request, PassedOver state) {
+        return state.occupancy().menu(request.viewer(), request.channel()).lowestKbps();
     }
 }
