@@ -11,6 +11,10 @@ import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Assignment;
 
 /** A passed-over viewer is raised in time, and its room is kept. In each test the last story is not allowed. */
 class RaisingTest {
@@ -48,6 +52,26 @@ class RaisingTest {
                 .isEmpty();
         assertThat(restartedBesideADeadOne(14).waitsUntil(23).broken()).isEmpty();
         assertThat(restartedBesideADeadOne(14).waitsUntil(28).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void aMoveInsideASnapshotEarnsAHoldDownThoughARequestWasOpen() {
+        Story story = twoViewers()
+                .measures(1, 2_000)
+                .at(9)
+                .asks(1, 3)
+                .hears(1, Answer.Outcome.REFUSED, Reason.FORWARDER_DOWN);
+        story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(10).skips(1);
+        story.shows(
+                story.delivery().setWhole(true),
+                holds(1, 1, 1_500, OWN_LINK).setNumber(3),
+                holds(4, 2, 4_500, REQUESTED).setNumber(2));
+        story.site(SiteEvent.newBuilder()
+                .setViewer(1)
+                .setAssignment(
+                        Assignment.newBuilder().setNumber(3).setChannel(1).setKbps(1_500)));
+        assertThat(story.measures(1, AMPLE).waitsUntil(28).broken()).isEmpty();
+        assertThat(story.waitsUntil(46).broken()).containsExactly("priority");
     }
 
     private static Story restartedBesideADeadOne(double atS) {

@@ -43,7 +43,9 @@ public final class PriorityRule implements Rule {
     public void onCommit(Commit commit) {
         PassedOver before = state;
         committedUs = commit.acceptedUs();
-        commit.placements().stream().filter(Placement::isMove).forEach(move -> ceilings.onMove(commit, move));
+        commit.placements().stream()
+                .filter(move -> move.isMove() || (!commit.kind().isOneRecord() && move.staysOnChannel()))
+                .forEach(move -> ceilings.onMove(commit, move));
         Catalog catalog = commit.catalog();
         if (catalog == null) {
             state = null;

@@ -55,7 +55,11 @@ public record Commit(
 
         /** The viewer stays on its channel, and has not asked for this. */
         public boolean isMove() {
-            return !requested && from.isMember() && from.channel() == to.channel();
+            return !requested && staysOnChannel();
+        }
+
+        public boolean staysOnChannel() {
+            return from.isMember() && from.channel() == to.channel();
         }
     }
 
