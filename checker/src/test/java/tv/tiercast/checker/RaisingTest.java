@@ -9,6 +9,7 @@ import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
 import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.SiteEvent;
@@ -72,6 +73,22 @@ class RaisingTest {
                         Assignment.newBuilder().setNumber(3).setChannel(1).setKbps(1_500)));
         assertThat(story.measures(1, AMPLE).waitsUntil(28).broken()).isEmpty();
         assertThat(story.waitsUntil(46).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void anAgentWithoutKeysReadsNoReportsUntilItReachesAController() {
+        for (String disk : List.of("disk=empty", "disk=kept")) {
+            Story story = lowered(AMPLE)
+                    .fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 20)
+                    .fault(Fault.Kind.KILL, Fault.Target.FORWARDER, disk, 0.1)
+                    .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 0.1);
+            assertThat(story.waitsUntil(30)
+                            .budget(10_000)
+                            .delivers()
+                            .waitsUntil(42)
+                            .broken())
+                    .isEqualTo(disk.equals("disk=empty") ? List.of() : List.of("priority"));
+        }
     }
 
     private static Story restartedBesideADeadOne(double atS) {

@@ -63,7 +63,17 @@ public final class Outages {
 
     /** Whether the site's agent had all the reports that were sent for a decision between these times. */
     public boolean reportsReachedAgent(long fromUs, long untilUs) {
-        return !any(fromUs - REFILL_US, untilUs, span -> span.hits(Fault.Target.AGENT));
+        return !any(fromUs - REFILL_US, untilUs, span -> span.hits(Fault.Target.AGENT) || leavesAgentWithoutKeys(span));
+    }
+
+    /** An agent that restarts beside a forwarder that has lost its table gets its keys only from the controllers. */
+    private boolean leavesAgentWithoutKeys(FaultSpan outage) {
+        return (outage.fault().getKind() == Fault.Kind.CUT_OFF || outage.fault().getMajority())
+                && any(outage.fromUs(), outage.untilUs(), span -> span.is(Fault.Kind.KILL, Fault.Target.AGENT))
+                && any(
+                        outage.fromUs(),
+                        outage.untilUs(),
+                        span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk());
     }
 
     public boolean reportsReachedPlanner(long fromUs, long untilUs) {
