@@ -91,6 +91,22 @@ class RaisingTest {
         }
     }
 
+    @Test
+    void aRecordThatWasHeldUpIsNotJudgedByACeilingLearnedSince() {
+        for (int linkKbps : new int[] {600, AMPLE}) {
+            Story story = lowered(AMPLE)
+                    .measures(1, linkKbps)
+                    .fault(Fault.Kind.PAUSE, Fault.Target.CONTROLLER, "", 8)
+                    .waitsUntil(12);
+            assertThat(story.measures(1, AMPLE)
+                            .waitsUntil(18)
+                            .budget(5_000)
+                            .delivers(holds(4, 2, 4_500, RECOVERY))
+                            .broken())
+                    .isEqualTo(linkKbps == AMPLE ? List.of("priority") : List.of());
+        }
+    }
+
     private static Story restartedBesideADeadOne(double atS) {
         return recovered(AMPLE)
                 .waitsUntil(12)

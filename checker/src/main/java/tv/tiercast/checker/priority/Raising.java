@@ -151,7 +151,9 @@ final class Raising {
         boolean stands = commit.acceptedUs() <= shortfall.lastSureUs + BRIEFLY_US
                 && site.outages().reportsReachedAgent(shortfall.lastSureUs, commit.acceptedUs())
                 && !viewer.link()
-                        .between(shortfall.lastSureUs, commit.acceptedUs())
+                        .between(
+                                Math.min(shortfall.lastSureUs, commit.decidedAfterUs() - Ceilings.DIGEST_US),
+                                commit.acceptedUs())
                         .showTroubleAt(2L * claim.kbps());
         return stands ? claim : Ceiling.LOWEST;
     }
