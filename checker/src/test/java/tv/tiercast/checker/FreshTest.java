@@ -3,11 +3,13 @@ package tv.tiercast.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
+import static tv.tiercast.protocol.ledger.Reason.BUDGET;
 import static tv.tiercast.protocol.ledger.Reason.CATALOG;
 import static tv.tiercast.protocol.ledger.Reason.HOLD_DOWN;
 import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
 import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,23 @@ class FreshTest {
                             holds(4, 2, 4_500, REQUESTED).setNumber(2));
             assertThat(story.broken()).isEqualTo(linkKbps == AMPLE ? List.of() : List.of("fresh"));
         }
+    }
+
+    @Test
+    void aRequestForTheSameChannelIsAGuessThoughALoweringIsInstalledWithIt() {
+        Story story = new Story().at(1).joins(1, 1, 400).at(10).asks(1, 1).commits(holds(1, 1, 4_500, REQUESTED));
+        assertThat(story.budget(2_000)
+                        .reported(1)
+                        .delivers(holds(1, 1, 1_500, BUDGET))
+                        .hears(1, ADMITTED, REQUESTED)
+                        .broken())
+                .isEmpty();
+        Story unasked = new Story().at(1).joins(1, 1, 400).at(10);
+        assertThat(unasked.budget(2_000)
+                        .reported(1)
+                        .delivers(holds(1, 1, 1_500, BUDGET))
+                        .broken())
+                .containsExactly("fresh");
     }
 
     private static List<String> mendedAfterDiskLoss(int kbps) {

@@ -39,9 +39,10 @@ public record Commit(
      *
      * @param from its last committed place
      * @param heldKbps what it was really receiving of that channel; {@link #NOT_HELD} if it was on another, or on none
+     * @param settledKbps its last installed tier of that channel, or the one that a later request of its own was given
      * @param requested the commit carries out a request of its own, or may sum up one that did
      */
-    public record Placement(Viewer viewer, Place from, Place to, int heldKbps, boolean requested) {
+    public record Placement(Viewer viewer, Place from, Place to, int heldKbps, int settledKbps, boolean requested) {
         public static final int NOT_HELD = -1;
 
         public boolean resumes() {

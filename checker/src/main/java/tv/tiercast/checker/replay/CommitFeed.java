@@ -126,9 +126,15 @@ final class CommitFeed {
 
     private static Placement place(Viewer viewer, Place to, Place held, boolean requested) {
         Place from = viewer.committed();
-        viewer.commit(to);
+        int settledKbps = viewer.settledKbps(from.channel());
+        viewer.commit(to, requested);
         return new Placement(
-                viewer, from, to, held.channel() == from.channel() ? held.kbps() : Placement.NOT_HELD, requested);
+                viewer,
+                from,
+                to,
+                held.channel() == from.channel() ? held.kbps() : Placement.NOT_HELD,
+                settledKbps,
+                requested);
     }
 
     /** A record that settles a request was planned after that was sent. Returns whether there was such a request. */

@@ -94,8 +94,10 @@ final class Feed {
             if (to.sameGroup(from) && (to.number() == from.number() || !to.isMember())) {
                 to = from;
             }
+            int settledKbps = viewer.settledKbps(to.channel());
             table.place(viewer, to, holding.getHandoffKbpsCount() == 0 ? 0 : holding.getHandoffKbps(0));
-            moves.add(new Step.Move(viewer, from, to, holding.getHandoffKbpsCount(), viewer.takeReports(to.number())));
+            moves.add(new Step.Move(
+                    viewer, from, to, settledKbps, holding.getHandoffKbpsCount(), viewer.takeReports(to.number())));
         }
         afterGap = false;
         rules.forEach(rule -> rule.onStep(step));

@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param afterGap it sums up a time when the forwarder was down, unwatched or being mended
  */
 public record Step(long atUs, long acceptedUs, long versionBefore, boolean afterGap, List<Move> moves) {
-    /** One viewer's part in a step. The places are the same if only its handoff changed. */
+    /**
+     * One viewer's part in a step. The places are the same if only its handoff changed.
+     *
+     * @param settledKbps the tier that it came from or, if the step carries out a request of its own, the one that this gave it
+     */
     public record Move(
             Viewer viewer,
             Place from,
             Place to,
+            int settledKbps,
             int handoffs,
             @Nullable Reports reports) {
         public boolean isOnlyHandoff() {
@@ -27,11 +32,11 @@ public record Step(long atUs, long acceptedUs, long versionBefore, boolean after
         }
 
         public boolean isDown() {
-            return staysOnChannel() && to.kbps() < from.kbps();
+            return staysOnChannel() && to.kbps() < settledKbps;
         }
 
         public boolean isUp() {
-            return staysOnChannel() && to.kbps() > from.kbps();
+            return staysOnChannel() && to.kbps() > settledKbps;
         }
     }
 }

@@ -15,6 +15,7 @@ public final class Viewer {
     private final LinkLog link = new LinkLog();
     private Place place = Place.NOWHERE;
     private Place committed = Place.NOWHERE;
+    private Place requested = Place.NOWHERE;
     private long memberSinceUs;
     private String device = "";
     private int priority;
@@ -85,7 +86,17 @@ public final class Viewer {
         return sentUs;
     }
 
-    void commit(Place next) {
+    /**
+     * The tier of this channel that it may have with no measurement: its last installed one, or the guess that a later
+     * request of its own was given. {@link Commit.Placement#NOT_HELD} if that was on another channel.
+     */
+    int settledKbps(int channel) {
+        Place settled = requested.number() > place.number() ? requested : place;
+        return settled.channel() == channel ? settled.kbps() : Commit.Placement.NOT_HELD;
+    }
+
+    void commit(Place next, boolean byRequest) {
+        requested = byRequest ? next : requested;
         memberSinceUs = committed.isMember() ? memberSinceUs : next.sinceUs();
         committed = next;
     }

@@ -125,9 +125,8 @@ final class FreshRule implements Rule {
             return carried ? null : "no report of the last 5 s shows room for that: " + describe(usable);
         }
         boolean troubled = usable.stream()
-                .anyMatch(report -> report.lossPpm() > 0
-                        || report.bandwidthKbps()
-                                < (long) AMPLE_HEADROOM * move.from().kbps());
+                .anyMatch(report ->
+                        report.lossPpm() > 0 || report.bandwidthKbps() < (long) AMPLE_HEADROOM * move.settledKbps());
         return troubled ? null : "every report of the last 5 s shows an ample, clean link: " + describe(usable);
     }
 
