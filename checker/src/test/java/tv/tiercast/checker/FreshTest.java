@@ -74,7 +74,7 @@ class FreshTest {
     @Test
     void aMendDoesNotGuessForAViewerThatAnEmptyDiskHasForgotten() {
         assertThat(mendedAfterDiskLoss(400)).isEmpty();
-        assertThat(mendedAfterDiskLoss(4_500)).containsExactly("fresh");
+        assertThat(mendedAfterDiskLoss(4_500)).containsOnly("fresh");
     }
 
     @Test
@@ -116,6 +116,39 @@ class FreshTest {
                         .delivers(holds(1, 1, 1_500, BUDGET))
                         .broken())
                 .containsExactly("fresh");
+    }
+
+    @Test
+    void aLostTableIsMendedNoHigherThanWhatWasInstalled() {
+        for (boolean measured : new boolean[] {true, false}) {
+            Story story = new Story().at(1).measures(1, AMPLE).joins(1, 1, 400).at(5);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 25)
+                    .site(SiteEvent.newBuilder().setForwarderUp(false));
+            story.commits(holds(1, 1, 4_500, RECOVERY)).at(6);
+            (measured ? story : story.fallsSilent(1))
+                    .at(30)
+                    .shows(story.delivery().setWhole(true).setVersion(0));
+            assertThat(story.mends().broken()).isEqualTo(measured ? List.of() : List.of("fresh"));
+        }
+    }
+
+    @Test
+    void aCutThatWasNeverInstalledIsTakenBackWithNoMeasurement() {
+        assertThat(cutWhileSilent()
+                        .budget(10_000)
+                        .delivers(holds(4, 2, 4_500, RECOVERY))
+                        .broken())
+                .isEmpty();
+        assertThat(cutWhileSilent()
+                        .delivers()
+                        .budget(10_000)
+                        .delivers(holds(4, 2, 4_500, RECOVERY))
+                        .broken())
+                .containsExactly("fresh");
+    }
+
+    private static Story cutWhileSilent() {
+        return twoViewers().fallsSilent(4).at(10).budget(5_000).commits(holds(4, 2, 400, BUDGET));
     }
 
     private static List<String> mendedAfterDiskLoss(int kbps) {

@@ -51,7 +51,8 @@ public record Commit(
 
         /** The lower of its committed tier and what it really had of that channel, if anything. */
         public int leastKbps() {
-            return heldKbps == NOT_HELD ? from.kbps() : Math.min(heldKbps, from.kbps());
+            int hadKbps = heldKbps == NOT_HELD ? settledKbps : heldKbps;
+            return hadKbps == NOT_HELD ? from.kbps() : Math.min(hadKbps, from.kbps());
         }
 
         /** The viewer stays on its channel, and has not asked for this. */

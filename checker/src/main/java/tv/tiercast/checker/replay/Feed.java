@@ -85,7 +85,8 @@ final class Feed {
             site.seenAt(atUs);
         }
         List<Step.Move> moves = new ArrayList<>(holdings.size());
-        Step step = new Step(atUs, atUs - delivery.getSavingUs(), table.version(), afterGap, moves);
+        Step step =
+                new Step(atUs, atUs - delivery.getSavingUs(), table.version(), afterGap, !delivery.getWhole(), moves);
         table.advance(delivery.getVersion(), delivery.getBudgetKbps());
         for (Holding holding : holdings) {
             Viewer viewer = table.viewer(holding.getViewer());

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param atUs when it was delivered, on the lab's clock
  * @param acceptedUs when the forwarder took it from the agent
  * @param afterGap it sums up a time when the forwarder was down, unwatched or being mended
+ * @param installed it was seen as it was installed, and not found in a whole table
  */
-public record Step(long atUs, long acceptedUs, long versionBefore, boolean afterGap, List<Move> moves) {
+public record Step(
+        long atUs, long acceptedUs, long versionBefore, boolean afterGap, boolean installed, List<Move> moves) {
     /**
      * One viewer's part in a step. The places are the same if only its handoff changed.
      *

@@ -14,6 +14,7 @@ import tv.tiercast.checker.replay.Reports.Report;
 import tv.tiercast.checker.replay.Rule;
 import tv.tiercast.checker.replay.Site;
 import tv.tiercast.checker.replay.Step;
+import tv.tiercast.checker.replay.Viewer;
 import tv.tiercast.protocol.ledger.Reason;
 
 /**
@@ -51,7 +52,10 @@ final class FreshRule implements Rule {
 
     private @Nullable String flaw(Commit commit, Placement move) {
         Place to = move.to();
+        // A cut that the site never installed may be taken back.
+        boolean takenBack = to.kbps() <= move.settledKbps() && !move.from().isForLink();
         boolean up = to.kbps() > move.from().kbps()
+                && !takenBack
                 && !site.mayBeLowestTier(to, move.viewer().device());
         if (!up
                 && !(to.kbps() < commit.presentKbps(move)
@@ -81,10 +85,16 @@ final class FreshRule implements Rule {
     /** Judges what viewers are really given. */
     @Override
     public void onStep(Step step) {
+        if (step.afterGap()) {
+            if (step.installed()) {
+                step.moves().forEach(move -> checkMended(move, step));
+            }
+            return;
+        }
         long fromUs = step.acceptedUs() - OLDEST_US - SLACK_US;
         for (Step.Move move : step.moves()) {
             Reports reports = move.reports();
-            if (reports == null || step.afterGap() || !reports.coverFrom(fromUs) || !needsMeasurement(move, step)) {
+            if (reports == null || !reports.coverFrom(fromUs) || !needsMeasurement(move, step)) {
                 continue;
             }
             site.judge(FRESH);
@@ -99,6 +109,32 @@ final class FreshRule implements Rule {
                         step.atUs(),
                         "it went from " + move.from() + " to " + move.to() + ", but " + flaw);
             }
+        }
+    }
+
+    /** A lost table is mended no higher than what was installed. A viewer is told only of what was. */
+    private void checkMended(Step.Move move, Step step) {
+        Viewer viewer = move.viewer();
+        Place to = move.to();
+        if (!move.isUp()
+                || !needsMeasurement(move, step)
+                || viewer.heard().stream()
+                        .anyMatch(heard -> heard.number() > move.from().number()
+                                && heard.sinceUs() < step.acceptedUs()
+                                && heard.kbps() >= to.kbps())) {
+            return;
+        }
+        site.judge(FRESH);
+        if (viewer.link()
+                        .between(step.acceptedUs() - SLACK_US, step.acceptedUs())
+                        .mostKbps()
+                < to.kbps()) {
+            site.report(
+                    FRESH,
+                    viewer,
+                    step.atUs(),
+                    "a lost table was mended to " + to + ", above " + move.from()
+                            + " as last installed, but no report of the last 5 s shows room for that");
         }
     }
 
