@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -149,6 +151,20 @@ class LoweringTest {
             story.run(RunEvent.newBuilder().setNetwork(network)).at(3).configVersion = 2;
             assertThat(story.delivers(holds(1, 1, kbps, CATALOG)).broken())
                     .isEqualTo(kbps == 1_500 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
+    void aMendLowersNobodyWhoseReportsShowAmpleRoom() {
+        for (int linkKbps : new int[] {5_000, 50_000}) {
+            Story story =
+                    new Story().at(1).measures(2, linkKbps).joins(2, 1, 4_500).at(10);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
+                    .site(SiteEvent.newBuilder().setForwarderUp(false))
+                    .at(11);
+            story.shows(story.delivery().setWhole(true).setVersion(0));
+            assertThat(story.mends(holds(2, 1, 400, Reason.HOLD_DOWN)).broken())
+                    .isEqualTo(linkKbps == 5_000 ? List.of() : List.of("priority"));
         }
     }
 

@@ -66,9 +66,12 @@ final class Ceilings {
     Ceiling toKeep(Placement move, Commit commit) {
         LinkBounds link = reported(move.viewer(), commit);
         int presentKbps = commit.presentKbps(move);
-        // A filter keeps only a tier that its viewer receives. For any other, a measured viewer must qualify to rise.
+        // A mend places a measured viewer that does not receive its tier as it would a newcomer, which takes headroom.
         if (commit.kind() == Commit.Kind.MEND && move.heldKbps() == Placement.NOT_HELD && link.mayBeMeasured()) {
-            return Ceiling.LOWEST;
+            boolean doubtful = link.paced()
+                    || link.showTroubleAt((long) (THIN_HEADROOM * presentKbps))
+                    || commit.decidedAfterUs() < heldDownUntilUs(move.viewer());
+            return doubtful ? Ceiling.LOWEST : new Ceiling(presentKbps, 0);
         }
         return link.lossPpm() >= HEAVY_LOSS_PPM || (link.paced() && link.leastKbps() < presentKbps)
                 ? Ceiling.LOWEST
@@ -82,7 +85,7 @@ final class Ceilings {
             return Ceiling.LOWEST;
         }
         Moves past = moves.getOrDefault(viewer, NEVER_MOVED);
-        long heldDownUntilUs = past.droppedUs + (HOLD_DOWN_US << past.strikes) + DIGEST_US;
+        long heldDownUntilUs = heldDownUntilUs(viewer);
         boolean stillLossy = link.lossPpm() > 0
                 && past.droppedUs != LONG_AGO
                 && fromUs < Math.max(past.droppedUs, past.raisedUs) + LOSSY_HOLD_DOWN_US;
@@ -103,6 +106,11 @@ final class Ceilings {
         return viewer.link().between(fromUs - DIGEST_US, untilUs).missed() <= MOST_MISSED
                 && viewer.memberSinceUs() <= fromUs - WINDOW_US
                 && !viewer.hadRequestOpen(fromUs - DIGEST_US, untilUs);
+    }
+
+    private long heldDownUntilUs(Viewer viewer) {
+        Moves past = moves.getOrDefault(viewer, NEVER_MOVED);
+        return past.droppedUs + (HOLD_DOWN_US << past.strikes) + DIGEST_US;
     }
 
     private static LinkBounds reported(Viewer viewer, Commit commit) {
