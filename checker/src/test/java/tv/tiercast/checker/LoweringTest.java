@@ -168,6 +168,21 @@ class LoweringTest {
         }
     }
 
+    @Test
+    void theLastPercentExcusesNoLoweringButACuts() {
+        for (int budgetKbps : new int[] {5_999, 6_000}) {
+            Story story = new Story()
+                    .budget(budgetKbps)
+                    .at(1)
+                    .joins(4, 2, 4_500)
+                    .at(2)
+                    .asks(1, 1);
+            assertThat(story.delivers(holds(1, 1, 4_500, Reason.REQUESTED), holds(4, 2, 400, Reason.PRIORITY))
+                            .broken())
+                    .isEqualTo(budgetKbps == 5_999 ? List.of() : List.of("priority"));
+        }
+    }
+
     private static Story cutTo(long budgetKbps, boolean showsDecisions, int criticalKbps, int basicKbps) {
         Story story = twoViewers();
         story.showsDecisions = showsDecisions;

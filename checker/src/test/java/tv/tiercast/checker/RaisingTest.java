@@ -107,6 +107,21 @@ class RaisingTest {
         }
     }
 
+    @Test
+    void theLastPercentExcusesAWaitButNoLowerPrioritysGain() {
+        assertThat(lowered(AMPLE).budget(1_900).delivers().waitsUntil(60).broken())
+                .isEmpty();
+        assertThat(lowered(AMPLE).budget(1_899).delivers().joins(14, 3, 400).broken())
+                .isEmpty();
+        assertThat(lowered(AMPLE).budget(1_900).delivers().joins(14, 3, 400).broken())
+                .containsExactly("priority");
+        assertThat(lowered(AMPLE)
+                        .budget(1_900)
+                        .delivers(holds(4, 2, 1_500, RECOVERY))
+                        .broken())
+                .containsExactly("priority");
+    }
+
     private static Story restartedBesideADeadOne(double atS) {
         return recovered(AMPLE)
                 .waitsUntil(12)

@@ -66,6 +66,12 @@ class RefusalTest {
         }
     }
 
+    @Test
+    void theLastPercentIsGivenUpBeforeARefusal() {
+        assertThat(criticalAt400(2_699, 2_000).refuses(2, 3).broken()).isEmpty();
+        assertThat(criticalAt400(2_700, 2_000).refuses(2, 3).broken()).containsExactly("priority");
+    }
+
     /** Two viewers at 4,500 use the whole budget. */
     private static Story full(long one, long other) {
         return new Story()

@@ -8,8 +8,8 @@ import tv.tiercast.checker.replay.Viewer;
  * The definition. A viewer is passed over when it is below its goal or parked, and it alone could have a better place,
  * within the budget and {@code max_groups}, if only lower priorities were lowered and free uplink were used.
  */
-record PassedOver(Occupancy occupancy, long budgetKbps) {
-    /** A site may hold back 1% of its budget from viewers who have a picture. */
+record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
+    /** A site may leave 1% of its budget unspent, rather than raise a viewer or fit a cut exactly. */
     private static final double USABLE_SHARE = 0.99;
 
     /** A filter rounds loss to a factor of two, so it may plan with this many times what was reported. */
@@ -17,6 +17,15 @@ record PassedOver(Occupancy occupancy, long budgetKbps) {
 
     /** Two programs may disagree about the last digits of a score. */
     static final double SCORE_TOLERANCE = 1e-6;
+
+    PassedOver(Occupancy occupancy, long budgetKbps) {
+        this(occupancy, budgetKbps, false);
+    }
+
+    /** The same site, where the last 1% does not count as free for a viewer that has a picture. */
+    PassedOver holdingBack() {
+        return new PassedOver(occupancy, budgetKbps, true);
+    }
 
     /** Whether the viewer is parked, or scores below its priority's minimum even without loss. */
     boolean isShort(Viewer viewer) {
@@ -87,7 +96,7 @@ record PassedOver(Occupancy occupancy, long budgetKbps) {
     }
 
     private long limitKbps(Viewer viewer) {
-        return viewer.committed().isParked() ? budgetKbps : usableKbps();
+        return viewer.committed().isParked() || !holdsBack ? budgetKbps : usableKbps();
     }
 
     long usableKbps() {
@@ -96,7 +105,7 @@ record PassedOver(Occupancy occupancy, long budgetKbps) {
 
     /** The same site, with some of its budget set aside. */
     PassedOver lessKbps(long keptKbps) {
-        return keptKbps == 0 ? this : new PassedOver(occupancy, budgetKbps - keptKbps);
+        return keptKbps == 0 ? this : new PassedOver(occupancy, budgetKbps - keptKbps, holdsBack);
     }
 
     String describeLoad() {

@@ -67,7 +67,8 @@ public final class PriorityRule implements Rule {
             raising.forgetWaits();
             return;
         }
-        checkLowerings(commit, after);
+        boolean refit = before == null || !sameCatalog || commit.budgetKbps() < before.budgetKbps();
+        checkLowerings(commit, refit ? after.holdingBack() : after);
         if (commit.kind().isOneRecord()) {
             refusals.checkRoomWasKept(commit, after);
             if (sameCatalog) {
@@ -77,7 +78,7 @@ public final class PriorityRule implements Rule {
         commit.refusals().forEach(request -> refusals.remember(request, after, commit));
         commit.refusals()
                 .forEach(request -> refusals.check(request, after, commit.decidedAfterUs(), commit.acceptedUs()));
-        raising.afterCommit(after);
+        raising.afterCommit(after.holdingBack());
     }
 
     @Override
@@ -102,7 +103,7 @@ public final class PriorityRule implements Rule {
         }
         if (now != null) {
             refusals.forgetBefore(site.outages().decidedAfterUs(atUs, atUs));
-            raising.checkWaits(now, committedUs, atUs);
+            raising.checkWaits(now.holdingBack(), committedUs, atUs);
         }
     }
 

@@ -108,7 +108,7 @@ final class Raising {
     }
 
     void checkRoomWasKept(Commit commit, PassedOver state) {
-        long freeKbps = state.usableKbps() - state.occupancy().costKbps(Squeeze.NOBODY);
+        long freeKbps = state.budgetKbps() - state.occupancy().costKbps(Squeeze.NOBODY);
         if (shortfalls.isEmpty() || freeKbps >= state.occupancy().catalog().highestKbps()) {
             return;
         }

@@ -76,7 +76,7 @@ final class Refusals {
             return;
         }
         long wantedKbps = HigherClaims.mostKbps(site, viewer.priority(), state, decidedAfterUs, atUs);
-        if (wantedKbps == 0 || costKbps + wantedKbps <= state.usableKbps()) {
+        if (wantedKbps == 0 || costKbps + wantedKbps <= state.budgetKbps()) {
             site.report(
                     Promise.PRIORITY,
                     viewer,
