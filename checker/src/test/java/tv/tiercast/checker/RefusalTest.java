@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
 import java.util.List;
@@ -70,6 +71,23 @@ class RefusalTest {
     void theLastPercentIsGivenUpBeforeARefusal() {
         assertThat(criticalAt400(2_699, 2_000).refuses(2, 3).broken()).isEmpty();
         assertThat(criticalAt400(2_700, 2_000).refuses(2, 3).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void keptRoomNeverDelaysAResumption() {
+        assertThat(parkedAndRefused()
+                        .delivers(holds(4, 2, 400, RECOVERY))
+                        .waitsUntil(20)
+                        .broken())
+                .isEmpty();
+        assertThat(parkedAndRefused().delivers().waitsUntil(15).broken()).containsOnly("priority");
+    }
+
+    /** Two viewers are parked and a premium one has been refused, when room for one comes free. */
+    private static Story parkedAndRefused() {
+        Story story = twoViewers().at(3).joins(14, 3, 400).measures(1, 600);
+        story.budget(400).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET), holds(14, 3, 0, BUDGET));
+        return story.waitsUntil(10).refuses(2, 4).at(11).budget(800);
     }
 
     /** Two viewers at 4,500 use the whole budget. */

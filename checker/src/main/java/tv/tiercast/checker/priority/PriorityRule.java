@@ -36,7 +36,7 @@ public final class PriorityRule implements Rule {
     public PriorityRule(Site site) {
         this.site = site;
         this.refusals = new Refusals(site);
-        this.raising = new Raising(site, ceilings, refusals);
+        this.raising = new Raising(site, ceilings);
     }
 
     @Override
@@ -129,7 +129,7 @@ public final class PriorityRule implements Rule {
 
     /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
     private void checkLowerings(Commit commit, PassedOver after) {
-        boolean resumes = commit.placements().stream().anyMatch(Placement::resumes);
+
         for (Placement move : commit.placements()) {
             int presentKbps = commit.presentKbps(move);
             if (!move.isMove()
@@ -145,9 +145,7 @@ public final class PriorityRule implements Rule {
                     ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
                     : kept;
             site.judge(PRIORITY);
-            // Whoever is parked so that another may resume must leave alone the room that is kept for a request.
-            long keptKbps = resumes && move.to().isParked() ? refusals.keptKbps(viewer.priority(), after) : 0;
-            int kbps = after.lessKbps(keptKbps).tierKbps(viewer, ceiling);
+            int kbps = after.tierKbps(viewer, ceiling);
             if (kbps != 0) {
                 site.report(
                         PRIORITY,

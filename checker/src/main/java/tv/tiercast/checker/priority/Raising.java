@@ -28,16 +28,15 @@ final class Raising {
 
     private final Site site;
     private final Ceilings ceilings;
-    private final Refusals refusals;
+
     private final StatedHold hold = new StatedHold();
     private final Waiting waiting = new Waiting();
     private final Map<Viewer, Shortfall> shortfalls = new LinkedHashMap<>();
     private long lookedUs = Long.MIN_VALUE / 2;
 
-    Raising(Site site, Ceilings ceilings, Refusals refusals) {
+    Raising(Site site, Ceilings ceilings) {
         this.site = site;
         this.ceilings = ceilings;
-        this.refusals = refusals;
     }
 
     void onBudget(long oldKbps, long newKbps, long loadKbps, long atUs) {
@@ -70,7 +69,7 @@ final class Raising {
     }
 
     void afterCommit(PassedOver state) {
-        waiting.keepThoseWithRoom(state, viewer -> keptFromKbps(viewer, state));
+        waiting.keepThoseWithRoom(state);
     }
 
     /** Looks at everyone who is short, about once a second. Time in which a fault may stop the site does not count. */
@@ -89,12 +88,13 @@ final class Raising {
                 shortfall.lastSure = ceiling;
                 shortfall.lastSureUs = atUs;
             }
-            int kbps = state.lessKbps(keptFromKbps(viewer, state)).tierKbps(viewer, ceiling);
-            if (kbps != 0) {
+            int kbps = state.tierKbps(viewer, ceiling);
+            // A picture comes before any higher priority's shortfall.
+            if (kbps != 0 && !viewer.committed().isParked()) {
                 long claimedKbps = claimedAbove.computeIfAbsent(
                         viewer.priority(),
                         priority -> HigherClaims.mostKbps(site, priority, state, atUs - elapsedUs, atUs));
-                kbps = state.lessKbps(keptFromKbps(viewer, state) + claimedKbps).tierKbps(viewer, ceiling);
+                kbps = state.lessKbps(claimedKbps).tierKbps(viewer, ceiling);
             }
             long waitedUs = waiting.note(viewer, kbps, elapsedUs, atUs - unchangedSinceUs);
             if (kbps != 0) {
@@ -116,7 +116,7 @@ final class Raising {
             Takings takings = new Takings(commit, priority, state);
             if (!takings.isEmpty()) {
                 site.judge(Promise.PRIORITY);
-                takings.from(claims(priority, commit), refusals.keptKbps(priority, state))
+                takings.from(claims(priority, commit))
                         .ifPresent(loss -> report(loss.viewer(), commit.acceptedUs(), describe(loss, commit), state));
             }
         }
@@ -156,10 +156,6 @@ final class Raising {
                                 commit.acceptedUs())
                         .showTroubleAt(2L * claim.kbps());
         return stands ? claim : Ceiling.LOWEST;
-    }
-
-    private long keptFromKbps(Viewer viewer, PassedOver state) {
-        return refusals.keptKbps(viewer.priority(), state);
     }
 
     private void report(Viewer viewer, long atUs, String what, PassedOver state) {

@@ -50,8 +50,8 @@ final class Refusals {
         }
     }
 
-    /** The most that the site may keep from this priority, for higher ones that it has refused. */
-    long keptKbps(int priority, PassedOver state) {
+    /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
+    private long keptKbps(int priority, PassedOver state) {
         long budgetKbps = state.budgetKbps();
         long keptKbps = someHidden && priority > 1 ? budgetKbps + 1 : 0;
         for (Claim claim : claims) {
@@ -87,23 +87,15 @@ final class Refusals {
         }
     }
 
-    /** No lower priority may take, by a request or by resuming, room that has come free for a refused request. */
+    /** No lower priority's request may take room that has come free for a refused request. A resumption may. */
     void checkRoomWasKept(Commit commit, PassedOver state) {
-        // Nobody is parked while all the lowest tiers fit, so the last of the parked may resume into room that is kept.
-        boolean lastResume = !claims.isEmpty()
-                && commit.placements().stream().anyMatch(Placement::resumes)
-                && site.table().viewers().stream()
-                        .noneMatch(viewer -> viewer.committed().isParked());
         for (Claim claim : claims) {
             Viewer viewer = claim.request.viewer();
-            // A resumption that parks a still lower priority uses that one's room.
             List<Placement> lower = stands(claim, commit, state)
                     ? commit.placements().stream()
                             .filter(taker -> taker.viewer().priority() > viewer.priority()
-                                    && taker.to().isMember())
-                            .filter(taker -> !taker.isMove()
-                                    || (taker.resumes() && !lastResume)
-                                    || taker.to().isParked())
+                                    && taker.to().isMember()
+                                    && !taker.isMove())
                             .toList()
                     : List.of();
             if (lower.isEmpty()) {

@@ -58,34 +58,22 @@ final class Takings {
     /**
      * Finds a viewer whose room was taken: for good, by a newcomer's lowest tier, or so that someone must be lowered to give
      * it back. Leaving the slate comes before any shortfall, so it takes room only from the parked.
-     *
-     * @param keptKbps what the site may be keeping from these viewers for higher priorities
      */
-    Optional<Loss> from(Map<Viewer, Ceiling> waiting, long keptKbps) {
-        PassedOver unreserved = state.lessKbps(keptKbps);
-        return find(waiting, viewer -> raisedFloor && !viewer.committed().isParked(), admissions, unreserved, true)
+    Optional<Loss> from(Map<Viewer, Ceiling> waiting) {
+        return find(waiting, viewer -> raisedFloor && !viewer.committed().isParked(), admissions, true)
                 .or(() -> find(
-                        waiting,
-                        viewer -> viewer.committed().isParked() ? spentMore : spentAboveFloor,
-                        gains,
-                        unreserved,
-                        false));
+                        waiting, viewer -> viewer.committed().isParked() ? spentMore : spentAboveFloor, gains, false));
     }
 
     private Optional<Loss> find(
-            Map<Viewer, Ceiling> waiting,
-            Predicate<Viewer> exposed,
-            List<Placement> takers,
-            PassedOver unreserved,
-            boolean forGood) {
+            Map<Viewer, Ceiling> waiting, Predicate<Viewer> exposed, List<Placement> takers, boolean forGood) {
         Map<Viewer, Ceiling> claims = new LinkedHashMap<>(waiting);
         claims.keySet().removeIf(exposed.negate());
         // A claim must have stood before the record's moves, and must still stand after those of higher priorities.
-        narrow(claims, takers, unreserved);
+        narrow(claims, takers);
         narrow(
                 claims,
-                select(commit.placements(), other -> other.to().isMember() && !claims.containsKey(other.viewer())),
-                unreserved);
+                select(commit.placements(), other -> other.to().isMember() && !claims.containsKey(other.viewer())));
         return claims.entrySet().stream()
                 .filter(claim -> !state.hasUplinkFor(
                         claim.getKey(),
@@ -117,11 +105,10 @@ final class Takings {
     }
 
     /** Cuts each claim down to the best tier that the viewer could have without these placements. */
-    private void narrow(Map<Viewer, Ceiling> claims, List<Placement> undone, PassedOver unreserved) {
+    private void narrow(Map<Viewer, Ceiling> claims, List<Placement> undone) {
         if (!claims.isEmpty()) {
             occupancy.without(undone, () -> {
-                claims.replaceAll(
-                        (viewer, ceiling) -> new Ceiling(unreserved.bestKbps(viewer, ceiling), ceiling.lossPpm()));
+                claims.replaceAll((viewer, ceiling) -> new Ceiling(state.bestKbps(viewer, ceiling), ceiling.lossPpm()));
                 return claims.size();
             });
             claims.values().removeIf(ceiling -> ceiling.kbps() == 0);

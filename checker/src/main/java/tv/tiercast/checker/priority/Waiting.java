@@ -2,7 +2,6 @@ package tv.tiercast.checker.priority;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import tv.tiercast.checker.replay.Viewer;
 
 /** The viewers who are passed over, and for how long each has been so without a break. */
@@ -32,10 +31,10 @@ final class Waiting {
     }
 
     /** Ends the wait of those for whom the room has gone, however briefly. */
-    void keepThoseWithRoom(PassedOver state, ToLongFunction<Viewer> reservedKbps) {
+    void keepThoseWithRoom(PassedOver state) {
         waits.entrySet()
-                .removeIf(wait -> !state.lessKbps(reservedKbps.applyAsLong(wait.getKey()))
-                        .fits(wait.getKey(), wait.getValue().tierKbps, PassedOver.squeezeFor(wait.getKey())));
+                .removeIf(wait ->
+                        !state.fits(wait.getKey(), wait.getValue().tierKbps, PassedOver.squeezeFor(wait.getKey())));
     }
 
     void forget(Viewer viewer) {

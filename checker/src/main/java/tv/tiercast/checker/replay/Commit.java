@@ -45,10 +45,6 @@ public record Commit(
     public record Placement(Viewer viewer, Place from, Place to, int heldKbps, int settledKbps, boolean requested) {
         public static final int NOT_HELD = -1;
 
-        public boolean resumes() {
-            return isMove() && from.isParked() && to.kbps() > 0;
-        }
-
         /** The lower of its committed tier and what it really had of that channel, if anything. */
         public int leastKbps() {
             int hadKbps = heldKbps == NOT_HELD ? settledKbps : heldKbps;
