@@ -122,6 +122,39 @@ class RaisingTest {
                 .containsExactly("priority");
     }
 
+    @Test
+    void aSilentViewersClaimLastsFifteenSecondsWhetherItWasLoweredOrAdmittedLow() {
+        for (int atS : new int[] {26, 22}) {
+            Story story = new Story()
+                    .budget(800)
+                    .at(1)
+                    .measures(1, AMPLE)
+                    .joins(1, 1, 400)
+                    .joins(4, 2, 400)
+                    .waitsUntil(10);
+            assertThat(story.fallsSilent(1)
+                            .waitsUntil(atS)
+                            .budget(2_000)
+                            .delivers()
+                            .joins(14, 3, 400)
+                            .broken())
+                    .isEqualTo(atS == 26 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
+    void anOutageOfTheControllersDoesNotUseUpASilentViewersClaim() {
+        for (int atS : new int[] {85, 74}) {
+            Story story = lowered(AMPLE).fallsSilent(1).fault(Fault.Kind.KILL, Fault.Target.CONTROLLER, "", 60);
+            assertThat(story.waitsUntil(atS)
+                            .budget(2_000)
+                            .delivers()
+                            .joins(14, 3, 400)
+                            .broken())
+                    .isEqualTo(atS == 85 ? List.of() : List.of("priority"));
+        }
+    }
+
     private static Story restartedBesideADeadOne(double atS) {
         return recovered(AMPLE)
                 .waitsUntil(12)

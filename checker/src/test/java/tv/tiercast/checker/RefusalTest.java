@@ -83,6 +83,18 @@ class RefusalTest {
         assertThat(parkedAndRefused().delivers().waitsUntil(15).broken()).containsOnly("priority");
     }
 
+    @Test
+    void aSilentViewerThatWasLastMeasuredAtItsGoalBlocksNobody() {
+        assertThat(criticalAt400(2_000, 50_000)
+                        .fallsSilent(1)
+                        .at(50)
+                        .refuses(2, 3)
+                        .broken())
+                .isEmpty();
+        assertThat(criticalAt400(2_000, 600).fallsSilent(1).at(50).refuses(2, 3).broken())
+                .containsExactly("priority");
+    }
+
     /** Two viewers are parked and a premium one has been refused, when room for one comes free. */
     private static Story parkedAndRefused() {
         Story story = twoViewers().at(3).joins(14, 3, 400).measures(1, 600);

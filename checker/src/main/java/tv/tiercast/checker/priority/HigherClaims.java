@@ -2,6 +2,7 @@ package tv.tiercast.checker.priority;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.IntStream;
 import tv.tiercast.checker.replay.LinkBounds;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PlayableTiers;
@@ -20,18 +21,18 @@ final class HigherClaims {
         LongSet groups = new LongOpenHashSet();
         long wantedKbps = 0;
         boolean sitesReportsArrived = site.outages().reportsReachedPlanner(decidedAfterUs, atUs);
+        long silentSinceUs = site.outages().silentSinceUs(decidedAfterUs, LONGEST_CLAIM_US);
         for (Viewer viewer : site.table().viewers()) {
             Place place = viewer.committed();
             if (!place.isMember() || viewer.priority() >= priority) {
                 continue;
             }
             LinkBounds link = viewer.link().between(decidedAfterUs - Ceilings.DIGEST_US, atUs);
-            // While it is briefly unmeasured, nothing fresh limits its claim.
+            // A silent viewer may claim any tier, if its last reports showed room for a better one or it has just been
+            // moved.
             boolean unlimited = !(sitesReportsArrived && Ceilings.isMeasured(viewer, decidedAfterUs, atUs))
-                    && (place.sinceUs() > decidedAfterUs - LONGEST_CLAIM_US
-                            || viewer.link()
-                                    .between(decidedAfterUs - LONGEST_CLAIM_US, atUs)
-                                    .mayBeMeasured());
+                    && (place.sinceUs() > silentSinceUs
+                            || showedRoom(viewer, state, viewer.link().between(silentSinceUs, atUs)));
             PlayableTiers menu = state.occupancy().menu(viewer, place.channel());
             double goal = state.occupancy().catalog().minScore(viewer.priority()) + PassedOver.SCORE_TOLERANCE;
             double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
@@ -50,5 +51,12 @@ final class HigherClaims {
             }
         }
         return wantedKbps;
+    }
+
+    private static boolean showedRoom(Viewer viewer, PassedOver state, LinkBounds link) {
+        PlayableTiers menu = state.occupancy().menu(viewer, viewer.committed().channel());
+        return IntStream.range(0, menu.tiers())
+                .map(menu::kbps)
+                .anyMatch(kbps -> kbps > viewer.committed().kbps() && kbps <= link.mostKbps());
     }
 }

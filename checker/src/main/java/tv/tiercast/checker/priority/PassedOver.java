@@ -50,6 +50,23 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
         return bestKbps;
     }
 
+    /** Whether the next tier up is within its ceiling, and that tier's rate is not free. */
+    boolean lacksUplink(Viewer viewer, Ceiling ceiling) {
+        PlayableTiers menu = occupancy.menu(viewer, viewer.committed().channel());
+        for (int tier = 0; tier < menu.tiers() && menu.kbps(tier) <= ceiling.kbps(); tier++) {
+            if (menu.kbps(tier) > viewer.committed().kbps()) {
+                return occupancy.costWithKbps(
+                                Squeeze.NOBODY,
+                                viewer,
+                                viewer.committed().channel(),
+                                menu.kbps(tier),
+                                Integer.MAX_VALUE)
+                        > budgetKbps;
+            }
+        }
+        return false;
+    }
+
     /** Whether there is uplink for the ceiling's tier, or for one that may be as good, such as a higher one that is open anyway. */
     boolean hasUplinkFor(Viewer viewer, Ceiling ceiling, Squeeze squeeze) {
         int channel = viewer.committed().channel();

@@ -11,20 +11,10 @@ import tv.tiercast.checker.replay.Viewer;
 
 /**
  * When room comes free, a passed-over viewer is raised within its site's stated hold plus 2 s. Until then no lower
- * priority takes that room. A viewer that was lowered for budget keeps this claim while it is briefly unmeasured.
+ * priority takes that room. A viewer that falls silent keeps its {@link Shortfall#claim} for a while.
  */
 final class Raising {
     private static final long LOOK_US = 900_000;
-
-    /** After its reports are last known to be regular, which is 10 s after the last of them. */
-    private static final long BRIEFLY_US = 8_000_000;
-
-    /** What is known of a viewer that is below its minimum score. */
-    private static final class Shortfall {
-        int lostKbps;
-        Ceiling lastSure = Ceiling.LOWEST;
-        long lastSureUs = Long.MIN_VALUE / 2;
-    }
 
     private final Site site;
     private final Ceilings ceilings;
@@ -60,7 +50,7 @@ final class Raising {
     void onLowered(Placement move, Ceiling kept, PassedOver state) {
         Shortfall shortfall = shortfalls.get(move.viewer());
         if (shortfall != null && state.occupancy().costKbps(Squeeze.NOBODY) + kept.kbps() > state.usableKbps()) {
-            shortfall.lostKbps = kept.kbps();
+            shortfall.blameBudget();
         }
     }
 
@@ -85,8 +75,10 @@ final class Raising {
         shortfalls.forEach((viewer, shortfall) -> {
             Ceiling ceiling = reportsArrived ? ceilings.toRise(viewer, atUs - elapsedUs, atUs) : Ceiling.LOWEST;
             if (ceiling.kbps() > 0) {
-                shortfall.lastSure = ceiling;
-                shortfall.lastSureUs = atUs;
+                shortfall.onMeasured(ceiling, atUs);
+                if (state.lacksUplink(viewer, ceiling)) {
+                    shortfall.blameBudget();
+                }
             }
             int kbps = state.tierKbps(viewer, ceiling);
             // A picture comes before any higher priority's shortfall.
@@ -131,7 +123,7 @@ final class Raising {
                 Ceiling now = measured
                         ? ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs())
                         : Ceiling.LOWEST;
-                claims.put(viewer, now.orHigher(claim(viewer, shortfall, commit)));
+                claims.put(viewer, now.orHigher(shortfall.claim(viewer, commit, site.outages())));
             }
         });
         return claims;
@@ -143,19 +135,6 @@ final class Raising {
                         .limit(3)
                         .map(taker -> "viewer " + taker.viewer().id() + " got " + taker.to())
                         .toList();
-    }
-
-    /** A claim lapses if the viewer's reports, sent or not, now speak against it. */
-    private Ceiling claim(Viewer viewer, Shortfall shortfall, Commit commit) {
-        Ceiling claim = shortfall.lastSure.atMost(shortfall.lostKbps);
-        boolean stands = commit.acceptedUs() <= shortfall.lastSureUs + BRIEFLY_US
-                && site.outages().reportsReachedAgent(shortfall.lastSureUs, commit.acceptedUs())
-                && !viewer.link()
-                        .between(
-                                Math.min(shortfall.lastSureUs, commit.decidedAfterUs() - Ceilings.DIGEST_US),
-                                commit.acceptedUs())
-                        .showTroubleAt(2L * claim.kbps());
-        return stands ? claim : Ceiling.LOWEST;
     }
 
     private void report(Viewer viewer, long atUs, String what, PassedOver state) {

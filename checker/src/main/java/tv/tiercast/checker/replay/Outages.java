@@ -23,6 +23,9 @@ public final class Outages {
     /** Time for viewers to find a restarted agent, and to fill its filters. */
     private static final long REFILL_US = 8_000_000;
 
+    /** No measurement is this old. */
+    private static final long STALE_US = 5_000_000;
+
     private final List<FaultSpan> spans = new ArrayList<>();
 
     void add(FaultSpan span) {
@@ -78,6 +81,29 @@ public final class Outages {
 
     public boolean reportsReachedPlanner(long fromUs, long untilUs) {
         return served(fromUs, untilUs) && reportsReachedAgent(fromUs, untilUs);
+    }
+
+    /** For how long, at least, no planner had a fresh measurement of the site between these times. */
+    public long leastUnmeasuredUs(long fromUs, long untilUs) {
+        return spans.stream()
+                .filter(span -> span.fault().getKind() == Fault.Kind.CUT_OFF
+                        || (span.fault().getNodesCount() > 1
+                                && (span.is(Fault.Kind.KILL, Fault.Target.CONTROLLER)
+                                        || span.is(Fault.Kind.PAUSE, Fault.Target.CONTROLLER))))
+                .mapToLong(span -> Math.min(untilUs, span.untilUs()) - Math.max(fromUs, span.fromUs() + STALE_US))
+                .reduce(0, Math::max);
+    }
+
+    /** The earliest start of a silence that has lasted so long by this time, if no fault's time counts as silence. */
+    public long silentSinceUs(long atUs, long silenceUs) {
+        long sinceUs = atUs - silenceUs;
+        for (int i = spans.size() - 1; i >= 0; i--) {
+            FaultSpan span = spans.get(i);
+            if (span.fromUs() <= atUs && span.untilUs() + REFILL_US >= sinceUs) {
+                sinceUs -= Math.min(atUs, span.untilUs() + REFILL_US) - span.fromUs();
+            }
+        }
+        return sinceUs;
     }
 
     /** The earliest that a record may have been planned, if it reached the forwarder between these times. */
