@@ -155,6 +155,47 @@ class RaisingTest {
         }
     }
 
+    @Test
+    void severalRequestsMustBeRightOneAtATime() {
+        assertThat(oneLeavesItsChannelAndOneJoins(3_400).broken())
+                .as("the join could have come first")
+                .isEmpty();
+        assertThat(oneLeavesItsChannelAndOneJoins(2_300).broken()).containsExactly("priority");
+    }
+
+    /** Channel 3 starts at 1,500. Its viewer moves to the critical viewer's group, and another joins channel 4, which does too. */
+    private static Story oneLeavesItsChannelAndOneJoins(long budgetKbps) {
+        Story story = new Story().budget(1_900);
+        story.header.getNetworkBuilder().getChannelsBuilder(2).removeTiers(0);
+        story.header.getNetworkBuilder().getChannelsBuilder(3).removeTiers(0);
+        story.at(1).measures(1, 2_000).joins(1, 1, 400).joins(4, 3, 1_500).waitsUntil(10);
+        return story.budget(budgetKbps)
+                .delivers()
+                .asks(4, 1)
+                .asks(14, 4)
+                .delivers(holds(4, 1, 400, REQUESTED), holds(14, 4, 1_500, REQUESTED));
+    }
+
+    @Test
+    void aGroupIsOpenedForTheHighestPriorityInIt() {
+        assertThat(basicRisesWith(3).broken())
+                .as("a basic viewer is left to be lowered")
+                .isEmpty();
+        assertThat(basicRisesWith(24).broken()).containsExactly("priority");
+    }
+
+    /** A basic viewer rises with another, while a critical one waits for room that a third basic one could give. */
+    private static Story basicRisesWith(long other) {
+        Story story = new Story()
+                .budget(5_300)
+                .at(1)
+                .measures(1, 2_000)
+                .joins(1, 1, 400)
+                .joins(14, 3, 4_500);
+        story.joins(4, 2, 400).joins(other, 2, 400).at(8).budget(6_400);
+        return story.delivers(holds(4, 2, 1_500, RECOVERY), holds(other, 2, 1_500, RECOVERY));
+    }
+
     private static Story restartedBesideADeadOne(double atS) {
         return recovered(AMPLE)
                 .waitsUntil(12)

@@ -3,6 +3,7 @@ package tv.tiercast.checker.priority;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Promise;
@@ -104,12 +105,26 @@ final class Raising {
         if (shortfalls.isEmpty() || freeKbps >= state.occupancy().catalog().highestKbps()) {
             return;
         }
+        RequestOrders orders = new RequestOrders(commit, state);
         for (int priority = 1; priority < Squeeze.LOWEST; priority++) {
             Takings takings = new Takings(commit, priority, state);
             if (!takings.isEmpty()) {
                 site.judge(Promise.PRIORITY);
-                takings.from(claims(priority, commit))
-                        .ifPresent(loss -> report(loss.viewer(), commit.acceptedUs(), describe(loss, commit), state));
+            }
+            Optional<Takings.Loss> loss = takings.isEmpty() ? Optional.empty() : takings.from(claims(priority, commit));
+            if (loss.isPresent()) {
+                report(loss.get().viewer(), commit.acceptedUs(), describe(loss.get(), commit), state);
+            } else if (orders.canBeTried() && orders.hasRequestBelow(priority)) {
+                site.judge(Promise.PRIORITY);
+                claims(priority, commit).entrySet().stream()
+                        .filter(claim -> !orders.canSpare(claim.getKey(), claim.getValue()))
+                        .findFirst()
+                        .ifPresent(claim -> report(
+                                claim.getKey(),
+                                commit.acceptedUs(),
+                                "in any order, the requests of record " + commit.version()
+                                        + " give its room to a lower priority",
+                                state));
             }
         }
     }
