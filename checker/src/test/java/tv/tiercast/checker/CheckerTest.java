@@ -13,6 +13,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
@@ -168,6 +169,22 @@ class CheckerTest {
         ledger.addViewer(4).addChannel(2).addKbps(4_500).addNumber(2);
         assertThat(twoViewers().run(RunEvent.newBuilder().setLedger(ledger)).broken())
                 .isEmpty();
+    }
+
+    @Test
+    void aCutThatWasAnsweredInForceOutlastsARestartWithAFullDisk() {
+        for (DeclarationAnswered.Outcome outcome : List.of(PENDING, IN_FORCE)) {
+            Story story = twoViewers().fault(Fault.Kind.DEGRADE, Fault.Target.FORWARDER, "disk=full", 5);
+            story.budget(9_000).delivers().declares(1, 9_000, outcome).at(3);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=kept", 1)
+                    .site(SiteEvent.newBuilder().setForwarderUp(false))
+                    .at(4);
+            story.shows(
+                    story.delivery().setWhole(true).setVersion(2).setBudgetKbps(10_000),
+                    holds(1, 1, 4_500, REQUESTED).setNumber(1),
+                    holds(4, 2, 4_500, REQUESTED).setNumber(2));
+            assertThat(story.broken()).isEqualTo(outcome == PENDING ? List.of() : List.of("budget"));
+        }
     }
 
     private static Story inHandoff(int kbps) {

@@ -52,7 +52,7 @@ final class Feed {
         if (older && (delivery.getWhole() || mending == null)) {
             afterGap = true;
             site.beginGap();
-            rules.forEach(rule -> rule.onOlderTable(delivery.getVersion(), atUs));
+            rules.forEach(rule -> rule.onOlderTable(delivery, atUs));
         }
         if (!afterGap) {
             passTime(atUs);

@@ -1,6 +1,7 @@
 package tv.tiercast.checker.replay;
 
 import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** Judges one promise at one site. Times are on the lab's clock. */
@@ -19,7 +20,7 @@ public interface Rule {
     default void onGap(long atUs) {}
 
     /** The forwarder is back with a table older than one that it has delivered. */
-    default void onOlderTable(long version, long atUs) {}
+    default void onOlderTable(Delivery table, long atUs) {}
 
     /** The request already reflects the answer. */
     default void onAnswer(Viewer viewer, Request request, Answer answer, long atUs) {}

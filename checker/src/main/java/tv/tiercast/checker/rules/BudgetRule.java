@@ -5,11 +5,13 @@ import static tv.tiercast.checker.replay.Site.SETTLE_US;
 import static tv.tiercast.checker.replay.Site.SLACK_US;
 
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.replay.Rule;
 import tv.tiercast.checker.replay.Site;
 import tv.tiercast.checker.replay.Step;
 import tv.tiercast.checker.replay.Table;
 import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Delivery;
 
 /** A site's committed tier rates never exceed its current declared budget. */
 final class BudgetRule implements Rule {
@@ -78,6 +80,26 @@ final class BudgetRule implements Rule {
     @Override
     public void onGap(long atUs) {
         lastCounters = null;
+    }
+
+    /** What was answered in_force is saved, so only a spoiled disk can bring back a higher budget. */
+    @Override
+    public void onOlderTable(Delivery older, long atUs) {
+        if (site.outages()
+                .any(
+                        site.seenUntilUs() - SLACK_US,
+                        atUs,
+                        span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())) {
+            return;
+        }
+        site.judge(BUDGET);
+        long mostKbps = site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
+        if (older.getBudgetKbps() > mostKbps) {
+            report(
+                    atUs,
+                    "its forwarder came back under a budget of " + older.getBudgetKbps()
+                            + " kbit/s, though the declarations answered in_force allow " + mostKbps);
+        }
     }
 
     private void checkDeclarations(long atUs) {

@@ -11,6 +11,7 @@ import tv.tiercast.checker.replay.Rule;
 import tv.tiercast.checker.replay.Site;
 import tv.tiercast.checker.replay.Step;
 import tv.tiercast.checker.replay.Viewer;
+import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.viewer.Answer;
 
 /**
@@ -55,8 +56,8 @@ final class DurableRule implements Rule {
     }
 
     @Override
-    public void onOlderTable(long version, long atUs) {
-        loss.onOlderTable(version, atUs);
+    public void onOlderTable(Delivery table, long atUs) {
+        loss.onOlderTable(table.getVersion(), atUs);
     }
 
     @Override
