@@ -13,7 +13,9 @@ import static tv.tiercast.checker.history.Fault.Target.SITE_LINK;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** Stories at the edges of {@code cut_off}. In each test the first is allowed, and the others are not. */
 class CutOffTest {
@@ -36,6 +38,48 @@ class CutOffTest {
         assertThat(admittedAfterAllWentDown(DEGRADE, AGENT)).isEmpty();
         assertThat(admittedAfterAllWentDown(DEGRADE, FORWARDER)).containsExactly("cut_off");
         assertThat(admittedAfterAllWentDown(KILL, AGENT)).containsExactly("cut_off");
+    }
+
+    @Test
+    void aCutThatEndedBeforeTheSiteHeardOfItMovesNobody() {
+        assertThat(returnsFromAnEndedCut()
+                        .budget(10_000)
+                        .delivers(Story.holds(4, 2, 4_500, Reason.RECOVERY))
+                        .broken())
+                .isEmpty();
+        assertThat(returnsFromAnEndedCut().budget(10_000).delivers().broken()).containsExactly("priority");
+        assertThat(returnsFromAnEndedCut().delivers().broken()).containsExactly("priority");
+    }
+
+    @Test
+    void aCutThatEndedUnheardStartsNoHold() {
+        Story story =
+                Story.twoViewers().measures(4, 50_000).budget(5_000).delivers(Story.holds(4, 2, 400, Reason.BUDGET));
+        story.at(3).budget(10_000).delivers().fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 7);
+        story.at(5)
+                .declares(1, 800, DeclarationAnswered.Outcome.PENDING)
+                .budget(800)
+                .commits(Story.holds(1, 1, 400, Reason.BUDGET));
+        story.at(6)
+                .declares(2, 10_000, DeclarationAnswered.Outcome.PENDING)
+                .at(10)
+                .budget(10_000)
+                .delivers(Story.holds(1, 1, 4_500, Reason.RECOVERY));
+        assertThat(story.waitsUntil(20).broken()).isEmpty();
+        assertThat(story.waitsUntil(26).broken()).containsExactly("priority");
+    }
+
+    /** A cut is committed and taken back inside an outage, which has just ended. */
+    private static Story returnsFromAnEndedCut() {
+        Story story = Story.twoViewers()
+                .fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 8)
+                .at(5);
+        story.declares(1, 5_000, DeclarationAnswered.Outcome.PENDING)
+                .budget(5_000)
+                .commits(Story.holds(4, 2, 400, Reason.BUDGET));
+        return story.at(6)
+                .declares(2, 10_000, DeclarationAnswered.Outcome.PENDING)
+                .at(10);
     }
 
     private static Story cutOff() {

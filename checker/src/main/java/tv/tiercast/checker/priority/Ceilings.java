@@ -73,6 +73,10 @@ final class Ceilings {
                     || commit.decidedAfterUs() < heldDownUntilUs(move.viewer());
             return doubtful ? Ceiling.LOWEST : new Ceiling(presentKbps, 0);
         }
+        return toKeep(presentKbps, link);
+    }
+
+    static Ceiling toKeep(int presentKbps, LinkBounds link) {
         return link.lossPpm() >= HEAVY_LOSS_PPM || (link.paced() && link.leastKbps() < presentKbps)
                 ? Ceiling.LOWEST
                 : new Ceiling(Math.min(presentKbps, link.leastKbps()), link.lossPpm());

@@ -11,6 +11,7 @@ import tv.tiercast.checker.replay.Commit.Refused;
 import tv.tiercast.checker.replay.Request;
 import tv.tiercast.checker.replay.Rule;
 import tv.tiercast.checker.replay.Site;
+import tv.tiercast.checker.replay.Step;
 import tv.tiercast.checker.replay.Viewer;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
@@ -33,6 +34,12 @@ public final class PriorityRule implements Rule {
 
     private long committedUs = Long.MIN_VALUE / 2;
 
+    /** The newest budget that was not one of the {@link EndedCuts}. */
+    private long heardKbps;
+
+    /** What the groups cost after the last step. */
+    private long deliveredKbps;
+
     public PriorityRule(Site site) {
         this.site = site;
         this.refusals = new Refusals(site);
@@ -51,12 +58,15 @@ public final class PriorityRule implements Rule {
             state = null;
             return;
         }
-        if (before != null) {
+        if (before != null
+                && commit.budgetKbps() != heardKbps
+                && commit.budgetKbps()
+                        >= EndedCuts.leastBudgetKbps(site, commit.acceptedUs()).orElse(0)) {
             raising.onBudget(
-                    before.budgetKbps(),
-                    commit.budgetKbps(),
-                    before.occupancy().costKbps(Squeeze.NOBODY),
-                    commit.acceptedUs());
+                    heardKbps, commit.budgetKbps(), before.occupancy().costKbps(Squeeze.NOBODY), commit.acceptedUs());
+            heardKbps = commit.budgetKbps();
+        } else if (before == null) {
+            heardKbps = commit.budgetKbps();
         }
         boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
         PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
@@ -79,6 +89,37 @@ public final class PriorityRule implements Rule {
         commit.refusals()
                 .forEach(request -> refusals.check(request, after, commit.decidedAfterUs(), commit.acceptedUs()));
         raising.afterCommit(after.holdingBack());
+    }
+
+    /** A site that returns is given the net result, so nobody is lowered for a cut that is over. */
+    @Override
+    public void onStep(Step step) {
+        long beforeKbps = deliveredKbps;
+        deliveredKbps = site.table().assignedKbps();
+        PassedOver now = state;
+        long leastKbps = EndedCuts.leastBudgetKbps(site, step.acceptedUs()).orElse(-1);
+        if (now == null || !step.installed() || leastKbps < beforeKbps) {
+            return;
+        }
+        site.judge(PRIORITY);
+        PassedOver uncut = new PassedOver(now.occupancy(), leastKbps).holdingBack();
+        long decidedAfterUs = site.outages().decidedAfterUs(step.acceptedUs(), step.acceptedUs());
+        step.moves().stream()
+                .filter(move ->
+                        move.isDown() && move.to().sameGroup(move.viewer().committed()))
+                .filter(move -> uncut.tierKbps(
+                                move.viewer(),
+                                Ceilings.toKeep(
+                                        move.settledKbps(),
+                                        move.viewer().link().between(decidedAfterUs, step.acceptedUs())))
+                        != 0)
+                .findFirst()
+                .ifPresent(move -> site.report(
+                        PRIORITY,
+                        move.viewer(),
+                        step.atUs(),
+                        "it was lowered from " + move.from() + " to " + move.to()
+                                + " by a cut that had ended before the site heard of it, " + uncut.describeLoad()));
     }
 
     @Override

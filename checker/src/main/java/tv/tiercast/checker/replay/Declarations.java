@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -26,10 +27,12 @@ public final class Declarations {
 
     private final Map<String, List<Sent>> bySource = new TreeMap<>();
     private long baseKbps;
+    private long leastBaseKbps = UNBOUNDED;
     private long uplinkKbps;
 
     void allow(long baseKbps, long uplinkKbps) {
         this.baseKbps = Math.max(this.baseKbps, baseKbps);
+        leastBaseKbps = Math.min(leastBaseKbps, baseKbps - 1); // it was rounded up
         this.uplinkKbps = Math.max(this.uplinkKbps, uplinkKbps);
     }
 
@@ -61,6 +64,23 @@ public final class Declarations {
     /** The same for the controllers' ledger, which a {@code pending} answer binds too. */
     public long mostCommittedKbps(long answeredByUs, long sentByUs) {
         return mostKbps(answeredByUs, sentByUs, false);
+    }
+
+    /** Each declared figure, and the lowest base. */
+    Stream<Cap> caps() {
+        Stream<Cap> declared = bySource.values().stream()
+                .flatMap(source -> source.stream()
+                        .filter(sent -> !sent.declaration.getWithdrawn())
+                        .map(sent -> new Cap(sent.declaration.getKbps(), sent.sentUs, replacedUs(sent, source))));
+        return Stream.concat(declared, Stream.of(new Cap(leastBaseKbps, Long.MIN_VALUE, History.NEVER_US)));
+    }
+
+    private static long replacedUs(Sent sent, List<Sent> source) {
+        return source.stream()
+                .filter(later -> later.declaration.getSequence() > sent.declaration.getSequence())
+                .mapToLong(later -> later.committedUs)
+                .min()
+                .orElse(History.NEVER_US);
     }
 
     /** Each source stands at its newest confirmed declaration or at any later one that has been sent. */

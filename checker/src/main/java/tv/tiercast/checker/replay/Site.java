@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
@@ -39,6 +40,7 @@ public final class Site {
     private long seenUntilUs = Long.MIN_VALUE / 2;
     private long readingKbps = Long.MAX_VALUE;
     private long readingSinceUs;
+    private final List<Cap> pastReadings = new ArrayList<>(0);
 
     Site(int id, RunFacts run, Findings findings) {
         this.id = id;
@@ -86,6 +88,16 @@ public final class Site {
 
     public long readingSinceUs() {
         return readingSinceUs;
+    }
+
+    /** All that has limited its budget, or will by a declaration. */
+    public List<Cap> caps() {
+        return Stream.of(
+                        declarations().caps(),
+                        pastReadings.stream(),
+                        Stream.of(new Cap(readingKbps, readingSinceUs, History.NEVER_US)))
+                .flatMap(caps -> caps)
+                .toList();
     }
 
     /** The table is known up to this time, gaps aside. */
@@ -146,6 +158,9 @@ public final class Site {
     }
 
     void setReading(long kbps, long atUs) {
+        if (kbps != readingKbps && readingKbps != Long.MAX_VALUE) {
+            pastReadings.add(new Cap(readingKbps, readingSinceUs, atUs));
+        }
         readingSinceUs = kbps == readingKbps ? readingSinceUs : atUs;
         readingKbps = kbps;
     }
