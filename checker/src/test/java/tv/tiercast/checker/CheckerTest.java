@@ -19,6 +19,7 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** Most tests tell two stories that differ in one thing: the first is allowed, and the second is not. */
@@ -185,6 +186,25 @@ class CheckerTest {
                     holds(4, 2, 4_500, REQUESTED).setNumber(2));
             assertThat(story.broken()).isEqualTo(outcome == PENDING ? List.of() : List.of("budget"));
         }
+    }
+
+    @Test
+    void timeWithoutAnAgentIsNotSilence() {
+        for (int expiresS : new int[] {365, 300}) {
+            Story story = twoViewers()
+                    .asks(4, 0)
+                    .hears(4, REFUSED, Reason.OVERLOAD)
+                    .at(10)
+                    .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 100);
+            story.header.setAgentsPerSite(1);
+            assertThat(story.at(expiresS)
+                            .delivers(holds(4, 0, 0, Reason.EXPIRED))
+                            .broken())
+                    .isEqualTo(expiresS == 365 ? List.of() : List.of("never_dropped"));
+        }
+        assertThat(twoViewers().at(600).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken())
+                .as("it never stopped reporting")
+                .containsExactly("never_dropped");
     }
 
     private static Story inHandoff(int kbps) {

@@ -72,6 +72,10 @@ public final class RunFacts {
         return history.header().getControllers();
     }
 
+    boolean hasLoneAgents() {
+        return history.header().getAgentsPerSite() == 1;
+    }
+
     public double seconds(long atUs) {
         return (atUs - history.window().getStartUs()) / 1e6;
     }

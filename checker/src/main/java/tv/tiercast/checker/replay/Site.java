@@ -145,6 +145,21 @@ public final class Site {
         return watched(fromUs, untilUs) && outages().locallyCalm(fromUs, untilUs);
     }
 
+    /** For how long, at least, no agent could be reached between these times. */
+    public long unreachableUs(long fromUs, long untilUs) {
+        long sumUs = 0;
+        long countedUs = fromUs;
+        for (FaultSpan span : outages().during(fromUs, untilUs)) {
+            if (run.hasLoneAgents()
+                    && (span.is(Fault.Kind.KILL, Fault.Target.AGENT)
+                            || span.is(Fault.Kind.PAUSE, Fault.Target.AGENT))) {
+                sumUs += Math.max(0, Math.min(untilUs, span.untilUs()) - Math.max(countedUs, span.fromUs()));
+                countedUs = Math.max(countedUs, span.untilUs());
+            }
+        }
+        return sumUs;
+    }
+
     /** Counts a case that could have been a violation. */
     public void judge(Promise promise) {
         findings.judge(promise);

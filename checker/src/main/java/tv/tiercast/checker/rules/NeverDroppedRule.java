@@ -62,9 +62,14 @@ final class NeverDroppedRule implements Rule {
         }
     }
 
-    /** A lab viewer reports for as long as it stays, so only one that has asked to leave can fall silent. */
-    private static boolean mayHaveExpired(Viewer viewer, Place gone) {
+    /**
+     * A lab viewer reports for as long as it stays, so only one that has asked to leave can fall silent.
+     * Time without an agent is not silence.
+     */
+    private boolean mayHaveExpired(Viewer viewer, Place gone) {
         return viewer.requests().stream()
-                .anyMatch(request -> request.channel() == 0 && request.sentUs() <= gone.sinceUs() - EXPIRY_US);
+                .anyMatch(request -> request.channel() == 0
+                        && gone.sinceUs() - request.sentUs() - site.unreachableUs(request.sentUs(), gone.sinceUs())
+                                >= EXPIRY_US);
     }
 }

@@ -46,6 +46,7 @@ public final class Conductor {
                         .setSeed(scenario.seed())
                         .setNetwork(network)
                         .setControllers(scenario.controllers())
+                        .setAgentsPerSite(scenario.agentsPerSite())
                         .setExpectedFaults(FaultPlayer.faultsOf(scenario).size())
                         .setRoundTripMs(scenario.roundTripMs())));
         this.watch = new LeaderWatch(scenario, shards, seat, log);
