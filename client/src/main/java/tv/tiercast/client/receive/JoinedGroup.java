@@ -1,0 +1,62 @@
+package tv.tiercast.client.receive;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import tv.tiercast.protocol.GroupAddress;
+
+/** A socket that is a member of one group, and what has come of it. */
+final class JoinedGroup {
+    /** Two seconds of 16 Mbit/s, where the system allows that much. */
+    private static final int SOCKET_BYTES = 4 << 20;
+
+    /** So that a flood on one group cannot keep the thread from the other. */
+    private static final int MOST_IN_A_ROW = 256;
+
+    final GroupAddress address;
+    final Demuxer demuxer = new Demuxer();
+    final LossMeter meter;
+    private final DatagramChannel socket;
+
+    JoinedGroup(GroupAddress address, NetworkInterface via, Selector selector, long nowMs) throws IOException {
+        this.address = address;
+        this.meter = new LossMeter(nowMs);
+        this.socket = DatagramChannel.open(StandardProtocolFamily.INET);
+        try {
+            socket.setOption(StandardSocketOptions.SO_REUSEADDR, true)
+                    .setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BYTES)
+                    .bind(new InetSocketAddress((int) (address.packed() & 0xFFFF)));
+            InetAddress group = InetAddresses.fromInteger(address.group());
+            if (address.source() == 0) {
+                socket.join(group, via);
+            } else {
+                socket.join(group, via, InetAddresses.fromInteger(address.source()));
+            }
+            socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+        } catch (IOException | IllegalArgumentException e) {
+            socket.close();
+            throw new IOException("cannot join " + address + " on " + via.getName() + ": " + e.getMessage(), e);
+        }
+    }
+
+    void read(byte[] scratch, long nowMs) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(scratch);
+        for (int i = 0; i < MOST_IN_A_ROW && socket.receive(buffer.clear()) != null; i++) {
+            if (meter.onDatagram(scratch, buffer.position())) {
+                demuxer.onDatagram(scratch, buffer.position(), nowMs);
+            }
+        }
+    }
+
+    void leave() throws IOException {
+        socket.close();
+    }
+}

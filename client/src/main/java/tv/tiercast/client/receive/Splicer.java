@@ -1,0 +1,105 @@
+package tv.tiercast.client.receive;
+
+import java.util.Deque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays one group until the next has a key frame, and the next from there. Two tiers do not arrive in step, so whichever
+ * reaches the splice first waits a little for the other.
+ */
+final class Splicer {
+    /** The longest that one tier waits for the other. */
+    private static final long WAIT_MS = 400;
+
+    /** A group that has sent nothing for this long has been taken away, and is not waited for. */
+    private static final long SILENT_MS = 100;
+
+    /** Sound is sent later or earlier than its picture by less than this. */
+    private static final long KEEP_SOUND_MS = 500;
+
+    private final Playout playout;
+    private @Nullable Demuxer playing;
+    private @Nullable Demuxer awaited;
+
+    Splicer(Consumer<byte[]> sink) {
+        this.playout = new Playout(sink);
+    }
+
+    /** Goes over to this group at its next key frame; to none, if null. Naming the present group calls a switch off. */
+    void switchTo(@Nullable Demuxer next) {
+        awaited = Objects.equals(next, playing) ? null : next;
+    }
+
+    /** No more will come of this group. If it is the one that is playing, what is left of it is played. */
+    void end(Demuxer group) {
+        if (group.equals(playing)) {
+            group.flush();
+            playAll(group.frames);
+            playing = null;
+        }
+    }
+
+    boolean isSwitching() {
+        return awaited != null;
+    }
+
+    /** Call after each datagram, and often while a switch is under way. */
+    void advance(long nowMs) {
+        if (awaited == null) {
+            if (playing != null) {
+                playAll(playing.frames);
+            }
+            return;
+        }
+        MediaFrame key = keyFrameOf(awaited.frames, nowMs);
+        boolean reached = true;
+        if (playing != null) {
+            boolean takenAway = key != null && nowMs - playing.heardMs() >= SILENT_MS;
+            if (takenAway) {
+                playing.flush();
+            }
+            reached = playUpTo(key, playing.frames, nowMs) || takenAway;
+        }
+        if (key != null && (reached || nowMs - key.arrivedMs >= WAIT_MS)) {
+            playing = awaited;
+            awaited = null;
+            playout.enterAt(key);
+            playAll(playing.frames);
+        }
+    }
+
+    /** Returns whether all that comes before the next group's key frame has been played. */
+    private boolean playUpTo(@Nullable MediaFrame key, Deque<MediaFrame> frames, long nowMs) {
+        for (MediaFrame frame; (frame = frames.peek()) != null; playout.play(frames.remove())) {
+            if (frame.leads() && key != null && MediaFrame.since(key.pts(), frame.pts()) >= 0) {
+                return true;
+            }
+            if (frame.leads() && key == null && frame.key && nowMs - frame.arrivedMs < WAIT_MS) {
+                return false;
+            }
+        }
+        return false;
+    }
+
+    /** Drops the pictures before the first key frame, and sound that is too early to go with it. */
+    private static @Nullable MediaFrame keyFrameOf(Deque<MediaFrame> frames, long nowMs) {
+        for (var each = frames.iterator(); each.hasNext(); ) {
+            MediaFrame frame = each.next();
+            if (frame.leads() && frame.key) {
+                return frame;
+            }
+            if (frame.track == 0 || nowMs - frame.arrivedMs > KEEP_SOUND_MS) {
+                each.remove();
+            }
+        }
+        return null;
+    }
+
+    private void playAll(Deque<MediaFrame> frames) {
+        while (!frames.isEmpty()) {
+            playout.play(frames.remove());
+        }
+    }
+}
