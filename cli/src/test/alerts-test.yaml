@@ -37,3 +37,31 @@ tests:
     alert_rule_test:
       - {eval_time: 4m, alertname: TiercastSiteCutOff, exp_alerts: []}
       - {eval_time: 4m, alertname: TiercastAlarm, exp_alerts: []}
+
+  - name: a fault that has ended does not page again when every scrape fails
+    interval: 1m
+    input_series:
+      - {series: 'tiercast_region_sites{instance="c1",region="north",condition="cut_off"}', values: 2 2 stale}
+      - {series: 'tiercast_region_sites{instance="c1",region="north",condition="forwarder_down"}', values: 2 2 stale}
+      - {series: 'tiercast_region_sites{instance="c1",region="north",condition="budget_pending"}', values: 2 2 stale}
+      - {series: 'tiercast_region_viewers_parked{instance="c0",region="north"}', values: 9 stale}
+      - {series: 'tiercast_region_viewers_parked{instance="c1",region="north"}', values: 9 9 0 0 0 stale}
+      - {series: 'tiercast_alarm{instance="c1",alarm="disk",severity="critical"}', values: 1 1 stale}
+      - {series: 'tiercast_shards_unserved{instance="c1"}', values: 0x4 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TiercastSiteCutOff, exp_alerts: []}
+      - {eval_time: 9m, alertname: TiercastForwarderDown, exp_alerts: []}
+      - {eval_time: 9m, alertname: TiercastBudgetPending, exp_alerts: []}
+      - {eval_time: 9m, alertname: TiercastViewersParked, exp_alerts: []}
+      - {eval_time: 9m, alertname: TiercastAlarm, exp_alerts: []}
+
+  - name: the last values stand for an hour, and advice alerts nobody
+    interval: 1m
+    input_series:
+      - {series: 'tiercast_region_sites{instance="c1",region="north",condition="cut_off"}', values: 2x4 stale}
+      - {series: 'tiercast_alarm{instance="c1",alarm="no_standby",severity="advice"}', values: 1x4 stale}
+      - {series: 'tiercast_shards_unserved{instance="c1"}', values: 0x4 stale}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TiercastAlarm, exp_alerts: []}
+      - {eval_time: 60m, alertname: TiercastSiteCutOff, exp_alerts: *cut_off}
+      - {eval_time: 70m, alertname: TiercastSiteCutOff, exp_alerts: []}

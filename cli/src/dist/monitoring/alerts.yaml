@@ -2,10 +2,26 @@
 # Each alert's runbook is the section of that name in docs/on-call.md.
 #
 # Every controller reports the whole fleet's region_* and alarm series, so any one scrape is enough. While
-# none succeeds, the last values stand for an hour.
+# none succeeds, the three recorded series keep their own last values for an hour: only what was true at
+# the last scrape goes on alerting.
 groups:
   - name: tiercast
     rules:
+      - record: tiercast:region_sites:held
+        expr: >-
+          max by (region, condition) (tiercast_region_sites)
+          or (tiercast:region_sites:held unless on () tiercast_shards_unserved and on () last_over_time(tiercast_shards_unserved[1h]))
+
+      - record: tiercast:region_viewers_parked:held
+        expr: >-
+          max by (region) (tiercast_region_viewers_parked)
+          or (tiercast:region_viewers_parked:held unless on () tiercast_shards_unserved and on () last_over_time(tiercast_shards_unserved[1h]))
+
+      - record: tiercast:alarm:held
+        expr: >-
+          max by (alarm, severity) (tiercast_alarm)
+          or (tiercast:alarm:held unless on () tiercast_shards_unserved and on () last_over_time(tiercast_shards_unserved[1h]))
+
       - alert: TiercastNoQuorum
         expr: min(tiercast_shards_unserved) > 0 or absent(tiercast_shards_unserved)
         for: 15s
@@ -15,9 +31,7 @@ groups:
           runbook: docs/on-call.md#no_quorum
 
       - alert: TiercastBudgetPending
-        expr: >-
-          (max by (region) (tiercast_region_sites{condition="budget_pending"})
-          or max by (region) (last_over_time(tiercast_region_sites{condition="budget_pending"}[1h]) unless on () tiercast_shards_unserved)) > 0
+        expr: max by (region) (tiercast:region_sites:held{condition="budget_pending"}) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -25,9 +39,7 @@ groups:
           runbook: docs/on-call.md#budget_pending
 
       - alert: TiercastForwarderDown
-        expr: >-
-          (max by (region) (tiercast_region_sites{condition="forwarder_down"})
-          or max by (region) (last_over_time(tiercast_region_sites{condition="forwarder_down"}[1h]) unless on () tiercast_shards_unserved)) > 0
+        expr: max by (region) (tiercast:region_sites:held{condition="forwarder_down"}) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -35,9 +47,7 @@ groups:
           runbook: docs/on-call.md#forwarder_down
 
       - alert: TiercastSiteCutOff
-        expr: >-
-          (max by (region) (tiercast_region_sites{condition="cut_off"})
-          or max by (region) (last_over_time(tiercast_region_sites{condition="cut_off"}[1h]) unless on () tiercast_shards_unserved)) > 0
+        expr: max by (region) (tiercast:region_sites:held{condition="cut_off"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -45,9 +55,7 @@ groups:
           runbook: docs/on-call.md#site_cut_off
 
       - alert: TiercastViewersParked
-        expr: >-
-          (max by (region) (tiercast_region_viewers_parked)
-          or max by (region) (last_over_time(tiercast_region_viewers_parked[1h]) unless on () tiercast_shards_unserved)) > 0
+        expr: tiercast:region_viewers_parked:held > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -93,13 +101,11 @@ groups:
           summary: "Prometheus cannot scrape {{ $labels.instance }}"
           runbook: docs/on-call.md#scrape
 
-      # Every alarm of `tiercast status` that has no rule above.
+      # Every alarm of `tiercast status` that has no rule above. Advice alerts nobody.
       - alert: TiercastAlarm
         expr: >-
-          max by (alarm, severity) (
-            tiercast_alarm{alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|lost_redundancy|load|clock|planner"}
-            or (last_over_time(tiercast_alarm{alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|lost_redundancy|load|clock|planner"}[1h])
-              unless on () tiercast_shards_unserved))
+          tiercast:alarm:held{severity!="advice",
+          alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|lost_redundancy|load|clock|planner"}
         for: 1m
         annotations:
           summary: "tiercast status shows the alarm {{ $labels.alarm }}"

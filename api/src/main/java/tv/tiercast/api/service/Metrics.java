@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import tv.tiercast.api.model.Alarm;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.replication.ClusterStatus;
@@ -103,12 +104,16 @@ public final class Metrics {
                 "1 for each alarm of the cluster's status",
                 status.status().getAlarmsList().stream()
                         .map(alarm -> Labels.of(
-                                "alarm", alarm.getName(), "severity", alarm.getCritical() ? "critical" : "warning"))
+                                "alarm", alarm.getName(), "severity", severity(alarm)))
                         .distinct()
                         .toList(),
                 labels -> labels,
                 labels -> 1));
         return all.build();
+    }
+
+    static String severity(Alarm alarm) {
+        return alarm.getCritical() ? "critical" : alarm.getAdvice() ? "advice" : "warning";
     }
 
     private static void addRegions(MetricSnapshots.Builder all, List<SiteSummary> fleet) {
