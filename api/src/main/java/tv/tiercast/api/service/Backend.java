@@ -41,6 +41,10 @@ public final class Backend {
         return operator().expiryAfter(0);
     }
 
+    List<String> enforcedRevocations() {
+        return node.revocations();
+    }
+
     Cluster cluster() {
         return node.cluster();
     }

@@ -36,8 +36,8 @@ final class BudgetAudit {
                 .mapToLong(part -> part.getFirst().getMadeWallMs())
                 .max()
                 .orElseThrow();
-        return AuditLog.entry(
-                        AuditLog.NOBODY,
+        return AuditEntries.of(
+                        AuditEntries.NOBODY,
                         "incomplete",
                         "budgets declared during or before the upgrade from 0.1.0 may be missing, at sites " + sites)
                 .toBuilder()
@@ -68,8 +68,8 @@ final class BudgetAudit {
         String until = first.getExpiresWallMs() == 0 || expired
                 ? ""
                 : " until " + Instant.ofEpochMilli(first.getExpiresWallMs()).truncatedTo(ChronoUnit.SECONDS);
-        return AuditLog.entry(
-                        expired ? AuditLog.NOBODY : first.getWho(),
+        return AuditEntries.of(
+                        expired ? AuditEntries.NOBODY : first.getWho(),
                         "budget",
                         first.getSource() + " #" + first.getSequence() + ": " + figure + until + " at sites " + sites)
                 .toBuilder()

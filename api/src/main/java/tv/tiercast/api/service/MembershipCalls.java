@@ -65,7 +65,7 @@ public final class MembershipCalls {
         }
         List<AuditEntry> trail = audit.trail().getEntriesList();
         Settings.Builder settings =
-                AuditLog.withAccess(
+                SettingsWriter.withAccess(
                                 backend.settings(),
                                 access -> access.clearAudit().addAllAudit(trail))
                         .toBuilder()

@@ -103,8 +103,7 @@ public final class Metrics {
                 "alarm",
                 "1 for each alarm of the cluster's status",
                 status.status().getAlarmsList().stream()
-                        .map(alarm -> Labels.of(
-                                "alarm", alarm.getName(), "severity", severity(alarm)))
+                        .map(alarm -> Labels.of("alarm", alarm.getName(), "severity", severity(alarm)))
                         .distinct()
                         .toList(),
                 labels -> labels,

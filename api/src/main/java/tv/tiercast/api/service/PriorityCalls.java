@@ -79,7 +79,7 @@ public final class PriorityCalls {
         String subject = "viewer " + viewer + " at site " + site;
         String words =
                 ruling == null ? "cleared" : ruling == PriorityOverrides.REVOKED ? "revoked" : JsonWriter.label(ruling);
-        audit.change(who, "priority", subject + ": " + words, settings -> {
+        audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
             PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
             if (overrides.get(viewer) == null) {
                 if (ruling == null) {

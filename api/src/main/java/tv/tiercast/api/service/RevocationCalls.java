@@ -2,6 +2,9 @@ package tv.tiercast.api.service;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tv.tiercast.api.model.RevocationList;
 import tv.tiercast.api.model.SignedRevocation;
 import tv.tiercast.controller.operator.Settings;
@@ -54,13 +57,15 @@ public final class RevocationCalls {
         }));
     }
 
-    private static RevocationList list(Settings settings) {
+    /** After a restore, the nodes enforce some that the settings lack. */
+    private RevocationList list(Settings settings) {
         RevocationList.Builder list = RevocationList.newBuilder();
-        settings.getRevocationsList().stream()
+        Stream.concat(settings.getRevocationsList().stream(), backend.enforcedRevocations().stream())
                 .map(Revocation::parse)
-                .forEach(revocation -> list.addRevokedBuilder()
-                        .setName(revocation.name())
-                        .setIssuedBeforeWallMs(revocation.issuedBefore().toEpochMilli()));
+                .collect(Collectors.toMap(
+                        Revocation::name, known -> known.issuedBefore().toEpochMilli(), Math::max, TreeMap::new))
+                .forEach(
+                        (name, wallMs) -> list.addRevokedBuilder().setName(name).setIssuedBeforeWallMs(wallMs));
         return list.build();
     }
 }

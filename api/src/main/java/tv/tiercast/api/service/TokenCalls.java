@@ -45,7 +45,7 @@ public final class TokenCalls {
                 who,
                 "token add",
                 name + " as " + JsonWriter.label(request.getRole()),
-                settings -> AuditLog.withAccess(settings, access -> {
+                settings -> SettingsWriter.withAccess(settings, access -> {
                     if (access.getTokensList().stream()
                             .anyMatch(known -> known.getName().equals(name))) {
                         throw ApiException.conflict("there is already a token named '" + name + "'");
@@ -64,7 +64,7 @@ public final class TokenCalls {
                 who,
                 "token revoke",
                 name,
-                settings -> AuditLog.withAccess(settings, access -> {
+                settings -> SettingsWriter.withAccess(settings, access -> {
                     List<TokenHash> others = access.getTokensList().stream()
                             .filter(known -> !known.getName().equals(name))
                             .toList();

@@ -9,6 +9,7 @@ import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.api.model.Founding;
 import tv.tiercast.api.service.MembershipCalls;
+import tv.tiercast.api.service.RestoredAccess;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.api.wire.Members;
 import tv.tiercast.config.network.NetworkCheck;
@@ -50,7 +51,7 @@ public final class ClusterInit {
     }
 
     /** Founds a cluster with a backup's settings and budgets. It then adopts the ledgers that the sites hold. */
-    public static void restore(Path controllerKeys, Path data, Backup backup) {
+    public static Settings restore(Path controllerKeys, Path data, Backup backup, List<String> revokedTokens) {
         Settings.Builder settings;
         try {
             settings = Settings.parseFrom(backup.getSettings()).toBuilder();
@@ -62,7 +63,9 @@ public final class ClusterInit {
         }
         settings.getConfigBuilder().setVersion(settings.getConfig().getVersion() + RESTORE_VERSION_GAP);
         settings.setRevision(1).setTicketKeysVersion(settings.getTicketKeysVersion() + RESTORE_VERSION_GAP);
-        create(controllerKeys, data, backup.getControllersList(), backup.getShards(), settings.build());
+        Settings restored = RestoredAccess.of(settings.build(), backup.getWallMs(), revokedTokens);
+        create(controllerKeys, data, backup.getControllersList(), backup.getShards(), restored);
+        return restored;
     }
 
     /** The number in the name on a controller's certificate. */

@@ -50,6 +50,12 @@ class AlarmsTest {
         assertThat(StoppedShards.waitingFor(replicas, replicas, Map.of())).startsWith("an election");
     }
 
+    @Test
+    void adviceIsNotExportedAsAWarning() {
+        assertThat(Metrics.severity(Alarm.newBuilder().setAdvice(true).build())).isEqualTo("advice");
+        assertThat(Metrics.severity(Alarm.getDefaultInstance())).isEqualTo("warning");
+    }
+
     private static SiteState site(int number, long freeMib) {
         return SiteState.newBuilder()
                 .setSite(number)

@@ -10,9 +10,11 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.ControllerAddresses;
+import tv.tiercast.api.service.RestoredAccess;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.cli.Screen;
+import tv.tiercast.controller.operator.Settings;
 
 @Command(
         name = "restore",
@@ -39,6 +41,13 @@ public final class RestoreCommand implements Runnable {
             description = "Controllers of the backup that are gone for good.")
     private List<Integer> without = new ArrayList<>();
 
+    @Option(
+            names = "--revoke",
+            paramLabel = "NAME",
+            split = ",",
+            description = "API tokens of the backup that must not work again.")
+    private List<String> revoked = new ArrayList<>();
+
     @Spec
     private CommandSpec spec;
 
@@ -48,12 +57,13 @@ public final class RestoreCommand implements Runnable {
         List<ControllerAddresses> kept = backup.getControllersList().stream()
                 .filter(each -> !without.contains(each.getId()))
                 .toList();
-        ClusterInit.restore(
-                keys, data, backup.clearControllers().addAllControllers(kept).build());
+        Settings restored = ClusterInit.restore(
+                keys, data, backup.clearControllers().addAllControllers(kept).build(), revoked);
         spec.commandLine()
                 .getOut()
                 .println("Created " + data + " from the backup of " + Screen.time(backup.getWallMs())
                         + ", for controllers "
                         + kept.stream().map(ControllerAddresses::getId).toList());
+        RestoredAccess.warnings(restored).forEach(spec.commandLine().getOut()::println);
     }
 }

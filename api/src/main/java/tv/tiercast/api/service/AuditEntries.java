@@ -1,0 +1,90 @@
+package tv.tiercast.api.service;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.api.model.AuditEntry;
+import tv.tiercast.controller.operator.Settings;
+
+/** What an entry of the audit trail looks like, and which entries are kept. */
+final class AuditEntries {
+    /** Of each {@link Topic}. */
+    static final int KEPT = 500;
+
+    /** In place of a token's name, for what nobody is known to have asked. */
+    static final String NOBODY = "(cluster)";
+
+    static final String PRIORITY = "priority";
+
+    private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+    private static final int MAX_DETAIL_CHARS = 300;
+
+    /** Programs change budgets and priorities, however often, so each can push out only its own kind. */
+    private enum Topic {
+        BUDGETS,
+        PRIORITIES,
+        OTHER;
+
+        static Topic of(AuditEntry entry) {
+            return entry.getCall() != 0 ? BUDGETS : entry.getAction().equals(PRIORITY) ? PRIORITIES : OTHER;
+        }
+    }
+
+    private AuditEntries() {}
+
+    static AuditEntry of(String who, String action, String detail) {
+        String oneLine = detail.replaceAll("\\p{Cc}", " ");
+        return AuditEntry.newBuilder()
+                .setWallMs(System.currentTimeMillis())
+                .setWho(who)
+                .setAction(action)
+                .setDetail(
+                        oneLine.length() <= MAX_DETAIL_CHARS ? oneLine : oneLine.substring(0, MAX_DETAIL_CHARS) + "...")
+                .build();
+    }
+
+    static Settings addedTo(Settings settings, List<AuditEntry> entries) {
+        return SettingsWriter.withAccess(settings, access -> {
+            List<AuditEntry> all = merged(access.getAuditList(), entries);
+            access.clearAudit().addAllAudit(all);
+        });
+    }
+
+    /** A budget has one entry, which grows if the call takes effect at more sites. It does not return once pushed out. */
+    static List<AuditEntry> merged(List<AuditEntry> kept, List<AuditEntry> more) {
+        List<AuditEntry> budgets =
+                kept.stream().filter(entry -> entry.getCall() != 0).toList();
+        long fullSinceMs =
+                budgets.size() < KEPT ? Long.MIN_VALUE : budgets.get(0).getWallMs();
+        Map<Object, AuditEntry> all = new LinkedHashMap<>();
+        Stream.concat(
+                        kept.stream(),
+                        more.stream().filter(entry -> entry.getCall() == 0 || entry.getWallMs() > fullSinceMs))
+                .forEach(entry -> all.merge(
+                        entry.getCall() == 0 ? entry : Long.valueOf(entry.getCall()),
+                        entry,
+                        (known, next) -> next.getSites() > known.getSites() ? next : known));
+        Map<Topic, Integer> counts = new EnumMap<>(Topic.class);
+        List<AuditEntry> newest = new ArrayList<>();
+        for (AuditEntry entry : Lists.reverse(List.copyOf(all.values()))) {
+            if (counts.merge(Topic.of(entry), 1, Integer::sum) <= KEPT) {
+                newest.add(entry);
+            }
+        }
+        Collections.reverse(newest);
+        newest.sort(Comparator.comparingLong(AuditEntry::getWallMs));
+        return newest;
+    }
+
+    static void log(AuditEntry entry) {
+        LOG.info("{} by {}: {}", entry.getAction(), entry.getWho(), entry.getDetail());
+    }
+}

@@ -1,0 +1,66 @@
+package tv.tiercast.api.service;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import tv.tiercast.api.model.AuditEntry;
+import tv.tiercast.api.model.Role;
+import tv.tiercast.api.model.TokenHash;
+import tv.tiercast.api.wire.JsonWriter;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.runtime.BadInputException;
+
+/** What a restore does to the tokens and the audit trail. Every founder gets the same result. */
+public final class RestoredAccess {
+    private RestoredAccess() {}
+
+    /** Marks where the trail's gap begins, and leaves out the named tokens. */
+    public static Settings of(Settings backedUp, long backupWallMs, Collection<String> revoked) {
+        List<TokenHash> tokens = new ArrayList<>(Backend.accessOf(backedUp).getTokensList());
+        List<AuditEntry> entries = new ArrayList<>();
+        for (String name : revoked.stream().distinct().sorted().toList()) {
+            if (!tokens.removeIf(token -> token.getName().equals(name))) {
+                throw new BadInputException("the backup has no token named '" + name + "'; it has " + names(backedUp));
+            }
+            if (tokens.stream().noneMatch(token -> token.getRole() == Role.OPERATOR)) {
+                throw new BadInputException("'" + name + "' is the backup's last operator token. Restore with it,"
+                        + " then grant another and revoke it");
+            }
+            entries.add(entry(backupWallMs, "token revoke", name + ", left out by the restore"));
+        }
+        entries.add(entry(
+                backupWallMs,
+                "incomplete",
+                "entries from here to the restore are lost, but for the budgets that sites still held"));
+        return SettingsWriter.withAccess(
+                AuditEntries.addedTo(backedUp, entries),
+                access -> access.clearTokens().addAllTokens(tokens).setRestoredFromWallMs(backupWallMs));
+    }
+
+    /** What the restore takes back, for the operator who runs it. */
+    public static List<String> warnings(Settings restored) {
+        int overrides = restored.getOverridesList().stream()
+                .mapToInt(site -> site.getOverrides().getViewerCount())
+                .sum();
+        return List.of(
+                "These API tokens will work, even if revoked since the backup, and no later one will: "
+                        + names(restored) + ". To leave one out, restore every controller with --revoke NAME.",
+                "Priority overrides and revoked viewers go back to the backup's " + overrides
+                        + ". Have the subscriber system send later ones again.",
+                "The configuration and the ticket keys go back too. Apply later changes again, and retire again any key"
+                        + " that you have retired since.");
+    }
+
+    private static String names(Settings settings) {
+        return Backend.accessOf(settings).getTokensList().stream()
+                .map(token -> token.getName() + " (" + JsonWriter.label(token.getRole()) + ")")
+                .collect(Collectors.joining(", "));
+    }
+
+    private static AuditEntry entry(long wallMs, String action, String detail) {
+        return AuditEntries.of(AuditEntries.NOBODY, action, detail).toBuilder()
+                .setWallMs(wallMs)
+                .build();
+    }
+}
