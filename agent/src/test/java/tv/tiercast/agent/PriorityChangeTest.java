@@ -27,6 +27,18 @@ class PriorityChangeTest {
     private long version = 10;
 
     @Test
+    void aClearedOverrideEndsForASilentViewerThatNoRunningAgentHasHeard() {
+        rule(CRITICAL);
+        viewer.reporting = false;
+        viewer.deaf = true;
+        rig.agent.restart();
+        rig.run(2_000);
+        assertThat(held()).isEqualTo(CRITICAL);
+        rule(null);
+        assertThat(held()).isEqualTo(STANDARD);
+    }
+
+    @Test
     void aRevokedViewerThatIsNotWatchingIsRefusedByTheNextAgentToo() {
         viewer.tune(0);
         rule(PriorityOverrides.REVOKED);

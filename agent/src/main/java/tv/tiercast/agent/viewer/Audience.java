@@ -28,7 +28,7 @@ public final class Audience {
         silence = new SilenceWatch(sessions, site.whereabouts());
         sessions.onExpiry(silence::onExpiry);
         reception = new Reception(
-                sessions, new RequestDesk(queue, announcer, keyring, site), announcer, herald, keyring, site);
+                sessions, new RequestDesk(sessions, queue, announcer, keyring, site), announcer, herald, keyring, site);
         priorities = new PriorityKeeper(sessions, queue, keyring);
         surveyor = new Surveyor(lane.ladders());
     }

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.protocol.standby.TicketPriorities;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -20,10 +22,15 @@ import tv.tiercast.protocol.viewer.TicketClaims;
 public final class Keyring {
     private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
 
+    /** What the note has room for beside the most overrides. */
+    private static final int MAX_TICKET_PRIORITIES = 1_800;
+
     private final int site;
     private final LongSupplier wallMs;
     private List<SiteKey> keys = List.of();
     private ByteString note = ByteString.EMPTY;
+    private ByteString keyBytes = ByteString.EMPTY;
+    private PriorityOverrides ticketPriorities = PriorityOverrides.NONE;
     private long version;
     private PriorityOverrides overrides = PriorityOverrides.NONE;
     private boolean doubted = true;
@@ -62,7 +69,8 @@ public final class Keyring {
     public void onNote(ByteString found, boolean owned) {
         if (keys.isEmpty() || (!owned && !found.isEmpty())) {
             try {
-                set(SiteKeys.parseFrom(found));
+                setTicketPriorities(new PriorityOverrides(TicketPriorities.parseFrom(found).getMembers()));
+                set(DiscardUnknownFieldsParser.wrap(SiteKeys.parser()).parseFrom(found));
             } catch (InvalidProtocolBufferException e) {
                 LOG.warn("Site {}: the forwarder's note is unreadable; waiting for keys from a controller", site);
             }
@@ -105,15 +113,41 @@ public final class Keyring {
 
     /** Whether the ticket has expired, is revoked or its key is retired. Its holder may watch on, but ask for nothing. */
     boolean lapsed(long viewer, Credential credential) {
+        return overrides.get(viewer) == PriorityOverrides.REVOKED || expired(credential);
+    }
+
+    /** What an overridden member's ticket gave it, as far as any agent has known. */
+    @Nullable
+    Priority ticketPriorityOf(long viewer) {
+        return ticketPriorities.get(viewer);
+    }
+
+    /** Null forgets it. */
+    void noteTicketPriority(long viewer, @Nullable Priority priority) {
+        Priority noted = ticketPriorities.get(viewer);
+        if (priority != noted && (noted != null || ticketPriorities.viewers().size() < MAX_TICKET_PRIORITIES)) {
+            setTicketPriorities(ticketPriorities.with(viewer, priority));
+        }
+    }
+
+    /** Whether its time is up, or its key is retired. */
+    boolean expired(Credential credential) {
         return find(credential.keyId()) == null
-                || overrides.get(viewer) == PriorityOverrides.REVOKED
                 || (credential.expiresS() > 0 && wallMs.getAsLong() / 1_000 >= credential.expiresS());
+    }
+
+    private void setTicketPriorities(PriorityOverrides next) {
+        ticketPriorities = next;
+        note = next.viewers().isEmpty()
+                ? keyBytes
+                : keyBytes.concat(TicketPriorities.newBuilder().setMembers(next.columns()).build().toByteString());
     }
 
     private void set(SiteKeys next) {
         ByteString bytes = next.toByteString();
-        if (!bytes.equals(note)) {
-            note = bytes;
+        if (!bytes.equals(keyBytes)) {
+            keyBytes = bytes;
+            setTicketPriorities(ticketPriorities);
             version = next.getVersion();
             if (!next.getOverrides().equals(overrides.columns())) {
                 overrides = new PriorityOverrides(next.getOverrides());

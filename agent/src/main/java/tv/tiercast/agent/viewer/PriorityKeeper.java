@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import static java.util.Objects.requireNonNullElse;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -50,8 +51,19 @@ final class PriorityKeeper {
             return false;
         }
         int slot = ledger.slotOf(session.viewer);
-        Priority wanted = keyring.priorityOf(session.viewer, session.provenTicket());
-        if (slot == Ledger.NONE || wanted == null || wanted == ledger.priority(slot)) {
+        if (slot == Ledger.NONE) {
+            keyring.noteTicketPriority(session.viewer, null);
+            return true;
+        }
+        Credential ticket = session.provenTicket();
+        Priority held = ledger.priority(slot);
+        Priority own = ticket != null && !keyring.expired(ticket)
+                ? ticket.priority()
+                : requireNonNullElse(keyring.ticketPriorityOf(session.viewer), held);
+        Priority override = keyring.priorityOf(session.viewer, null);
+        Priority wanted = requireNonNullElse(override, own);
+        keyring.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
+        if (wanted == held) {
             return true;
         }
         if (!queue.isFull()) {

@@ -60,11 +60,7 @@ public final class Reception {
 
     /** Opens or resumes a session, and answers with the clock. */
     public void onHello(long viewer, Credential ticket, long nonce, Endpoint from, long nowMs) {
-        if (sessions.isFullFor(viewer)) {
-            redirected(from);
-            return;
-        }
-        Session session = sessions.findOrAdd(viewer);
+        Session session = sessions.open(viewer);
         session.offer(ticket, from);
         if (redirected(from)) {
             session.away = true;

@@ -19,12 +19,14 @@ final class RequestDesk {
 
     static final int MAX_DEVICE_CHARS = 64;
 
+    private final Sessions sessions;
     private final RequestQueue queue;
     private final Announcer announcer;
     private final Keyring keyring;
     private final Standing site;
 
-    RequestDesk(RequestQueue queue, Announcer announcer, Keyring keyring, Standing site) {
+    RequestDesk(Sessions sessions, RequestQueue queue, Announcer announcer, Keyring keyring, Standing site) {
+        this.sessions = sessions;
         this.queue = queue;
         this.announcer = announcer;
         this.keyring = keyring;
@@ -43,13 +45,15 @@ final class RequestDesk {
 
     private boolean isUnseen(Session session, Request request) {
         return request.getMadeUnder() == session.clock.clockId(site.clockId())
-                && request.getId() > session.requests.newestId;
+                && request.getId() > session.requests.newestId
+ && !sessions.mayHaveTurnedAway(session, request.getId());
     }
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
         Priority priority = keyring.priorityOf(session.viewer, ticket);
         Ask ask = new Ask(session, request, requireNonNullElse(priority, ticket.priority()), nowMs);
         session.requests.newestId = ask.id;
+        sessions.open(session.viewer); // room may have come free since its Hello
         if (ask.isLeave()) {
             queue.add(ask);
         } else if (ask.channel < 0 || ask.channel > Ledger.MAX_CHANNEL) {
@@ -58,6 +62,8 @@ final class RequestDesk {
             queue.settle(ask, ask.refused(Reason.UNPLAYABLE), nowMs);
         } else if (keyring.lapsed(session.viewer, ticket)) {
             queue.settle(ask, ask.refused(Reason.TICKET_EXPIRED), nowMs);
+        } else if (sessions.isFullFor(session.viewer)) {
+            queue.settle(ask, ask.refused(Reason.SITE_FULL), nowMs);
         } else if (queue.isFull()) {
             queue.settle(ask, ask.refused(Reason.OVERLOAD), nowMs);
         } else {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,8 +16,11 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** One site's sessions. They follow the installed ledger, and end after too long a silence. */
 final class Sessions {
-    /** Hellos past this many are ignored. Viewers in the ledger always have a session. */
+    /** Viewers in the ledger always have a session. */
     static final int MAX_SESSIONS = 100_000;
+
+    /** Past the limit, so many of the latest newcomers are kept, only to be refused. */
+    static final int MAX_TURNED_AWAY = 4_096;
 
     /** The promise's 260 s, and the coarseness of the running clock. */
     static final long SILENCE_MS = 261_500;
@@ -29,6 +33,7 @@ final class Sessions {
 
     private final Long2ObjectOpenHashMap<Session> byViewer = new Long2ObjectOpenHashMap<>();
     private final List<Session> all = new ArrayList<>();
+    private final Long2ObjectLinkedOpenHashMap<Session> turnedAway = new Long2ObjectLinkedOpenHashMap<>(0);
     private final Announcer announcer;
     private final Consumer<Session> onNewTicket = this::doubtPriority;
 
@@ -43,6 +48,7 @@ final class Sessions {
     private long runningMs;
 
     private boolean behind;
+    private long forgottenRequestId;
     private long sweepAtMs = SILENCE_MS;
 
     Sessions(Announcer announcer) {
@@ -68,7 +74,7 @@ final class Sessions {
 
     /** Whether this viewer would be one too many. */
     boolean isFullFor(long viewer) {
-        return all.size() >= MAX_SESSIONS && find(viewer) == null;
+        return all.size() >= MAX_SESSIONS && !byViewer.containsKey(viewer);
     }
 
     List<Session> all() {
@@ -77,13 +83,33 @@ final class Sessions {
 
     @Nullable
     Session find(long viewer) {
-        return byViewer.get(viewer);
+        Session session = byViewer.get(viewer);
+        return session != null ? session : turnedAway.get(viewer);
+    }
+
+    /** The session of a viewer that has said Hello or makes a request. A full site keeps it only for a while. */
+    Session open(long viewer) {
+        if (!isFullFor(viewer)) {
+            return findOrAdd(viewer);
+        }
+        if (turnedAway.size() == MAX_TURNED_AWAY && !turnedAway.containsKey(viewer)) {
+            Session oldest = turnedAway.removeFirst();
+            doubted.remove(oldest);
+            forgottenRequestId = Math.max(forgottenRequestId, oldest.requests.newestId);
+        }
+        return turnedAway.computeIfAbsent(viewer, unused -> new Session(viewer, runningMs, onNewTicket));
+    }
+
+    /** Whether a request with this id may have been refused in a session that is no longer kept. */
+    boolean mayHaveTurnedAway(Session session, long requestId) {
+        return requestId <= forgottenRequestId && !session.isMember();
     }
 
     Session findOrAdd(long viewer) {
         Session session = byViewer.get(viewer);
         if (session == null) {
-            session = new Session(viewer, runningMs, onNewTicket);
+            session = turnedAway.containsKey(viewer) ? turnedAway.remove(viewer) : new Session(viewer, runningMs, onNewTicket);
+            restartSilence(session);
             byViewer.put(viewer, session);
             all.add(session);
         }
@@ -188,6 +214,9 @@ final class Sessions {
         if (session.number == ledger.number(slot)) {
             return;
         }
+        if (!session.isMember()) {
+            doubtPriority(session);
+        }
         session.filter.moved(session.kbps, ledger.kbps(slot), ledger.reason(slot), nowMs);
         session.channel = ledger.channel(slot);
         session.kbps = ledger.kbps(slot);
@@ -206,6 +235,7 @@ final class Sessions {
         session.source = 0;
         session.number = number;
         session.reason = reason;
+        doubtPriority(session);
         if (reason == Reason.EXPIRED) {
             onExpiry.run();
         }
