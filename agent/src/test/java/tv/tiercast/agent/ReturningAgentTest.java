@@ -2,8 +2,14 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
 
@@ -13,6 +19,44 @@ class ReturningAgentTest {
 
     private final Rig rig = new Rig();
     private final Player viewer = rig.watching(1, 5);
+
+    @Test
+    void aRefusedLeaveIsNotCalledDoneByALaterAgent() {
+        rig.agent.kill();
+        viewer.ask(0);
+        rig.run(10);
+        FromViewer leave = lastSent();
+        rig.agent.restart();
+        assertThat(viewer.outcome(2_000).getId())
+                .isNotEqualTo(leave.getRequest().getId());
+        assertThat(outcomesOf(leave)).contains(REFUSED);
+
+        rig.agent.restart();
+        rig.run(3_000);
+        viewer.answers.clear();
+        repeat(leave);
+        assertThat(outcomesOf(leave)).containsExactly(PENDING);
+    }
+
+    @Test
+    void aLeaveWhoseAnswerWasLostIsSettledWhetherItIsMadeAnewOrRetried() {
+        viewer.deaf = true;
+        viewer.ask(0);
+        rig.run(1);
+        FromViewer leave = lastSent();
+        rig.run(100);
+        rig.agent.restart();
+        viewer.deaf = false;
+        assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
+
+        rig.agent.restart();
+        rig.run(3_000);
+        viewer.answers.clear();
+        for (int retry = 0; retry < 3; retry++) {
+            repeat(leave);
+        }
+        assertThat(outcomesOf(leave)).containsExactly(PENDING, PENDING, ADMITTED);
+    }
 
     @Test
     void aLeaveThatWaitedAtAnAgentWithoutTheSiteIsDoneAsSoonAsItHasIt() {
@@ -49,5 +93,23 @@ class ReturningAgentTest {
         rig.startAgent("second", SECOND, StartingRole.STANDBY);
         rig.run(5_000);
         assertThat(rig.holdings).containsKey(1L);
+    }
+
+    private FromViewer lastSent() {
+        byte[] newest = viewer.sent.get(viewer.sent.size() - 1);
+        return Datagrams.readFromViewer(newest, newest.length);
+    }
+
+    private void repeat(FromViewer request) {
+        viewer.sendSealed(
+                request.toBuilder().setClockId(lastSent().getClockId()).build());
+        rig.run(500);
+    }
+
+    private List<Answer.Outcome> outcomesOf(FromViewer request) {
+        return viewer.answers.stream()
+                .filter(answer -> answer.getId() == request.getRequest().getId())
+                .map(Answer::getOutcome)
+                .toList();
     }
 }

@@ -291,7 +291,7 @@ public final class ViewerSession {
             heardAnswer = true;
             onReplyAfter(waitedUs);
         }
-        if (!isFinal) {
+        if (!isFinal && answer.getReason() != Reason.AGENT_CHANGED) {
             if (!heardPending && !moving) {
                 heardPending = true;
                 requestAtUs = nowUs + Math.min(LONGEST_RETRY_US, Math.max(FIRST_PENDING_RETRY_US, waitedUs));

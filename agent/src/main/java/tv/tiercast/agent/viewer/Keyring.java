@@ -1,8 +1,7 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.protocol.standby.TicketPriorities;
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -13,6 +12,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.standby.TicketPriorities;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -69,7 +69,8 @@ public final class Keyring {
     public void onNote(ByteString found, boolean owned) {
         if (keys.isEmpty() || (!owned && !found.isEmpty())) {
             try {
-                setTicketPriorities(new PriorityOverrides(TicketPriorities.parseFrom(found).getMembers()));
+                setTicketPriorities(
+                        new PriorityOverrides(TicketPriorities.parseFrom(found).getMembers()));
                 set(DiscardUnknownFieldsParser.wrap(SiteKeys.parser()).parseFrom(found));
             } catch (InvalidProtocolBufferException e) {
                 LOG.warn("Site {}: the forwarder's note is unreadable; waiting for keys from a controller", site);
@@ -140,7 +141,10 @@ public final class Keyring {
         ticketPriorities = next;
         note = next.viewers().isEmpty()
                 ? keyBytes
-                : keyBytes.concat(TicketPriorities.newBuilder().setMembers(next.columns()).build().toByteString());
+                : keyBytes.concat(TicketPriorities.newBuilder()
+                        .setMembers(next.columns())
+                        .build()
+                        .toByteString());
     }
 
     private void set(SiteKeys next) {

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.viewer;
 
 import static java.util.Objects.requireNonNullElse;
+
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;

@@ -46,7 +46,7 @@ final class RequestDesk {
     private boolean isUnseen(Session session, Request request) {
         return request.getMadeUnder() == session.clock.clockId(site.clockId())
                 && request.getId() > session.requests.newestId
- && !sessions.mayHaveTurnedAway(session, request.getId());
+                && !sessions.mayHaveTurnedAway(session, request.getId());
     }
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {

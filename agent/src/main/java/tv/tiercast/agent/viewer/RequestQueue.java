@@ -222,8 +222,14 @@ final class RequestQueue {
         if (movedOn || ViewerClock.isLaterRequest(history.inheritedKey, ask.madeUnder, ask.id)) {
             return ask.pending().setReason(Reason.TOO_OLD);
         }
+        boolean traceless = ask.isLeave() && !history.inheritedMember;
+        Endpoint to = ask.session.endpoint();
+        boolean retries = to == null || !to.isLossless();
+        if (traceless && retries && history.judgedInheritedKey != ask.key() && !history.isRetried(ask)) {
+            return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been refused, and a later one done
+        }
         history.judgedInheritedKey = ask.key();
-        return ask.isLeave() && !history.inheritedMember ? ask.admitted() : ask.refused(Reason.AGENT_CHANGED);
+        return traceless ? ask.admitted() : ask.refused(Reason.AGENT_CHANGED);
     }
 
     private static boolean isLate(Ask ask, long nowMs) {

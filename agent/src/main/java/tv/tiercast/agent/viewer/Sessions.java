@@ -108,7 +108,9 @@ final class Sessions {
     Session findOrAdd(long viewer) {
         Session session = byViewer.get(viewer);
         if (session == null) {
-            session = turnedAway.containsKey(viewer) ? turnedAway.remove(viewer) : new Session(viewer, runningMs, onNewTicket);
+            session = turnedAway.containsKey(viewer)
+                    ? turnedAway.remove(viewer)
+                    : new Session(viewer, runningMs, onNewTicket);
             restartSilence(session);
             byViewer.put(viewer, session);
             all.add(session);
