@@ -1,5 +1,7 @@
 package tv.tiercast.checker;
 
+import tv.tiercast.checker.replay.Place;
+
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.checker.history.Tally;
@@ -10,6 +12,7 @@ import tv.tiercast.checker.replay.Viewer;
 /** How much a history shows. One that shows too little proves nothing. */
 public final class Traffic {
     private static final long ANSWER_US = 2_000_000;
+private static final long EXPIRY_GRACE_US = 20_000_000;
 
     private long servedSites;
     private long comparedLedgers;
@@ -19,6 +22,7 @@ public final class Traffic {
     private long refused;
     private long unsettled;
     private long answeredLate;
+private long overstayed;
     private long viewerSeconds;
     private long reports;
     private long worstLagUs;
@@ -47,7 +51,10 @@ public final class Traffic {
         return answeredLate;
     }
 
-    /** Sites whose forwarder was down or unmended at the end. */
+    /** Sleepers whose sessions were kept well past their expiry, not counting the time of faults. That is a goal too. */
+public long overstayed() { return overstayed; }
+
+/** Sites whose forwarder was down or unmended at the end. */
     public long darkSites() {
         return darkSites;
     }
@@ -68,6 +75,7 @@ public final class Traffic {
         darkSites += site.isInSight(endUs) ? 0 : 1;
         for (Viewer viewer : site.table().viewers()) {
             viewers++;
+overstayed += viewer.sleeps().stream().anyMatch(sleep -> outlasted(site, viewer, sleep, endUs)) ? 1 : 0;
             Request last = null;
             for (Request request : viewer.requests()) {
                 admitted += request.isAdmitted() ? 1 : 0;
@@ -81,7 +89,13 @@ public final class Traffic {
         }
     }
 
-    void add(Tally tally) {
+    private static boolean outlasted(Site site, Viewer viewer, Viewer.Sleep sleep, long endUs) {
+    long wokeUs = Math.min(sleep.untilUs(), endUs);
+    Place held = viewer.delivered().stream().filter(place -> place.sinceUs() <= wokeUs).reduce((first, second) -> second).orElse(null);
+    return held != null && held.isMember() && sleep.fromUs() < site.outages().silentSinceUs(wokeUs, Site.EXPIRY_US + EXPIRY_GRACE_US);
+}
+
+void add(Tally tally) {
         viewerSeconds +=
                 tally.getViewerSecondsList().stream().mapToLong(Long::longValue).sum() - tally.getRefusedSeconds();
         reports += tally.getReportsSent();
@@ -97,6 +111,7 @@ public final class Traffic {
         refused += other.refused;
         unsettled += other.unsettled;
         answeredLate += other.answeredLate;
+overstayed += other.overstayed;
         viewerSeconds += other.viewerSeconds;
         reports += other.reports;
         worstLagUs = Math.max(worstLagUs, other.worstLagUs);

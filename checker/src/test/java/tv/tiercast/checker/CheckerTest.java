@@ -207,6 +207,18 @@ class CheckerTest {
                 .containsExactly("never_dropped");
     }
 
+@Test
+void aSleepersSessionExpiresNeitherEarlyNorNever() {
+    assertThat(asleep().at(265).delivers(holds(4, 0, 0, Reason.EXPIRED)).at(400).verdict().traffic().overstayed()).isZero();
+    assertThat(asleep().at(400).verdict().traffic().overstayed()).isOne();
+    assertThat(asleep().at(265).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken()).isEmpty();
+    assertThat(asleep().at(240).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken()).containsExactly("never_dropped");
+}
+
+private static Story asleep() {
+    return twoViewers().site(SiteEvent.newBuilder().setViewer(4).setAsleep(true));
+}
+
     private static Story inHandoff(int kbps) {
         return twoViewers()
                 .measures(4, kbps)

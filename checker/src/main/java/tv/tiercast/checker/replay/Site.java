@@ -21,7 +21,10 @@ public final class Site {
     /** How long a healthy site gets to finish what it has begun. */
     public static final long SETTLE_US = 5_000_000;
 
-    /** Time enough for an agent to start, and to read its forwarder's table. */
+    /** A session expires after this much silence. */
+public static final long EXPIRY_US = 260_000_000;
+
+/** Time enough for an agent to start, and to read its forwarder's table. */
     private static final long READ_TABLE_US = 4_000_000;
 
     private static final int EVENTS_SHOWN = 24;

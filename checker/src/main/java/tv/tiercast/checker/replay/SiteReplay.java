@@ -37,7 +37,8 @@ public final class SiteReplay {
             }
             case REPORTS -> viewer(event).noteReports(event.getReports(), atUs);
             case BOUNDS -> viewer(event).link().add(LinkBounds.of(event.getBounds()), atUs);
-            case DELIVERY -> feed.onDelivery(event.getDelivery());
+            case ASLEEP -> viewer(event).setAsleep(event.getAsleep(), atUs);
+case DELIVERY -> feed.onDelivery(event.getDelivery());
             case COUNTERS -> feed.onCounters(event.getCounters());
             case FORWARDER_UP -> {
                 if (!event.getForwarderUp()) {

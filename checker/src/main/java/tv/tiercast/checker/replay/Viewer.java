@@ -8,7 +8,11 @@ import tv.tiercast.checker.history.RecentReports;
 
 /** All that was seen of one viewer. */
 public final class Viewer {
-    private final long id;
+    /** A time in which it sent nothing at all. */
+public record Sleep(long fromUs, long untilUs) {}
+
+private final long id;
+private final List<Sleep> sleeps = new ArrayList<>(0);
     private final List<Request> requests = new ArrayList<>(1);
     private final List<Place> delivered = new ArrayList<>(1);
     private final List<Place> heard = new ArrayList<>(1);
@@ -121,7 +125,14 @@ public final class Viewer {
         return heard;
     }
 
-    void describe(String device, int priority) {
+    public List<Sleep> sleeps() { return sleeps; }
+
+void setAsleep(boolean asleep, long atUs) {
+    if (asleep) { sleeps.add(new Sleep(atUs, History.NEVER_US)); }
+    else if (!sleeps.isEmpty()) { sleeps.add(new Sleep(sleeps.remove(sleeps.size() - 1).fromUs, atUs)); }
+}
+
+void describe(String device, int priority) {
         this.device = device.isEmpty() ? this.device : device.intern();
         this.priority = priority == 0 ? this.priority : priority;
     }

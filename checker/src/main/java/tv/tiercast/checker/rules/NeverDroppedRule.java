@@ -1,5 +1,7 @@
 package tv.tiercast.checker.rules;
 
+import java.util.stream.LongStream;
+
 import static tv.tiercast.checker.replay.Promise.NEVER_DROPPED;
 import static tv.tiercast.checker.replay.Site.SLACK_US;
 
@@ -14,9 +16,12 @@ import tv.tiercast.protocol.viewer.Answer;
 
 /** Once admitted, a viewer is never in zero groups. Joins that cannot fit are refused explicitly. */
 final class NeverDroppedRule implements Rule {
-    private static final long EXPIRY_US = 260_000_000;
+    
 
-    private final Site site;
+    /** A sleeper's last few reports may have been lost. */
+private static final long LAST_HEARD_US = 10_000_000;
+
+private final Site site;
 
     NeverDroppedRule(Site site) {
         this.site = site;
@@ -62,14 +67,13 @@ final class NeverDroppedRule implements Rule {
         }
     }
 
-    /**
-     * A lab viewer reports for as long as it stays, so only one that has asked to leave can fall silent.
-     * Time without an agent is not silence.
-     */
-    private boolean mayHaveExpired(Viewer viewer, Place gone) {
-        return viewer.requests().stream()
-                .anyMatch(request -> request.channel() == 0
-                        && gone.sinceUs() - request.sentUs() - site.unreachableUs(request.sentUs(), gone.sinceUs())
-                                >= EXPIRY_US);
-    }
+/** A lab viewer reports for as long as it stays, unless it sleeps. Time without an agent is not silence. */
+private boolean mayHaveExpired(Viewer viewer, Place gone) {
+    long atUs = gone.sinceUs();
+    long decidedAfterUs = site.outages().decidedAfterUs(atUs, atUs);
+    return LongStream.concat(
+            viewer.requests().stream().filter(request -> request.channel() == 0).mapToLong(Request::sentUs),
+            viewer.sleeps().stream().filter(sleep -> sleep.untilUs() >= decidedAfterUs).mapToLong(sleep -> sleep.fromUs() - LAST_HEARD_US))
+        .anyMatch(silentUs -> atUs - silentUs - site.unreachableUs(silentUs, atUs) >= Site.EXPIRY_US);
+}
 }
