@@ -1,5 +1,7 @@
 package tv.tiercast.cli.lab;
 
+import tv.tiercast.lab.simulation.Mix;
+
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -41,7 +43,10 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--out", paramLabel = "DIR", description = "With --seed: keeps its history, for 'tiercast check'.")
     private @Nullable Path out;
 
-    @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
+    @Option(names = "--mix", paramLabel = "MIX", description = "The kind of plot: default, tight, restore or long.")
+private Mix mix = Mix.DEFAULT;
+
+@Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
     @Option(names = "--json", description = "Prints one JSON value.")
@@ -56,14 +61,14 @@ public final class SimulateCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1 || threads > MAX_THREADS) {
             throw new BadInputException("--seeds must be at least 1, and --threads from 1 to " + MAX_THREADS);
         }
-        Campaign campaign = seed == null ? Campaign.run(from, seeds, threads, this::showProgress) : replay(seed);
+        Campaign campaign = seed == null ? Campaign.run(mix, from, seeds, threads, this::showProgress) : replay(seed);
         spec.commandLine().getOut().println(json ? campaign.toJson().toPrettyString() : campaign.toText());
         return campaign.passed() ? 0 : 1;
     }
 
     private Campaign replay(long one) {
         HistoryStore store = out == null ? HistoryStore.inMemory() : HistoryStore.inRunFolder(out);
-        Outcome outcome = new Simulation(Plotter.draw(one), store).run();
+        Outcome outcome = new Simulation(Plotter.draw(one, mix), store).run();
         PrintWriter text =
                 json ? spec.commandLine().getErr() : spec.commandLine().getOut();
         text.println(outcome.plot());

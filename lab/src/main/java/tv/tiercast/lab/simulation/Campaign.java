@@ -27,12 +27,12 @@ public final class Campaign {
     private long simulatedMs;
 
     /** {@code onOutcome} is called for one seed at a time, with the number of seeds done. */
-    public static Campaign run(long firstSeed, long count, int threads, BiConsumer<Outcome, Long> onOutcome) {
+    public static Campaign run(Mix mix, long firstSeed, long count, int threads, BiConsumer<Outcome, Long> onOutcome) {
         Campaign campaign = new Campaign();
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
-                Outcome outcome = Simulation.run(firstSeed + next);
+                Outcome outcome = Simulation.run(firstSeed + next, mix);
                 synchronized (campaign) {
                     campaign.add(outcome);
                     onOutcome.accept(outcome, campaign.seeds);

@@ -20,30 +20,29 @@ public final class Plotter {
     private static final Set<Twist.Kind> NOT_WITH_A_RESTORE =
             Set.of(Twist.Kind.FULL_DISK, Twist.Kind.MEMBERSHIP_CHANGE, Twist.Kind.MEMBER_GONE);
 
-    private final Script script;
+    /** Of the long mix. It leaves a sleeper time to expire, though no time around a takeover may count. */
+private static final int LONG_RUN_S = 420;
+
+private final Mix mix;
+private final Script script;
     private final SplittableRandom random;
     private final boolean longOutage;
 
-    private Plotter(long seed) {
-        script = new Script(seed);
-        random = script.random;
-        longOutage = random.nextInt(100) == 0;
-    }
+    private Plotter(long seed, Mix mix) { this.mix = mix; script = new Script(seed); random = script.random; longOutage = random.nextInt(100) == 0 && mix == Mix.DEFAULT; }
 
-    public static Plot draw(long seed) {
-        return new Plotter(seed).plot(seed);
+    public static Plot draw(long seed, Mix mix) { return new Plotter(seed, mix).plot(seed);
     }
 
     private Plot plot(long seed) {
         addSome(
                 random.nextInt(3, 10),
                 List.of(this::budget, this::budget, this::budget, this::lastMile, this::crowd, this::delayReports));
-        boolean trapped = random.nextInt(5) < 2;
+        boolean trapped = random.nextInt(mix == Mix.TIGHT ? 15 : 5) < 2;
         if (trapped) {
             Traps.addOne(script);
         }
         // Much of `priority` is about what a healthy site does next, so some seeds are nearly free of faults.
-        boolean squeezed = !trapped && random.nextInt(3) == 0;
+        boolean squeezed = !trapped && random.nextInt(3) <= (mix == Mix.TIGHT ? 1 : 0);
         if (squeezed) {
             Traps.addShortage(script);
         }
@@ -82,7 +81,16 @@ public final class Plotter {
                         kind, atS, Math.min(script.length(), Script.round(DURATION_S - atS)), random.nextInt(1_000)));
             }
         }
-        if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
+        switch (mix) {
+    case TIGHT -> Traps.addCrowds(script);
+    case RESTORE -> {
+        twists.removeIf(twist -> twist.kind() == Twist.Kind.RESTORE);
+        twists.add(Traps.addForwarderFaultAcrossARestore(script));
+    }
+    case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
+    case DEFAULT -> {}
+}
+if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
             twists.removeIf(twist -> NOT_WITH_A_RESTORE.contains(twist.kind()));
         }
         String fleet = fleet(seed);
@@ -107,11 +115,13 @@ public final class Plotter {
     }
 
     private String fleet(long seed) {
-        boolean large = !longOutage && random.nextInt(40) == 0;
+        boolean lengthy = longOutage || mix == Mix.LONG;
+boolean large = !lengthy && random.nextInt(40) == 0;
         int viewers = large ? random.nextInt(200, 700) : random.nextInt(6, 30);
         int channels = large ? script.one(60, 400) : script.one(2, 5, 12, 60);
-        int zapsPerHour = longOutage || large ? 20 : script.one(0, 100, 400, 400, 1_500, 6_000);
-        long uplinkMbps = Math.round(Math.min(viewers, 2 * channels) * script.one(0.7, 2.0, 4.0, 20.0)) + 1;
+        int zapsPerHour = lengthy || large ? 20 : mix == Mix.TIGHT ? script.one(400, 1_500, 3_000, 6_000) : script.one(0, 100, 400, 400, 1_500, 6_000);
+double mbpsEach = mix == Mix.TIGHT ? script.one(0.3, 0.5, 0.7, 1.2, 2.0) : script.one(0.7, 2.0, 4.0, 20.0);
+        long uplinkMbps = Math.round(Math.min(viewers, 2 * channels) * mbpsEach) + 1;
         return String.format(
                 Locale.ROOT,
                 """
@@ -134,7 +144,7 @@ public final class Plotter {
                 """,
                 seed,
                 seed,
-                DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0),
+                mix == Mix.LONG ? LONG_RUN_S : DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0),
                 script.controllers,
                 script.agentsPerSite,
                 script.one(0, 10, 10, 60),

@@ -71,8 +71,7 @@ public final class Simulation {
         world.network().watchFrames(new RecordWatch(fleet, plot.shards(), problems));
     }
 
-    public static Outcome run(long seed) {
-        return new Simulation(Plotter.draw(seed), HistoryStore.inMemory()).run();
+    public static Outcome run(long seed, Mix mix) { return new Simulation(Plotter.draw(seed, mix), HistoryStore.inMemory()).run();
     }
 
     /** For watching, or tampering with, the traffic. */

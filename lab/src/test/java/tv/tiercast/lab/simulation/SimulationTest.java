@@ -8,7 +8,7 @@ import tv.tiercast.checker.replay.Promise;
 class SimulationTest {
     @Test
     void theFirstSeedsKeepEveryPromise() {
-        Campaign campaign = Campaign.run(1, 40, 2, (outcome, done) -> {});
+        Campaign campaign = Campaign.run(Mix.DEFAULT, 1, 40, 2, (outcome, done) -> {});
         assertThat(campaign.failures()).isEmpty();
         assertThat(Promise.values())
                 .allSatisfy(promise -> assertThat(campaign.judged(promise)).isPositive());
@@ -17,8 +17,8 @@ class SimulationTest {
     @Test
     void aSeedAlwaysGivesTheSameHistory() {
         for (long seed = 101; seed <= 103; seed++) {
-            String fingerprint = Simulation.run(seed).fingerprint();
-            assertThat(fingerprint).isNotEmpty().isEqualTo(Simulation.run(seed).fingerprint());
+            String fingerprint = Simulation.run(seed, Mix.DEFAULT).fingerprint();
+            assertThat(fingerprint).isNotEmpty().isEqualTo(Simulation.run(seed, Mix.DEFAULT).fingerprint());
         }
     }
 }

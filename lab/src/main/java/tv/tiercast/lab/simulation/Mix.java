@@ -1,0 +1,13 @@
+package tv.tiercast.lab.simulation;
+
+/** The kind of plot that a seed draws. */
+public enum Mix {
+    /** A little of everything. */
+    DEFAULT,
+    /** Budgets always bind, and requests come in crowds behind slow commits. */
+    TIGHT,
+    /** The cluster is restored from a backup while a forwarder is down or paused. */
+    RESTORE,
+    /** Some viewers sleep for longer than the session expiry, while agents take over from each other. */
+    LONG
+}
