@@ -35,7 +35,7 @@ record PartCheck(Findings findings, Traffic traffic) {
         for (int id : IntStream.of(sites.keySet().toIntArray()).sorted().toArray()) {
             SiteReplay replay = sites.remove(id);
             replay.end(endUs[0]);
-            traffic.add(replay.site(), endUs[0]);
+            traffic.add(replay.site(), history.window().getEndUs(), endUs[0]);
         }
         return new PartCheck(findings, traffic);
     }

@@ -12,6 +12,7 @@ import tv.tiercast.checker.replay.Viewer;
 /** How much a history shows. One that shows too little proves nothing. */
 public final class Traffic {
     private static final long ANSWER_US = 2_000_000;
+private static final long STRANDED_US = 20_000_000;
 private static final long EXPIRY_GRACE_US = 20_000_000;
 
     private long servedSites;
@@ -21,6 +22,7 @@ private static final long EXPIRY_GRACE_US = 20_000_000;
     private long admitted;
     private long refused;
     private long unsettled;
+private long stranded;
     private long answeredLate;
 private long overstayed;
     private long viewerSeconds;
@@ -69,7 +71,9 @@ public long overstayed() { return overstayed; }
         return worstLagUs;
     }
 
-    void add(Site site, long endUs) {
+    /** @param askedUntilUs no request fell due after this */
+void add(Site site, long askedUntilUs, long endUs) {
+ boolean longCalm = endUs >= askedUntilUs + STRANDED_US && site.outages().calm(endUs - STRANDED_US, endUs);
         servedSites += site.table().version() > 0 ? 1 : 0;
         comparedLedgers += site.ledger() != null ? 1 : 0;
         darkSites += site.isInSight(endUs) ? 0 : 1;
@@ -85,7 +89,9 @@ overstayed += viewer.sleeps().stream().anyMatch(sleep -> outlasted(site, viewer,
                 answeredLate += late && site.agentCouldAnswer(request.sentUs() - ANSWER_US, dueUs) ? 1 : 0;
                 last = request;
             }
-            unsettled += last != null && !last.isSettled() ? 1 : 0;
+            boolean waits = viewer.hasUnsentRequest() || (last != null && !last.isSettled());
+unsettled += waits ? 1 : 0;
+stranded += waits && longCalm ? 1 : 0;
         }
     }
 
@@ -110,6 +116,7 @@ void add(Tally tally) {
         admitted += other.admitted;
         refused += other.refused;
         unsettled += other.unsettled;
+stranded += other.stranded;
         answeredLate += other.answeredLate;
 overstayed += other.overstayed;
         viewerSeconds += other.viewerSeconds;
@@ -123,7 +130,8 @@ overstayed += other.overstayed;
         if (servedSites < sites) {
             doubts.add("only " + servedSites + " of " + sites + " sites were seen to deliver a table");
         }
-        if (admitted == 0) {
+        if (stranded > 0) { doubts.add(stranded + " viewers still had a request unsettled 20 s after the last fault and the last request"); }
+if (admitted == 0) {
             doubts.add("no viewer was admitted");
         }
         if (reports == 0 || reports < viewerSeconds / 4) {

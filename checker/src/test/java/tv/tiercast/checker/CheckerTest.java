@@ -1,5 +1,7 @@
 package tv.tiercast.checker;
 
+import tv.tiercast.checker.history.RequestSent;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
@@ -217,6 +219,19 @@ void aSleepersSessionExpiresNeitherEarlyNorNever() {
 
 private static Story asleep() {
     return twoViewers().site(SiteEvent.newBuilder().setViewer(4).setAsleep(true));
+}
+
+@Test
+void aRunFailsIfARequestIsUnsettledWellAfterItsFaults() {
+    assertThat(settled(twoViewers()).passed()).isTrue();
+    assertThat(settled(twoViewers().asks(4, 3).fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 30)).passed()).isTrue();
+    assertThat(settled(twoViewers().asks(4, 3)).doubts()).singleElement().asString().contains("unsettled");
+    assertThat(settled(twoViewers().site(SiteEvent.newBuilder().setViewer(14).setRequest(RequestSent.newBuilder().setChannel(1)))).passed()).as("never sent").isFalse();
+}
+
+private static Verdict settled(Story story) {
+    story.settlingS = 30;
+    return story.at(40).verdict();
 }
 
     private static Story inHandoff(int kbps) {

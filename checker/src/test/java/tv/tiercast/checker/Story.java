@@ -54,6 +54,9 @@ final class Story {
     boolean showsDecisions = true;
 
     long configVersion = 1;
+
+/** How long the history goes on after the window. */
+int settlingS;
     private long nowUs;
     private long version;
     private long budgetKbps = 10_000;
@@ -290,7 +293,7 @@ final class Story {
                 HistoryWriter<SiteEvent> part = HistoryWriter.forPart(store, "a")) {
             runFile.write(RunEvent.newBuilder().setHeader(header).build());
             runFile.write(RunEvent.newBuilder()
-                    .setWindow(Window.newBuilder().setEndUs(nowUs))
+                    .setWindow(Window.newBuilder().setEndUs(nowUs - settlingS * 1_000_000L))
                     .build());
             run.stream().sorted(Comparator.comparingLong(RunEvent::getAtUs)).forEach(runFile::write);
             site.forEach(part::write);

@@ -64,8 +64,7 @@ case DELIVERY -> feed.onDelivery(event.getDelivery());
     private void onRequest(Viewer viewer, RequestSent sent, long atUs) {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
         if (sent.getMadeUnder() != 0 || sent.getId() != 0) {
-            viewer.requests().add(new Request(sent, atUs));
-        }
+            viewer.requests().add(new Request(sent, atUs)); } else { viewer.noteUnsentRequest(); }
     }
 
     private void onAnswer(Viewer viewer, Answer answer, long atUs) {

@@ -24,6 +24,7 @@ private final List<Sleep> sleeps = new ArrayList<>(0);
     private String device = "";
     private int priority;
     private int handoffKbps;
+private boolean unsentRequest;
     private @Nullable RecentReports reports;
     private long reportsUs;
 
@@ -125,7 +126,12 @@ private final List<Sleep> sleeps = new ArrayList<>(0);
         return heard;
     }
 
-    public List<Sleep> sleeps() { return sleeps; }
+    /** Whether it ended with a request that it could never send, for want of an answer to something earlier. */
+public boolean hasUnsentRequest() { return unsentRequest; }
+
+void noteUnsentRequest() { unsentRequest = true; }
+
+public List<Sleep> sleeps() { return sleeps; }
 
 void setAsleep(boolean asleep, long atUs) {
     if (asleep) { sleeps.add(new Sleep(atUs, History.NEVER_US)); }
