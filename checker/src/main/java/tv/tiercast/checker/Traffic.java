@@ -1,10 +1,9 @@
 package tv.tiercast.checker;
 
-import tv.tiercast.checker.replay.Place;
-
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.checker.history.Tally;
+import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Request;
 import tv.tiercast.checker.replay.Site;
 import tv.tiercast.checker.replay.Viewer;
@@ -12,8 +11,8 @@ import tv.tiercast.checker.replay.Viewer;
 /** How much a history shows. One that shows too little proves nothing. */
 public final class Traffic {
     private static final long ANSWER_US = 2_000_000;
-private static final long STRANDED_US = 20_000_000;
-private static final long EXPIRY_GRACE_US = 20_000_000;
+    private static final long STRANDED_US = 20_000_000;
+    private static final long EXPIRY_GRACE_US = 20_000_000;
 
     private long servedSites;
     private long comparedLedgers;
@@ -22,9 +21,9 @@ private static final long EXPIRY_GRACE_US = 20_000_000;
     private long admitted;
     private long refused;
     private long unsettled;
-private long stranded;
+    private long stranded;
     private long answeredLate;
-private long overstayed;
+    private long overstayed;
     private long viewerSeconds;
     private long reports;
     private long worstLagUs;
@@ -54,9 +53,11 @@ private long overstayed;
     }
 
     /** Sleepers whose sessions were kept well past their expiry, not counting the time of faults. That is a goal too. */
-public long overstayed() { return overstayed; }
+    public long overstayed() {
+        return overstayed;
+    }
 
-/** Sites whose forwarder was down or unmended at the end. */
+    /** Sites whose forwarder was down or unmended at the end. */
     public long darkSites() {
         return darkSites;
     }
@@ -72,14 +73,14 @@ public long overstayed() { return overstayed; }
     }
 
     /** @param askedUntilUs no request fell due after this */
-void add(Site site, long askedUntilUs, long endUs) {
- boolean longCalm = endUs >= askedUntilUs + STRANDED_US && site.outages().calm(endUs - STRANDED_US, endUs);
+    void add(Site site, long askedUntilUs, long endUs) {
+        boolean longCalm = endUs >= askedUntilUs + STRANDED_US && site.outages().calm(endUs - STRANDED_US, endUs);
         servedSites += site.table().version() > 0 ? 1 : 0;
         comparedLedgers += site.ledger() != null ? 1 : 0;
         darkSites += site.isInSight(endUs) ? 0 : 1;
         for (Viewer viewer : site.table().viewers()) {
             viewers++;
-overstayed += viewer.sleeps().stream().anyMatch(sleep -> outlasted(site, viewer, sleep, endUs)) ? 1 : 0;
+            overstayed += viewer.sleeps().stream().anyMatch(sleep -> outlasted(site, viewer, sleep, endUs)) ? 1 : 0;
             Request last = null;
             for (Request request : viewer.requests()) {
                 admitted += request.isAdmitted() ? 1 : 0;
@@ -90,22 +91,28 @@ overstayed += viewer.sleeps().stream().anyMatch(sleep -> outlasted(site, viewer,
                 last = request;
             }
             boolean waits = viewer.hasUnsentRequest() || (last != null && !last.isSettled());
-unsettled += waits ? 1 : 0;
-stranded += waits && longCalm ? 1 : 0;
+            unsettled += waits ? 1 : 0;
+            stranded += waits && longCalm ? 1 : 0;
         }
     }
 
     private static boolean outlasted(Site site, Viewer viewer, Viewer.Sleep sleep, long endUs) {
-    long wokeUs = Math.min(sleep.untilUs(), endUs);
-    Place held = viewer.delivered().stream().filter(place -> place.sinceUs() <= wokeUs).reduce((first, second) -> second).orElse(null);
-    return held != null && held.isMember() && sleep.fromUs() < site.outages().silentSinceUs(wokeUs, Site.EXPIRY_US + EXPIRY_GRACE_US);
-}
+        long wokeUs = Math.min(sleep.untilUs(), endUs);
+        Place held = viewer.delivered().stream()
+                .filter(place -> place.sinceUs() <= wokeUs)
+                .reduce((first, second) -> second)
+                .orElse(null);
+        return held != null
+                && held.isMember()
+                && sleep.fromUs() < site.outages().silentSinceUs(wokeUs, Site.EXPIRY_US + EXPIRY_GRACE_US);
+    }
 
-void add(Tally tally) {
+    void add(Tally tally) {
         viewerSeconds +=
                 tally.getViewerSecondsList().stream().mapToLong(Long::longValue).sum() - tally.getRefusedSeconds();
         reports += tally.getReportsSent();
-        worstLagUs = tally.getWorstLagUsList().stream().reduce(worstLagUs, Math::max);
+        worstLagUs =
+                tally.getWorstLagUsList().stream().reduce(Math.max(worstLagUs, tally.getColdStartLagUs()), Math::max);
     }
 
     void add(Traffic other) {
@@ -116,9 +123,9 @@ void add(Tally tally) {
         admitted += other.admitted;
         refused += other.refused;
         unsettled += other.unsettled;
-stranded += other.stranded;
+        stranded += other.stranded;
         answeredLate += other.answeredLate;
-overstayed += other.overstayed;
+        overstayed += other.overstayed;
         viewerSeconds += other.viewerSeconds;
         reports += other.reports;
         worstLagUs = Math.max(worstLagUs, other.worstLagUs);
@@ -130,8 +137,11 @@ overstayed += other.overstayed;
         if (servedSites < sites) {
             doubts.add("only " + servedSites + " of " + sites + " sites were seen to deliver a table");
         }
-        if (stranded > 0) { doubts.add(stranded + " viewers still had a request unsettled 20 s after the last fault and the last request"); }
-if (admitted == 0) {
+        if (stranded > 0) {
+            doubts.add(
+                    stranded + " viewers still had a request unsettled 20 s after the last fault and the last request");
+        }
+        if (admitted == 0) {
             doubts.add("no viewer was admitted");
         }
         if (reports == 0 || reports < viewerSeconds / 4) {

@@ -1,7 +1,5 @@
 package tv.tiercast.checker;
 
-import tv.tiercast.checker.history.RequestSent;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
@@ -17,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
@@ -209,30 +208,49 @@ class CheckerTest {
                 .containsExactly("never_dropped");
     }
 
-@Test
-void aSleepersSessionExpiresNeitherEarlyNorNever() {
-    assertThat(asleep().at(265).delivers(holds(4, 0, 0, Reason.EXPIRED)).at(400).verdict().traffic().overstayed()).isZero();
-    assertThat(asleep().at(400).verdict().traffic().overstayed()).isOne();
-    assertThat(asleep().at(265).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken()).isEmpty();
-    assertThat(asleep().at(240).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken()).containsExactly("never_dropped");
-}
+    @Test
+    void aSleepersSessionExpiresNeitherEarlyNorNever() {
+        assertThat(asleep().at(265)
+                        .delivers(holds(4, 0, 0, Reason.EXPIRED))
+                        .at(400)
+                        .verdict()
+                        .traffic()
+                        .overstayed())
+                .isZero();
+        assertThat(asleep().at(400).verdict().traffic().overstayed()).isOne();
+        assertThat(asleep().at(265).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken())
+                .isEmpty();
+        assertThat(asleep().at(240).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken())
+                .containsExactly("never_dropped");
+    }
 
-private static Story asleep() {
-    return twoViewers().site(SiteEvent.newBuilder().setViewer(4).setAsleep(true));
-}
+    private static Story asleep() {
+        return twoViewers().site(SiteEvent.newBuilder().setViewer(4).setAsleep(true));
+    }
 
-@Test
-void aRunFailsIfARequestIsUnsettledWellAfterItsFaults() {
-    assertThat(settled(twoViewers()).passed()).isTrue();
-    assertThat(settled(twoViewers().asks(4, 3).fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 30)).passed()).isTrue();
-    assertThat(settled(twoViewers().asks(4, 3)).doubts()).singleElement().asString().contains("unsettled");
-    assertThat(settled(twoViewers().site(SiteEvent.newBuilder().setViewer(14).setRequest(RequestSent.newBuilder().setChannel(1)))).passed()).as("never sent").isFalse();
-}
+    @Test
+    void aRunFailsIfARequestIsUnsettledWellAfterItsFaults() {
+        assertThat(settled(twoViewers()).passed()).isTrue();
+        assertThat(settled(twoViewers().asks(4, 3).fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 30))
+                        .passed())
+                .isTrue();
+        assertThat(settled(twoViewers().asks(4, 3)).doubts())
+                .singleElement()
+                .asString()
+                .contains("unsettled");
+        assertThat(settled(twoViewers()
+                                .site(SiteEvent.newBuilder()
+                                        .setViewer(14)
+                                        .setRequest(RequestSent.newBuilder().setChannel(1))))
+                        .passed())
+                .as("never sent")
+                .isFalse();
+    }
 
-private static Verdict settled(Story story) {
-    story.settlingS = 30;
-    return story.at(40).verdict();
-}
+    private static Verdict settled(Story story) {
+        story.settlingS = 30;
+        return story.at(40).verdict();
+    }
 
     private static Story inHandoff(int kbps) {
         return twoViewers()

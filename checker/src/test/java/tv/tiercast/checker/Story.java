@@ -55,8 +55,9 @@ final class Story {
 
     long configVersion = 1;
 
-/** How long the history goes on after the window. */
-int settlingS;
+    /** How long the history goes on after the window. */
+    int settlingS;
+
     private long nowUs;
     private long version;
     private long budgetKbps = 10_000;

@@ -22,9 +22,9 @@ public final class Site {
     public static final long SETTLE_US = 5_000_000;
 
     /** A session expires after this much silence. */
-public static final long EXPIRY_US = 260_000_000;
+    public static final long EXPIRY_US = 260_000_000;
 
-/** Time enough for an agent to start, and to read its forwarder's table. */
+    /** Time enough for an agent to start, and to read its forwarder's table. */
     private static final long READ_TABLE_US = 4_000_000;
 
     private static final int EVENTS_SHOWN = 24;

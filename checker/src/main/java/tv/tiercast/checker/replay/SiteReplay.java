@@ -38,7 +38,7 @@ public final class SiteReplay {
             case REPORTS -> viewer(event).noteReports(event.getReports(), atUs);
             case BOUNDS -> viewer(event).link().add(LinkBounds.of(event.getBounds()), atUs);
             case ASLEEP -> viewer(event).setAsleep(event.getAsleep(), atUs);
-case DELIVERY -> feed.onDelivery(event.getDelivery());
+            case DELIVERY -> feed.onDelivery(event.getDelivery());
             case COUNTERS -> feed.onCounters(event.getCounters());
             case FORWARDER_UP -> {
                 if (!event.getForwarderUp()) {
@@ -64,7 +64,10 @@ case DELIVERY -> feed.onDelivery(event.getDelivery());
     private void onRequest(Viewer viewer, RequestSent sent, long atUs) {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
         if (sent.getMadeUnder() != 0 || sent.getId() != 0) {
-            viewer.requests().add(new Request(sent, atUs)); } else { viewer.noteUnsentRequest(); }
+            viewer.requests().add(new Request(sent, atUs));
+        } else {
+            viewer.noteUnsentRequest();
+        }
     }
 
     private void onAnswer(Viewer viewer, Answer answer, long atUs) {

@@ -9,10 +9,10 @@ import tv.tiercast.checker.history.RecentReports;
 /** All that was seen of one viewer. */
 public final class Viewer {
     /** A time in which it sent nothing at all. */
-public record Sleep(long fromUs, long untilUs) {}
+    public record Sleep(long fromUs, long untilUs) {}
 
-private final long id;
-private final List<Sleep> sleeps = new ArrayList<>(0);
+    private final long id;
+    private final List<Sleep> sleeps = new ArrayList<>(0);
     private final List<Request> requests = new ArrayList<>(1);
     private final List<Place> delivered = new ArrayList<>(1);
     private final List<Place> heard = new ArrayList<>(1);
@@ -24,7 +24,7 @@ private final List<Sleep> sleeps = new ArrayList<>(0);
     private String device = "";
     private int priority;
     private int handoffKbps;
-private boolean unsentRequest;
+    private boolean unsentRequest;
     private @Nullable RecentReports reports;
     private long reportsUs;
 
@@ -127,18 +127,27 @@ private boolean unsentRequest;
     }
 
     /** Whether it ended with a request that it could never send, for want of an answer to something earlier. */
-public boolean hasUnsentRequest() { return unsentRequest; }
+    public boolean hasUnsentRequest() {
+        return unsentRequest;
+    }
 
-void noteUnsentRequest() { unsentRequest = true; }
+    void noteUnsentRequest() {
+        unsentRequest = true;
+    }
 
-public List<Sleep> sleeps() { return sleeps; }
+    public List<Sleep> sleeps() {
+        return sleeps;
+    }
 
-void setAsleep(boolean asleep, long atUs) {
-    if (asleep) { sleeps.add(new Sleep(atUs, History.NEVER_US)); }
-    else if (!sleeps.isEmpty()) { sleeps.add(new Sleep(sleeps.remove(sleeps.size() - 1).fromUs, atUs)); }
-}
+    void setAsleep(boolean asleep, long atUs) {
+        if (asleep) {
+            sleeps.add(new Sleep(atUs, History.NEVER_US));
+        } else if (!sleeps.isEmpty()) {
+            sleeps.add(new Sleep(sleeps.remove(sleeps.size() - 1).fromUs, atUs));
+        }
+    }
 
-void describe(String device, int priority) {
+    void describe(String device, int priority) {
         this.device = device.isEmpty() ? this.device : device.intern();
         this.priority = priority == 0 ? this.priority : priority;
     }

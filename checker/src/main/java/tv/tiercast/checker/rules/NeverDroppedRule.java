@@ -1,10 +1,9 @@
 package tv.tiercast.checker.rules;
 
-import java.util.stream.LongStream;
-
 import static tv.tiercast.checker.replay.Promise.NEVER_DROPPED;
 import static tv.tiercast.checker.replay.Site.SLACK_US;
 
+import java.util.stream.LongStream;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Request;
 import tv.tiercast.checker.replay.Rule;
@@ -16,12 +15,11 @@ import tv.tiercast.protocol.viewer.Answer;
 
 /** Once admitted, a viewer is never in zero groups. Joins that cannot fit are refused explicitly. */
 final class NeverDroppedRule implements Rule {
-    
 
     /** A sleeper's last few reports may have been lost. */
-private static final long LAST_HEARD_US = 10_000_000;
+    private static final long LAST_HEARD_US = 10_000_000;
 
-private final Site site;
+    private final Site site;
 
     NeverDroppedRule(Site site) {
         this.site = site;
@@ -67,13 +65,17 @@ private final Site site;
         }
     }
 
-/** A lab viewer reports for as long as it stays, unless it sleeps. Time without an agent is not silence. */
-private boolean mayHaveExpired(Viewer viewer, Place gone) {
-    long atUs = gone.sinceUs();
-    long decidedAfterUs = site.outages().decidedAfterUs(atUs, atUs);
-    return LongStream.concat(
-            viewer.requests().stream().filter(request -> request.channel() == 0).mapToLong(Request::sentUs),
-            viewer.sleeps().stream().filter(sleep -> sleep.untilUs() >= decidedAfterUs).mapToLong(sleep -> sleep.fromUs() - LAST_HEARD_US))
-        .anyMatch(silentUs -> atUs - silentUs - site.unreachableUs(silentUs, atUs) >= Site.EXPIRY_US);
-}
+    /** A lab viewer reports for as long as it stays, unless it sleeps. Time without an agent is not silence. */
+    private boolean mayHaveExpired(Viewer viewer, Place gone) {
+        long atUs = gone.sinceUs();
+        long decidedAfterUs = site.outages().decidedAfterUs(atUs, atUs);
+        return LongStream.concat(
+                        viewer.requests().stream()
+                                .filter(request -> request.channel() == 0)
+                                .mapToLong(Request::sentUs),
+                        viewer.sleeps().stream()
+                                .filter(sleep -> sleep.untilUs() >= decidedAfterUs)
+                                .mapToLong(sleep -> sleep.fromUs() - LAST_HEARD_US))
+                .anyMatch(silentUs -> atUs - silentUs - site.unreachableUs(silentUs, atUs) >= Site.EXPIRY_US);
+    }
 }

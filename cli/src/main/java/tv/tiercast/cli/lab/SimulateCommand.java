@@ -1,7 +1,5 @@
 package tv.tiercast.cli.lab;
 
-import tv.tiercast.lab.simulation.Mix;
-
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -13,6 +11,7 @@ import picocli.CommandLine.Spec;
 import tv.tiercast.checker.Verdict;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.lab.simulation.Campaign;
+import tv.tiercast.lab.simulation.Mix;
 import tv.tiercast.lab.simulation.Outcome;
 import tv.tiercast.lab.simulation.Plotter;
 import tv.tiercast.lab.simulation.Simulation;
@@ -44,9 +43,9 @@ public final class SimulateCommand implements Callable<Integer> {
     private @Nullable Path out;
 
     @Option(names = "--mix", paramLabel = "MIX", description = "The kind of plot: default, tight, restore or long.")
-private Mix mix = Mix.DEFAULT;
+    private Mix mix = Mix.DEFAULT;
 
-@Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
+    @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
     @Option(names = "--json", description = "Prints one JSON value.")

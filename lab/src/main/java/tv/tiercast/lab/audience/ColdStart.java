@@ -12,12 +12,15 @@ final class ColdStart {
     private static final int FIRST_WINDOW = 16;
     private static final int LARGEST_WINDOW = 2_048;
 
+    private static final long MOST_LAG_US = 50_000;
+
     private final Pacer pacer;
     private final Queue<SimSite> sites = new ArrayDeque<>();
     private final Runnable whenDone;
     private int window = FIRST_WINDOW;
     private int underWay;
     private boolean welcomed;
+    private boolean paused;
     private long firstWelcomeUs;
     private long allJoinedUs;
 
@@ -53,7 +56,18 @@ final class ColdStart {
         return allJoinedUs;
     }
 
+    /** Joins wait while the lane is late. Each answer would bring another, ahead of the reports that are due. */
     private void fill() {
+        if (!paused && !sites.isEmpty() && pacer.lagUs() > MOST_LAG_US) {
+            paused = true;
+            pacer.at(pacer.dueUs() + pacer.lagUs(), () -> {
+                paused = false;
+                fill();
+            });
+        }
+        if (paused) {
+            return;
+        }
         while (underWay < window && !sites.isEmpty()) {
             SimSite site = sites.remove();
             underWay++;

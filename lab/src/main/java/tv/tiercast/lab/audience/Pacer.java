@@ -37,6 +37,7 @@ final class Pacer {
 
     private long windowStartUs = Long.MAX_VALUE;
     private long windowEndUs = Long.MAX_VALUE;
+    private long coldStartLagUs;
     private boolean stopped;
 
     Pacer(Loop loop, Inbox inbox) {
@@ -67,6 +68,11 @@ final class Pacer {
         return agenda.presentMs() * 1_000;
     }
 
+    /** How far it is behind its schedule. */
+    long lagUs() {
+        return inbox.clockUs() - dueUs();
+    }
+
     /** Whole seconds since the lane began; links are read at this second. */
     int second(long atUs) {
         return (int) ((atUs / 1_000 - firstMs) / MS_PER_SECOND);
@@ -89,7 +95,9 @@ final class Pacer {
     }
 
     Tally.Builder addLagTo(Tally.Builder tally) {
-        return tally.setGeneratorLagUs(lag.encode()).addAllWorstLagUs(worstLagUsBySecond);
+        return tally.setGeneratorLagUs(lag.encode())
+                .addAllWorstLagUs(worstLagUsBySecond)
+                .setColdStartLagUs(coldStartLagUs);
     }
 
     private void recordLag(long lagUs, int count) {
@@ -114,7 +122,9 @@ final class Pacer {
             if (done == 0) {
                 nextViewer = 0;
                 agenda.advance();
-            } else if (windowStartUs <= dueUs() && dueUs() < windowEndUs) {
+            } else if (dueUs() < windowStartUs) {
+                coldStartLagUs = Math.max(coldStartLagUs, atUs - dueUs());
+            } else if (dueUs() < windowEndUs) {
                 recordLag(atUs - dueUs(), done);
             }
         }

@@ -171,8 +171,8 @@ final class SimViewer {
         }
         asleepSinceUs = site.lane.inbox.clockUs();
         session.forgetMeasurement();
-site.record(event().setAsleep(true));
-return true;
+        site.record(event().setAsleep(true));
+        return true;
     }
 
     /** Half of those who wake a device do it by asking for a channel. */
@@ -200,8 +200,8 @@ return true;
         if (isAsleep()) {
             sleptUs += site.lane.inbox.clockUs() - asleepSinceUs;
             asleepSinceUs = NEVER;
-site.record(event().setAsleep(false));
-site.lane.pacer.at(
+            site.record(event().setAsleep(false));
+            site.lane.pacer.at(
                     site.lane.pacer.nowUs() + Pacer.US_PER_SECOND, requester); // timers that it slept through
         }
     }

@@ -26,8 +26,10 @@ final class EndState {
         if (lossless && verdict.traffic().answeredLate() > 0) {
             flaws.add("a running agent left " + verdict.traffic().answeredLate() + " requests unanswered for 2 s");
         }
-        if (verdict.traffic().overstayed() > 0) { flaws.add(verdict.traffic().overstayed() + " silent viewers kept their sessions long past the expiry"); }
-Lineup lineup = Lineup.of(network);
+        if (verdict.traffic().overstayed() > 0) {
+            flaws.add(verdict.traffic().overstayed() + " silent viewers kept their sessions long past the expiry");
+        }
+        Lineup lineup = Lineup.of(network);
         history.runEvents().stream().filter(RunEvent::hasLedger).forEach(event -> {
             SiteSnapshot ledger = event.getLedger();
             for (int row = 0; row < ledger.getViewerCount(); row++) {

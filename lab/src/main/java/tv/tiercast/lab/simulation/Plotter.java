@@ -21,16 +21,22 @@ public final class Plotter {
             Set.of(Twist.Kind.FULL_DISK, Twist.Kind.MEMBERSHIP_CHANGE, Twist.Kind.MEMBER_GONE);
 
     /** Of the long mix. It leaves a sleeper time to expire, though no time around a takeover may count. */
-private static final int LONG_RUN_S = 420;
+    private static final int LONG_RUN_S = 420;
 
-private final Mix mix;
-private final Script script;
+    private final Mix mix;
+    private final Script script;
     private final SplittableRandom random;
     private final boolean longOutage;
 
-    private Plotter(long seed, Mix mix) { this.mix = mix; script = new Script(seed); random = script.random; longOutage = random.nextInt(100) == 0 && mix == Mix.DEFAULT; }
+    private Plotter(long seed, Mix mix) {
+        this.mix = mix;
+        script = new Script(seed);
+        random = script.random;
+        longOutage = random.nextInt(100) == 0 && mix == Mix.DEFAULT;
+    }
 
-    public static Plot draw(long seed, Mix mix) { return new Plotter(seed, mix).plot(seed);
+    public static Plot draw(long seed, Mix mix) {
+        return new Plotter(seed, mix).plot(seed);
     }
 
     private Plot plot(long seed) {
@@ -82,15 +88,15 @@ private final Script script;
             }
         }
         switch (mix) {
-    case TIGHT -> Traps.addCrowds(script);
-    case RESTORE -> {
-        twists.removeIf(twist -> twist.kind() == Twist.Kind.RESTORE);
-        twists.add(Traps.addForwarderFaultAcrossARestore(script));
-    }
-    case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
-    case DEFAULT -> {}
-}
-if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
+            case TIGHT -> Traps.addCrowds(script);
+            case RESTORE -> {
+                twists.removeIf(twist -> twist.kind() == Twist.Kind.RESTORE);
+                twists.add(Traps.addForwarderFaultAcrossARestore(script));
+            }
+            case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
+            case DEFAULT -> {}
+        }
+        if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
             twists.removeIf(twist -> NOT_WITH_A_RESTORE.contains(twist.kind()));
         }
         String fleet = fleet(seed);
@@ -116,11 +122,13 @@ if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
 
     private String fleet(long seed) {
         boolean lengthy = longOutage || mix == Mix.LONG;
-boolean large = !lengthy && random.nextInt(40) == 0;
+        boolean large = !lengthy && random.nextInt(40) == 0;
         int viewers = large ? random.nextInt(200, 700) : random.nextInt(6, 30);
         int channels = large ? script.one(60, 400) : script.one(2, 5, 12, 60);
-        int zapsPerHour = lengthy || large ? 20 : mix == Mix.TIGHT ? script.one(400, 1_500, 3_000, 6_000) : script.one(0, 100, 400, 400, 1_500, 6_000);
-double mbpsEach = mix == Mix.TIGHT ? script.one(0.3, 0.5, 0.7, 1.2, 2.0) : script.one(0.7, 2.0, 4.0, 20.0);
+        int zapsPerHour = lengthy || large
+                ? 20
+                : mix == Mix.TIGHT ? script.one(400, 1_500, 3_000, 6_000) : script.one(0, 100, 400, 400, 1_500, 6_000);
+        double mbpsEach = mix == Mix.TIGHT ? script.one(0.3, 0.5, 0.7, 1.2, 2.0) : script.one(0.7, 2.0, 4.0, 20.0);
         long uplinkMbps = Math.round(Math.min(viewers, 2 * channels) * mbpsEach) + 1;
         return String.format(
                 Locale.ROOT,

@@ -71,7 +71,8 @@ public final class Simulation {
         world.network().watchFrames(new RecordWatch(fleet, plot.shards(), problems));
     }
 
-    public static Outcome run(long seed, Mix mix) { return new Simulation(Plotter.draw(seed, mix), HistoryStore.inMemory()).run();
+    public static Outcome run(long seed, Mix mix) {
+        return new Simulation(Plotter.draw(seed, mix), HistoryStore.inMemory()).run();
     }
 
     /** For watching, or tampering with, the traffic. */

@@ -40,37 +40,48 @@ final class Traps {
     }
 
     /** Many viewers ask at one moment, often while a commit is under way, so that one record settles several. */
-static void addCrowds(Script script) {
-    if (script.random.nextBoolean()) {
-        script.add(0.1, Script.DURATION_S, "degrade, node: all-controllers, fsync_ms: " + script.one(20, 60, 150));
+    static void addCrowds(Script script) {
+        if (script.random.nextBoolean()) {
+            script.add(0.1, Script.DURATION_S, "degrade, node: all-controllers, fsync_ms: " + script.one(20, 60, 150));
+        }
+        for (int i = script.random.nextInt(2, 7); i > 0; i--) {
+            script.add(
+                    script.random.nextDouble(1, Script.DURATION_S - 1),
+                    script.one("tune", "tune", "arrive", "depart") + ", share: " + script.one(0.2, 0.5) + ", over_s: "
+                            + script.one(0.0, 0.0, 0.2));
+        }
     }
-    for (int i = script.random.nextInt(2, 7); i > 0; i--) {
-        script.add(script.random.nextDouble(1, Script.DURATION_S - 1),
-            script.one("tune", "tune", "arrive", "depart") + ", share: " + script.one(0.2, 0.5) + ", over_s: " + script.one(0.0, 0.0, 0.2));
+
+    /** A forwarder is away for some or all of a restore, and its agents may hold ledgers of different ages. */
+    static Twist addForwarderFaultAcrossARestore(Script script) {
+        double atS = Script.round(script.random.nextDouble(3, 10));
+        double forS = Script.round(script.spread(0.05, 4));
+        double awayS =
+                atS + script.one(-script.spread(0.001, 2), -script.spread(0.001, 2), forS * script.random.nextDouble());
+        script.add(awayS - 1, "tune, share: 0.8, over_s: 1.5");
+        script.add(
+                awayS,
+                atS + forS - awayS + script.spread(0.005, 6),
+                script.one("kill", "kill", "pause") + ", node: forwarder-of-site-" + script.site());
+        return new Twist(Twist.Kind.RESTORE, atS, forS, script.random.nextInt(1_000));
     }
-}
 
-/** A forwarder is away for some or all of a restore, and its agents may hold ledgers of different ages. */
-static Twist addForwarderFaultAcrossARestore(Script script) {
-    double atS = Script.round(script.random.nextDouble(3, 10));
-    double forS = Script.round(script.spread(0.05, 4));
-    double awayS = atS + script.one(-script.spread(0.001, 2), -script.spread(0.001, 2), forS * script.random.nextDouble());
-    script.add(awayS - 1, "tune, share: 0.8, over_s: 1.5");
-    script.add(awayS, atS + forS - awayS + script.spread(0.005, 6), script.one("kill", "kill", "pause") + ", node: forwarder-of-site-" + script.site());
-    return new Twist(Twist.Kind.RESTORE, atS, forS, script.random.nextInt(1_000));
-}
-
-/** After the other faults, some viewers sleep to the end. Each takeover must carry on counting their silence. */
-static void addTakeoversOverSleepers(Script script, int durationS) {
-    double sleepS = Script.DURATION_S + 15;
-    script.add(sleepS, "sleep, share: 0.3, for_s: " + (durationS - sleepS - 10));
-    int site = script.site();
-    for (double atS = sleepS + script.random.nextDouble(5, 100); atS < durationS - 20; atS += script.random.nextDouble(60, 150)) {
-        script.add(atS, script.one("kill", "kill, silent: true", "pause") + ", node: agent-of-site-" + site + ", for_s: " + Script.round(script.spread(0.5, 8)));
+    /** After the other faults, some viewers sleep to the end. Each takeover must carry on counting their silence. */
+    static void addTakeoversOverSleepers(Script script, int durationS) {
+        double sleepS = Script.DURATION_S + 15;
+        script.add(sleepS, "sleep, share: 0.3, for_s: " + (durationS - sleepS - 10));
+        int site = script.site();
+        for (double atS = sleepS + script.random.nextDouble(5, 100);
+                atS < durationS - 20;
+                atS += script.random.nextDouble(60, 150)) {
+            script.add(
+                    atS,
+                    script.one("kill", "kill, silent: true", "pause") + ", node: agent-of-site-" + site + ", for_s: "
+                            + Script.round(script.spread(0.5, 8)));
+        }
     }
-}
 
-/** Viewers have been lowered for their links, and then both of a site's nodes forget it. */
+    /** Viewers have been lowered for their links, and then both of a site's nodes forget it. */
     private void siteForgetsWhileUnmeasured(double atS) {
         int site = script.site();
         double crashS = atS + 5;

@@ -33,6 +33,7 @@ final class Figures {
     long droppedSeconds;
     long darkSeconds;
     long reportsSent;
+    long coldStartLagUs;
     long firstWelcomeUs = Long.MAX_VALUE;
     long allJoinedUs = Long.MIN_VALUE;
 
@@ -79,6 +80,7 @@ final class Figures {
         droppedSeconds += tally.getDroppedSeconds();
         darkSeconds += tally.getDarkSeconds();
         reportsSent += tally.getReportsSent();
+        coldStartLagUs = Math.max(coldStartLagUs, tally.getColdStartLagUs());
         generatorLag.add(tally.getGeneratorLagUs());
         for (int second = 0; second < tally.getWorstLagUsCount(); second++) {
             worstLagUsBySecond.merge((long) second, tally.getWorstLagUs(second), Math::max);

@@ -117,6 +117,7 @@ public final class Summary {
         json.put("generator_lag_ms_p99", figures.generatorLag.percentileMs(99));
         json.put("generator_lag_ms_max", figures.generatorLag.percentileMs(100));
         json.put("cold_start_s", round(figures.coldStartUs() / 1e6, 2));
+        json.put("cold_start_lag_ms_max", figures.coldStartLagUs / 1_000.0);
     }
 
     private void putCluster(List<RunEvent> events) {

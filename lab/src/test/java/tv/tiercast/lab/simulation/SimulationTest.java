@@ -18,7 +18,9 @@ class SimulationTest {
     void aSeedAlwaysGivesTheSameHistory() {
         for (long seed = 101; seed <= 103; seed++) {
             String fingerprint = Simulation.run(seed, Mix.DEFAULT).fingerprint();
-            assertThat(fingerprint).isNotEmpty().isEqualTo(Simulation.run(seed, Mix.DEFAULT).fingerprint());
+            assertThat(fingerprint)
+                    .isNotEmpty()
+                    .isEqualTo(Simulation.run(seed, Mix.DEFAULT).fingerprint());
         }
     }
 }
