@@ -1,6 +1,7 @@
 package tv.tiercast.replication;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The cluster as one controller sees it.
@@ -8,14 +9,43 @@ import java.util.List;
  * @param reachable the members heard from lately, this one included
  * @param directory the state of the group that keeps the directory; its shard number is {@link Cluster#NO_SHARD}
  * @param shards those that this controller holds
+ * @param stopped for each reachable controller that has said so, its replicas that do not serve, each with the members
+ *     that it awaits
+ * @param movingMs by shard, for how long this controller has seen it moving
  */
 public record ClusterStatus(
-        List<Integer> reachable, Shard directory, List<Shard> shards, long logBytes, long freeDiskBytes) {
+        List<Integer> reachable,
+        Shard directory,
+        List<Shard> shards,
+        Map<Integer, Map<Integer, List<Integer>>> stopped,
+        Map<Integer, Long> movingMs,
+        long logBytes,
+        long freeDiskBytes) {
+    private static final long STALLED_MOVE_MS = 30_000;
+
+    /** Whether a controller that holds the shard is known to have caught up with a leader that has a quorum. */
+    public boolean serves(int controller, int shard) {
+        Map<Integer, List<Integer>> itsOwn = stopped.get(controller);
+        return itsOwn != null && !itsOwn.containsKey(shard);
+    }
+
+    /** The members without which some reachable replica of the shard cannot take part. */
+    public List<Integer> awaited(int shard) {
+        return stopped.values().stream()
+                .flatMap(itsOwn -> itsOwn.getOrDefault(shard, List.of()).stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public boolean isStalled(int shard) {
+        return movingMs.getOrDefault(shard, 0L) >= STALLED_MOVE_MS;
+    }
 
     /**
      * One replica.
      *
-     * @param awaited the members whose answers the start-up rule still needs
+     * @param awaited the members without whose word it cannot take part
      */
     public record Shard(
             int shard,

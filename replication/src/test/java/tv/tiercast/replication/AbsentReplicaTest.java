@@ -159,6 +159,22 @@ class AbsentReplicaTest {
         assertThat(cluster.node(0).cluster.status().shards()).hasSize(3);
     }
 
+    @Test
+    void afterTwoFailuresInTurnOnlyTheSecondIsAwaited() {
+        TestCluster cluster = TestCluster.started(7, 3, 1);
+        cluster.machine(2).kill();
+        cluster.run(3_000);
+        cluster.machine(1).kill();
+        cluster.run(3_000);
+        assertThat(cluster.node(0).cluster.status().awaited(0)).containsExactly(1);
+
+        cluster.machine(0).restart();
+        cluster.run(3_000);
+        assertThat(cluster.node(0).cluster.status().awaited(0)).containsExactly(1);
+        cluster.machine(1).restart();
+        cluster.awaitProgress();
+    }
+
     private static List<SimDisk.Copy> copies(TestCluster cluster) {
         return cluster.machines.stream().map(machine -> machine.disk().copy()).toList();
     }

@@ -4,11 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.replication.wire.Entry;
+import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.simulator.Machine;
@@ -164,5 +171,82 @@ class MembershipTest {
         assertThatThrownBy(() -> cluster.await(first.declareGone(2))).hasMessageContaining("too few of the replicas");
         cluster.machine(2).restart();
         cluster.awaitProgress();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, false", "-1, true", "0, false", "0, true"})
+    void declaringBothGoneGetsOutOfAReplacementThatDiesAtItsPromotion(int shard, boolean survivorsRestart) {
+        TestCluster cluster = TestCluster.started(11, 3, 1);
+        cluster.machine(2).kill();
+        cluster.run(100);
+        cluster.await(cluster.node(0).cluster.declareGone(2));
+        int newcomer = cluster.grow(0);
+        AtomicBoolean promoted = new AtomicBoolean();
+        cluster.world.network().tapFrames((from, to, frame) -> {
+            promoted.compareAndSet(false, promotes(shard, frame));
+            return promoted.get() && to.equals(cluster.machine(newcomer)) ? null : frame;
+        });
+        cluster.world.runUntil("the promotion", Duration.ofSeconds(10), promoted::get);
+        cluster.machine(newcomer).kill();
+        cluster.run(12_000);
+        assertThat(cluster.node(0).cluster.status().serves(0, shard)).isFalse();
+        if (survivorsRestart) {
+            List.of(0, 1).forEach(id -> cluster.machine(id).restart());
+            cluster.run(1_000);
+        }
+
+        cluster.await(cluster.node(1).cluster.declareGone(newcomer));
+        cluster.awaitProgress();
+        int next = cluster.grow(0);
+        cluster.awaitSettled(0);
+        assertThat(cluster.node(0).directory.placement(shard).replicas()).containsExactlyInAnyOrder(0, 1, next);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardWithNoLeaderHoldsUpNoOtherRepair(boolean stopsWhileMoving) {
+        TestCluster cluster = TestCluster.started(12, 5, 12);
+        cluster.loaded = false;
+        Directory before = cluster.node(0).directory;
+        if (stopsWhileMoving) {
+            cluster.await(cluster.node(0).cluster.drain(3, true));
+            cluster.world.runUntil(
+                    "a shard of both moves",
+                    Duration.ofSeconds(30),
+                    () -> cluster.node(0).directory.shards().stream()
+                            .anyMatch(shard ->
+                                    shard.moving() && shard.bystanders().contains(4)));
+        }
+        cluster.machine(3).kill();
+        cluster.machine(4).kill();
+        cluster.run(100);
+        cluster.machine(4).restart();
+        cluster.run(1_000);
+        cluster.run(240_000);
+
+        ClusterStatus status = cluster.node(0).cluster.status();
+        Directory after = cluster.node(0).directory;
+        List<Integer> waiting = IntStream.range(0, 12)
+                .filter(shard -> status.awaited(shard).contains(3))
+                .boxed()
+                .toList();
+        assertThat(waiting)
+                .isNotEmpty()
+                .allMatch(shard -> before.placement(shard).replicas().contains(4) || status.isStalled(shard));
+        assertThat(status.movingMs()).hasSize(stopsWhileMoving ? 1 : 0);
+        assertThat(IntStream.range(0, 12)
+                        .filter(shard -> after.placement(shard).replicas().contains(3)))
+                .isEqualTo(waiting);
+    }
+
+    private static boolean promotes(int shard, byte[] frame) {
+        try {
+            PeerMessage message = PeerMessage.parseFrom(frame);
+            return message.getShard() == shard
+                    && message.getAppend().getEntriesList().stream()
+                            .anyMatch(entry -> entry.getChange().getKind() == Entry.MembersChange.Kind.PROMOTE);
+        } catch (InvalidProtocolBufferException e) {
+            return false;
+        }
     }
 }

@@ -101,9 +101,20 @@ public final class StatusCalls {
             if (leader != null) {
                 row.setLeader(leader).setServed(true);
             } else {
-                row.setWaitingFor(StoppedShards.waitingFor(placement.replicas(), replication.reachable(), vitals));
+                row.setWaitingFor(StoppedShards.waitingFor(shard, placement, directory.gone(), replication));
             }
         }
+        replication.movingMs().forEach((shard, ms) -> {
+            Placement placement = directory.placement(shard);
+            if (placement.moving()) {
+                status.addMovesBuilder()
+                        .setShard(shard)
+                        .setNewcomer(placement.newcomer())
+                        .setLeaving(placement.leaving())
+                        .setLastedS(ms / 1_000)
+                        .setStalled(replication.isStalled(shard));
+            }
+        });
         for (Member member : directory.members()) {
             NodeVitals heard = vitals.getOrDefault(member.id(), NodeVitals.getDefaultInstance());
             ControllerStatus.Builder row = status.addControllersBuilder()

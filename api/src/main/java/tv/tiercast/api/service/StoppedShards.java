@@ -1,35 +1,38 @@
 package tv.tiercast.api.service;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
-import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.replication.ClusterStatus;
+import tv.tiercast.replication.Placement;
 
 /** Says what a shard without a leader is waiting for. */
 final class StoppedShards {
     private StoppedShards() {}
 
     /** The words that follow "They wait for". */
-    static String waitingFor(List<Integer> replicas, List<Integer> reachable, Map<Integer, NodeVitals> vitals) {
-        List<Integer> down =
-                replicas.stream().filter(id -> !reachable.contains(id)).toList();
-        int majority = replicas.size() / 2 + 1;
-        int missing = majority - (replicas.size() - down.size());
-        if (missing > 0) {
-            return (missing == down.size() ? "" : missing + " of ") + names(down) + ", which cannot be reached";
-        }
-        List<Integer> awaited = replicas.stream()
-                .filter(reachable::contains)
-                .flatMap(id -> vitals.getOrDefault(id, NodeVitals.getDefaultInstance()).getAwaitedList().stream())
-                .filter(replicas::contains)
-                .distinct()
+    static String waitingFor(int shard, Placement placement, List<Integer> gone, ClusterStatus replication) {
+        List<Integer> replicas = placement.replicas();
+        List<Integer> up =
+                replicas.stream().filter(replication.reachable()::contains).toList();
+        List<Integer> down = replicas.stream()
+                .filter(id -> !up.contains(id) && !gone.contains(id))
                 .toList();
+        List<Integer> awaited =
+                replication.awaited(shard).stream().filter(replicas::contains).toList();
+        List<Integer> others = down.stream().filter(id -> !awaited.contains(id)).toList();
+        int missing = replicas.size() / 2 + 1 - up.size() - (down.size() - others.size());
+        String any = missing <= 0 || others.isEmpty()
+                ? ""
+                : (missing >= others.size() ? "" : missing + " of ") + names(others) + ", which cannot be reached";
+        String remedy = ". If one is lost for good, see 'tiercast cluster gone'";
         if (!awaited.isEmpty()) {
-            return names(awaited) + ", without which a restarted controller cannot take part again."
-                    + " If one is lost for good, see 'tiercast cluster gone'";
+            return names(awaited) + ", without which the others cannot take part again"
+                    + (any.isEmpty() ? "" : ", and for " + any) + remedy;
         }
-        return "an election, or a slow leader, among "
-                + names(replicas.stream().filter(reachable::contains).toList())
+        if (!any.isEmpty()) {
+            return any + (placement.moving() ? remedy : "");
+        }
+        return "an election, or a slow leader, among " + names(up)
                 + ", which can be reached; each one's /readyz says more";
     }
 

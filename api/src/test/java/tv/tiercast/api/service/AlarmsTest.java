@@ -39,18 +39,6 @@ class AlarmsTest {
     }
 
     @Test
-    void aStoppedShardNamesWhatItWaitsFor() {
-        List<Integer> replicas = List.of(0, 1, 2);
-        assertThat(StoppedShards.waitingFor(replicas, List.of(0), Map.of())).startsWith("1 of controllers 1, 2");
-        assertThat(StoppedShards.waitingFor(
-                        replicas,
-                        List.of(0, 1),
-                        Map.of(1, NodeVitals.newBuilder().addAwaited(2).build())))
-                .startsWith("controller 2, without which a restarted controller");
-        assertThat(StoppedShards.waitingFor(replicas, replicas, Map.of())).startsWith("an election");
-    }
-
-    @Test
     void adviceIsNotExportedAsAWarning() {
         assertThat(Metrics.severity(Alarm.newBuilder().setAdvice(true).build())).isEqualTo("advice");
         assertThat(Metrics.severity(Alarm.getDefaultInstance())).isEqualTo("warning");

@@ -107,7 +107,13 @@ abstract class MembershipCommand extends ClientCommand {
         }
         client.call(
                 Endpoints.CONTROLLER_GONE, ControllerId.newBuilder().setId(id).build());
-        await(client, status -> status.getServing() ? null : "Waiting for the others to serve again");
+        await(
+                client,
+                status -> status.getShardsList().stream()
+                        .filter(shard -> !shard.getServed())
+                        .map(shard -> "Waiting for the others to serve again. They wait for " + shard.getWaitingFor())
+                        .findFirst()
+                        .orElse(null));
     }
 
     void drain(OperatorClient client, int id) {

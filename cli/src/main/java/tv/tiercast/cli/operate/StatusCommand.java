@@ -5,6 +5,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.Alarm;
+import tv.tiercast.api.model.ShardMove;
 import tv.tiercast.api.model.SiteNodes;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.Totals;
@@ -44,6 +45,7 @@ public final class StatusCommand extends ClientCommand {
         }
         screen.gap();
         printControllers(status, screen);
+        status.getMovesList().forEach(move -> screen.line(describe(move)));
         screen.gap();
         if (status.getAlarmsList().stream().allMatch(Alarm::getAdvice)) {
             screen.line("No alarms.");
@@ -53,6 +55,14 @@ public final class StatusCommand extends ClientCommand {
             screen.line((alarm.getCritical() ? "CRITICAL " : alarm.getAdvice() ? "advice   " : "warning  ")
                     + alarm.getName() + ": " + alarm.getDetail() + (sites.isEmpty() ? "" : " [" + sites + "]"));
         }
+    }
+
+    private static String describe(ShardMove move) {
+        return (move.getShard() < 0 ? "The directory" : "Shard " + move.getShard())
+                + (move.getLeaving() == move.getNewcomer()
+                        ? " is undoing its move to controller "
+                        : " is moving from controller " + move.getLeaving() + " to ")
+                + move.getNewcomer() + " (" + move.getLastedS() + " s" + (move.getStalled() ? ", STALLED)" : ")");
     }
 
     private static void printTotals(Totals totals, Screen screen) {

@@ -10,10 +10,10 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Placement;
@@ -22,6 +22,7 @@ import tv.tiercast.replication.Replica;
 /**
  * Picks the next step towards three replicas of every shard, spread with their leaders over the active
  * members, in proportion to their shares. One shard moves at a time, and the directory records it, so any keeper can carry on.
+ * A move that has stalled goes on, but no longer holds up the others.
  */
 public final class Balancer {
     public static final int REPLICAS = 3;
@@ -32,13 +33,13 @@ public final class Balancer {
     private static final long LOST_MS = 180_000;
 
     private final Directory directory;
-    private final IntPredicate isUp;
     private final IntToLongFunction downMs;
+    private final ClusterStatus status;
     private final List<Integer> active;
 
-    public Balancer(Directory directory, IntPredicate isUp, IntToLongFunction downMs) {
+    public Balancer(Directory directory, ClusterStatus status, IntToLongFunction downMs) {
         this.directory = directory;
-        this.isUp = isUp;
+        this.status = status;
         this.downMs = downMs;
         active = directory.members().stream()
                 .map(Member::id)
@@ -57,18 +58,18 @@ public final class Balancer {
     }
 
     public Optional<Edit> next() {
-        if (groups().anyMatch(shard -> directory.placement(shard).moving())) {
-            return first(this::undoStuckMove);
+        Optional<Edit> undo = first(this::undoStuckMove);
+        if (undo.isPresent() || groups().anyMatch(shard -> isMoving(shard) && !status.isStalled(shard))) {
+            return undo;
         }
         return first(this::refill).or(this::evenLeaders).or(this::evenReplicas);
     }
 
     private Optional<Edit> undoStuckMove(int shard) {
         Placement now = directory.placement(shard);
-        int newcomer = now.replicas().get(now.replicas().size() - 1);
-        boolean stuck = !directory.isActive(newcomer) || downMs.applyAsLong(newcomer) > UNDO_MOVE_MS;
-        return now.moving() && now.leaving() != newcomer && stuck
-                ? Optional.of(Edit.place(shard, now, new Placement(now.replicas(), newcomer)))
+        boolean stuck = !directory.isActive(now.newcomer()) || downMs.applyAsLong(now.newcomer()) > UNDO_MOVE_MS;
+        return now.moving() && now.leaving() != now.newcomer() && stuck
+                ? Optional.of(Edit.place(shard, now, now.undone()))
                 : Optional.empty();
     }
 
@@ -85,13 +86,13 @@ public final class Balancer {
             return Optional.empty();
         }
         return active.stream()
-                .filter(id -> isUp.test(id) && !replicas.contains(id))
+                .filter(id -> isUp(id) && !replicas.contains(id))
                 .min(Comparator.comparingDouble(id -> level(id, replicaCount(id) + 1)))
                 .map(to -> move(shard, leaving, to));
     }
 
     private Optional<Edit> evenReplicas() {
-        List<Integer> up = active.stream().filter(isUp::test).toList();
+        List<Integer> up = active.stream().filter(this::isUp).toList();
         if (up.isEmpty()) {
             return Optional.empty();
         }
@@ -120,7 +121,8 @@ public final class Balancer {
         Set<Integer> seen = new HashSet<>(frontier);
         while (!frontier.isEmpty()) {
             int from = frontier.remove();
-            for (int shard : shards().filter(each -> leads(from, each)).toArray()) {
+            for (int shard : shards().filter(each -> leads(from, each) && !isMoving(each))
+                    .toArray()) {
                 Placement now = directory.placement(shard);
                 for (int to : now.replicas()) {
                     if (!active.contains(to) || !seen.add(to)) {
@@ -155,10 +157,24 @@ public final class Balancer {
         return Edit.place(shard, now, new Placement(replicas, from));
     }
 
-    /** The newcomer's start-up rule needs an answer from each of them, except the one whose place it takes. */
+    /**
+     * A move needs a leader to carry it out. The newcomer's start-up rule needs an answer from each replica, except the one
+     * whose place it takes.
+     */
     private boolean canMove(int shard, int leaving) {
-        return directory.placement(shard).replicas().stream()
-                .allMatch(id -> isUp.test(id) || directory.gone().contains(id) || (id == leaving && isLost(id)));
+        List<Integer> replicas = directory.placement(shard).replicas();
+        return !isMoving(shard)
+                && replicas.stream().anyMatch(id -> status.serves(id, shard))
+                && replicas.stream()
+                        .allMatch(id -> isUp(id) || directory.gone().contains(id) || (id == leaving && isLost(id)));
+    }
+
+    private boolean isMoving(int shard) {
+        return directory.placement(shard).moving();
+    }
+
+    private boolean isUp(int id) {
+        return status.reachable().contains(id);
     }
 
     private boolean isLost(int id) {
@@ -178,7 +194,7 @@ public final class Balancer {
     }
 
     private boolean holds(int id, int shard) {
-        return directory.placement(shard).replicas().contains(id);
+        return directory.placement(shard).staying().contains(id);
     }
 
     private boolean leads(int id, int shard) {

@@ -1,6 +1,5 @@
 package tv.tiercast.replication.directory;
 
-import java.util.List;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Placement;
@@ -34,10 +33,13 @@ public final class Directories {
                 .build();
     }
 
-    public static DirectoryState.Replicas encode(List<Integer> replicas, int leaving) {
+    public static DirectoryState.Replicas encode(Placement placement) {
         DirectoryState.Replicas.Builder out =
-                DirectoryState.Replicas.newBuilder().addAllIds(replicas);
-        return (leaving == Replica.NOBODY ? out : out.setLeaving(leaving)).build();
+                DirectoryState.Replicas.newBuilder().addAllIds(placement.replicas());
+        if (placement.reprieved() != Replica.NOBODY) {
+            out.setReprieved(placement.reprieved());
+        }
+        return (placement.moving() ? out.setLeaving(placement.leaving()) : out).build();
     }
 
     private static Member view(DirectoryState.Controller member) {
@@ -49,6 +51,9 @@ public final class Directories {
     }
 
     private static Placement view(DirectoryState.Replicas replicas) {
-        return new Placement(replicas.getIdsList(), replicas.hasLeaving() ? replicas.getLeaving() : Replica.NOBODY);
+        return new Placement(
+                replicas.getIdsList(),
+                replicas.hasLeaving() ? replicas.getLeaving() : Replica.NOBODY,
+                replicas.hasReprieved() ? replicas.getReprieved() : Replica.NOBODY);
     }
 }

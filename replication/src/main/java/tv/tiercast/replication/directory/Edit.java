@@ -125,7 +125,7 @@ public interface Edit {
             if (!now.placement(shard).equals(expected)) {
                 return;
             }
-            DirectoryState.Replicas replicas = Directories.encode(placement.replicas(), placement.leaving());
+            DirectoryState.Replicas replicas = Directories.encode(placement);
             if (shard == Cluster.NO_SHARD) {
                 next.setKeepers(replicas);
             } else {

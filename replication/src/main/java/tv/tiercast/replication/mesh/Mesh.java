@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -67,7 +68,8 @@ public final class Mesh {
     /** Dials controllers of an unknown cluster, only to hear their notices, until {@link #join}. */
     public void dialSeeds(List<Address> addresses) {
         Hello hello = self.toBuilder().setLane(CONTROL_LANE).build();
-        addresses.forEach(address -> seeds.add(dial(address, hello, () -> {}, handler::onNotice)));
+        addresses.forEach(address -> seeds.add(
+                dial(address, hello, () -> {}, (link, notice) -> handler.onNotice(Replica.NOBODY, link, notice))));
     }
 
     /** Starts accepting links. It may block briefly. */
@@ -132,7 +134,8 @@ public final class Mesh {
         List<Outbound> links = new ArrayList<>();
         for (int lane = 0; lane < lanes.size(); lane++) {
             Hello hello = self.toBuilder().setTo(id).setLane(lane).build();
-            BiConsumer<Link, Notice> onNotice = lane == CONTROL_LANE ? handler::onNotice : (link, notice) -> {};
+            BiConsumer<Link, Notice> onNotice =
+                    lane == CONTROL_LANE ? (link, notice) -> handler.onNotice(id, link, notice) : (link, notice) -> {};
             links.add(dial(address, hello, () -> handler.onReconnected(id), onNotice));
         }
         return links;

@@ -18,7 +18,7 @@ public interface MeshHandler {
     void onReconnected(int peer);
 
     /** On the control loop. A fetch may be sent on the link. */
-    void onNotice(Link link, Notice notice);
+    void onNotice(int from, Link link, Notice notice);
 
     /** Asked for every 100 ms, on one loop, with the time so far that the process has stood still. Empty if it would mislead. */
     Optional<Load> measureLoad(long nowNanos, long stalledNanos);

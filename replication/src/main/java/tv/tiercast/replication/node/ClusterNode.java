@@ -57,6 +57,7 @@ public final class ClusterNode implements Cluster {
     private final Mesh mesh;
     private final Editor editor;
     private final Shards shards;
+    private final ShardReports reports = new ShardReports();
     private final ShareTuner tuner = new ShareTuner();
     private volatile @Nullable ClusterHandler handler;
     private @Nullable DirectoryMachine keeper;
@@ -149,16 +150,21 @@ public final class ClusterNode implements Cluster {
         boolean keepersUp =
                 2 * directory.keepers().replicas().stream().filter(roster::isUp).count()
                         > directory.keepers().replicas().size();
+        List<Integer> reachable = directory.members().stream()
+                .map(Member::id)
+                .filter(roster::isUp)
+                .toList();
+        Map<Integer, Map<Integer, List<Integer>>> stopped = reports.stoppedAt(reachable);
+        stopped.put(id(), ShardReports.ownStopped(id(), directory, all));
         return new ClusterStatus(
-                directory.members().stream()
-                        .map(Member::id)
-                        .filter(roster::isUp)
-                        .toList(),
+                reachable,
                 all.stream()
                         .filter(each -> each.shard() == NO_SHARD)
                         .findFirst()
                         .orElse(new ClusterStatus.Shard(NO_SHARD, 0, Replica.NOBODY, keepersUp, 0, 0, List.of())),
                 all.stream().filter(each -> each.shard() != NO_SHARD).toList(),
+                stopped,
+                reports.movingMs(),
                 store.log().end() - store.log().start(),
                 store.freeBytes());
     }
@@ -248,9 +254,10 @@ public final class ClusterNode implements Cluster {
     private void upkeep() {
         long nowMs = loop().nowMs();
         roster.tick(nowMs);
+        reports.tick(roster.directory(), nowMs);
         if (keeper != null && keeper.leads()) {
             roster.declaredGone().forEach(id -> editor.suggest(Edit.gone(id)));
-            new Balancer(roster.directory(), roster::isUp, id -> roster.downMs(id, nowMs))
+            new Balancer(roster.directory(), status(), id -> roster.downMs(id, nowMs))
                     .next()
                     .or(() -> tuner.next(roster.directory(), mesh.measurements()::load, nowMs))
                     .ifPresent(editor::suggest);
@@ -299,6 +306,7 @@ public final class ClusterNode implements Cluster {
 
         @Override
         public void onPeersChanged(List<Integer> up, List<Integer> linked) {
+            reports.onPeersChanged(up);
             roster.setPeers(up, linked);
             shards.forEach(ShardReplica::onPeersChanged);
             LOG.info("In touch with controllers {}", up);
@@ -310,7 +318,8 @@ public final class ClusterNode implements Cluster {
         }
 
         @Override
-        public void onNotice(Link link, Notice notice) {
+        public void onNotice(int from, Link link, Notice notice) {
+            reports.onNotice(from, notice);
             if (notice.hasDirectory()) {
                 adopt(notice.getDirectory());
             } else {
@@ -325,7 +334,11 @@ public final class ClusterNode implements Cluster {
 
         @Override
         public Notice notice(boolean withDirectory) {
-            return roster.notice(withDirectory);
+            Notice.Builder notice = roster.notice(withDirectory);
+            ShardReports.ownStopped(id(), roster.directory(), shards.status())
+                    .forEach((shard, awaited) ->
+                            notice.addStoppedBuilder().setShard(shard).addAllAwaited(awaited));
+            return notice.build();
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Member;
+import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.directory.Balancer;
 import tv.tiercast.replication.directory.Directories;
@@ -72,9 +73,9 @@ public final class Founding {
         List<Integer> ids = first.getMembersList().stream()
                 .map(DirectoryState.Controller::getId)
                 .toList();
-        first.setKeepers(Directories.encode(Balancer.firstPlacement(ids, 0), Replica.NOBODY));
+        first.setKeepers(Directories.encode(new Placement(Balancer.firstPlacement(ids, 0), Replica.NOBODY)));
         for (int shard = 0; shard < shards.size(); shard++) {
-            first.addShards(Directories.encode(Balancer.firstPlacement(ids, shard), Replica.NOBODY));
+            first.addShards(Directories.encode(new Placement(Balancer.firstPlacement(ids, shard), Replica.NOBODY)));
         }
         // Founders that were given different inputs get different ids, and so refuse each other.
         CRC32C crc = new CRC32C();

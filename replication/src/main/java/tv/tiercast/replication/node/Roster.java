@@ -126,11 +126,11 @@ final class Roster {
                 .forEach(id -> LOG.warn("Controller {} has been declared gone for good", id));
     }
 
-    Notice notice(boolean withDirectory) {
+    Notice.Builder notice(boolean withDirectory) {
         DirectoryState now = state;
         Notice.Builder notice =
                 Notice.newBuilder().setDirectoryVersion(now.getVersion()).addAllGone(declaredGone);
-        return (withDirectory ? notice.setDirectory(now) : notice).build();
+        return withDirectory ? notice.setDirectory(now) : notice;
     }
 
     /** Fetches a newer directory from one peer at a time. */

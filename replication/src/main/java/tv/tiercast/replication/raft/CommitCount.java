@@ -1,12 +1,15 @@
 package tv.tiercast.replication.raft;
 
+import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.wire.PeerMessage;
 
 /**
@@ -20,10 +23,15 @@ final class CommitCount {
     private final List<Map.Entry<Integer, PeerMessage>> earlyAcks = new ArrayList<>();
     private int durableTerm;
     private long durableIndex;
+    private int soleFellow = Replica.NOBODY;
 
     CommitCount(RaftNodeImpl node) {
         this.node = node;
         this.state = node.state();
+    }
+
+    void relyOn(int fellow) {
+        soleFellow = fellow;
     }
 
     /** Whether the acknowledgement may be counted now. If not, {@link #onDurable} hands it back. */
@@ -58,7 +66,17 @@ final class CommitCount {
             return;
         }
         long index = ownIndex();
-        if (hasEvenVoters()) {
+        if (hasEvenVoters() && soleFellow != Replica.NOBODY) {
+            index = Math.min(
+                    index, leader.getFollowerState(Model.endpoint(soleFellow)).matchIndex());
+            // While a promotion is uncommitted MicroRaft wants three copies, so the pair's are credited to the others
+            // too.
+            for (RaftEndpoint voter : state.remoteVotingMembers()) {
+                FollowerState follower = leader.getFollowerState(voter);
+                follower.matchIndex(Math.max(follower.matchIndex(), index));
+            }
+            node.tryAdvanceCommitIndex();
+        } else if (hasEvenVoters()) {
             long[] matches = leader.matchIndices(state.remoteVotingMembers());
             Arrays.sort(matches);
             index = Math.min(index, matches[matches.length - state.votingMemberCount() / 2]);

@@ -37,6 +37,10 @@ public final class Followers {
         return follower != null && follower.isRequestBackoffSet();
     }
 
+    void relyOn(int fellow) {
+        count.relyOn(fellow);
+    }
+
     /** Sends what the follower lacks, if only the commit index. */
     public void update(int id) {
         if (find(id) != null) {

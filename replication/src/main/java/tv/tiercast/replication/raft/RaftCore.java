@@ -41,6 +41,7 @@ public final class RaftCore {
     private final MemoryLog log;
     private final Followers followers;
     private Position requestedPrevious = Positions.NONE;
+    private int soleFellow = Replica.NOBODY;
     private boolean started;
 
     /** Restores a replica from a checkpoint that holds all its later entries, or from an empty one. */
@@ -127,9 +128,21 @@ public final class RaftCore {
         requestedPrevious = message.getAppend().getPrevious();
         boolean led = leads();
         node.handle(Messages.decode(from, message));
+        if (from == soleFellow
+                && message.getVote().getGranted()
+                && message.getTerm() == term()
+                && state.role() == RaftRole.CANDIDATE) {
+            node.toLeader();
+        }
         if (leads() && !led) {
             followers.sendAfter(from, message.getVote().getLast());
         }
+    }
+
+    /** Names the one of four voters whose vote and copy are enough beside this replica's own, or nobody. */
+    public void relyOn(int fellow) {
+        soleFellow = fellow;
+        followers.relyOn(fellow);
     }
 
     /** False if it does not lead, or too many entries are uncommitted. */

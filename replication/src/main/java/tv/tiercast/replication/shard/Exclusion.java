@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -77,12 +78,19 @@ final class Exclusion {
                         .anyMatch(pledge -> pledge.getAbsent() == member);
     }
 
-    /** The holders, now down, without whose word this replica cannot work with one that has returned. */
-    List<Integer> awaited() {
-        return given.values().stream()
-                .filter(pledge -> shard.host.isUp(pledge.getAbsent()) && !shard.host.isUp(pledge.getPeer()))
-                .map(Pledge::getPeer)
-                .toList();
+    /**
+     * The members that a stopped replica needs, of those from which its start-up rule has no answer. It needs each holder
+     * that is down, since only that one can let an absent replica back in, and then does not need the absent one.
+     */
+    List<Integer> awaited(List<Integer> silent) {
+        TreeSet<Integer> awaited = new TreeSet<>(silent);
+        for (Pledge pledge : given.values()) {
+            if (!shard.host.isUp(pledge.getPeer()) && !shard.host.isGone(pledge.getPeer())) {
+                awaited.add(pledge.getPeer());
+                awaited.remove(pledge.getAbsent());
+            }
+        }
+        return List.copyOf(awaited);
     }
 
     Pledges pledges() {

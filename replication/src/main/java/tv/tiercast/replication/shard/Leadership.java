@@ -150,11 +150,9 @@ final class Leadership {
     }
 
     private boolean isMajority(Predicate<Follower> test) {
-        int count = 0;
-        for (int voter : voters) {
+        return shard.isQuorum(voters, voter -> {
             Follower follower = followers.get(voter);
-            count += follower == null || test.test(follower) ? 1 : 0;
-        }
-        return count > voters.size() / 2;
+            return follower == null || test.test(follower);
+        });
     }
 }

@@ -151,7 +151,7 @@ public final class ShardReplica implements Replica {
                 served(),
                 raft.commitIndex(),
                 raft.last().getIndex(),
-                startup.isDone() && startup.awaited().isEmpty() && !served() ? exclusion.awaited() : startup.awaited());
+                served() ? startup.awaited() : exclusion.awaited(startup.awaited()));
     }
 
     /** What it should cost this controller, in the machine's unit of size. */
@@ -345,6 +345,7 @@ public final class ShardReplica implements Replica {
         if (closed || isRemoved()) {
             return;
         }
+        raft.relyOn(shard.soleFellow());
         endLeadershipIfOver();
         if (raft.leads() && leadership == null) {
             LOG.info("Leading shard {} in term {}", shard.number, raft.term());

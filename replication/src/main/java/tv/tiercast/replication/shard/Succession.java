@@ -142,20 +142,18 @@ final class Succession {
     }
 
     private boolean isMajorityUp(Predicate<Integer> among) {
-        List<Integer> voters = shard.raft.members().getVotersList();
-        return voters.stream().filter(among).filter(shard.host::isUp).count() > voters.size() / 2;
+        return shard.isQuorum(
+                shard.raft.members().getVotersList(), voter -> among.test(voter) && shard.host.isUp(voter));
     }
 
     private boolean isWinnable(List<Integer> voters) {
-        int votes = 1;
-        for (int voter : voters) {
+        return shard.isQuorum(voters, voter -> {
             Report report = reports.get(voter);
-            if (report != null
-                    && !Positions.isBehind(shard.raft.last(), report.vacancy().getDemanded())) {
-                votes++;
-            }
-        }
-        return votes > voters.size() / 2;
+            return voter == shard.self()
+                    || (report != null
+                            && !Positions.isBehind(
+                                    shard.raft.last(), report.vacancy().getDemanded()));
+        });
     }
 
     private boolean isBetter(int voter) {
