@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import tv.tiercast.controller.site.Formats;
+import tv.tiercast.controller.node.PeerFormats;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
@@ -54,7 +56,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
         this.operator = operator;
         ClusterClock clock = new ClusterClock(platform::wallMs, cluster.loop()::nowMs);
         this.node = new NodeContext(
-                cluster.id(), () -> requireNonNull(fleet), this::send, clock, platform::wallMs, new Counters());
+                cluster.id(), () -> requireNonNull(fleet), this::send, clock, platform::wallMs, new Counters(), new PeerFormats());
         this.guard = platform.network().guard();
         this.port = new SitePort(platform, node, shards);
     }
@@ -143,6 +145,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     private void deliver(int from, int shard, PeerMessage message) {
         if (message.hasWallMs()) {
             node.clock().heard(from, message.getWallMs());
+            node.peerFormats().heard(from, message.getEntryFormat());
             operator.onVitals(from, message.getVitals());
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
@@ -157,6 +160,7 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     private void shareClockAndVitals() {
         PeerMessage message = PeerMessage.newBuilder()
                 .setWallMs(node.wallMs().getAsLong())
+                .setEntryFormat(Formats.SEVERAL_STEPS)
                 .setVitals(operator.ownVitals())
                 .build();
         for (Member member : node.fleet().directory().members()) {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.rehearsal;
 
+import tv.tiercast.controller.node.PeerFormats;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -59,7 +60,7 @@ public final class Rehearsal implements Shard.Watcher {
                 (to, number, message) -> pass(overTheWire(message)),
                 clock,
                 replica::nowMs,
-                counters);
+                counters, new PeerFormats());
         this.shard = new Shard(replica, node, (view, query) -> query, this);
         this.calls = new DeclareCalls(replica, node);
     }

@@ -232,10 +232,7 @@ final class Leadership {
         void fill(Urgency urgency) {
             boolean more = true;
             while (more) {
-                more = addNext(urgency)
-                        && sites < TURN_SITES
-                        && bytes < TURN_BYTES
-                        && replica.loop().nowNanos() - startNanos < TURN_NANOS;
+                more = addNext(urgency) && sites < TURN_SITES && hasRoom();
             }
         }
 
@@ -245,23 +242,31 @@ final class Leadership {
                 return false;
             }
             sites++;
-            Step step = stepFor(slot, urgency);
-            if (step != null) {
-                steps.add(step);
+            int stepsBefore = steps.size();
+            if (urgency == Urgency.REQUESTS && post.nowMs() - slot.queuedAtMs >= OVERLOAD_WAIT_MS) {
+                slot.lead.refuseRequests(step -> add(step, slot, urgency));
+            }
+            if (steps.size() == stepsBefore) {
+                slot.lead.planEntry(urgency, wallMs, commitMs(), step -> add(step, slot, urgency));
+            }
+            if (steps.size() > stepsBefore) {
                 planned.add(slot);
-
-                forFollowers |= urgency == Urgency.BUDGET
-                        || slot.site.isRelayed()
-                        || step.record().getChangesCount() > slot.site.ledger().size() / 4;
-                bytes += step.encoded().getSerializedSize();
             }
             return true;
         }
 
-        private @Nullable Step stepFor(Slot slot, Urgency urgency) {
-            boolean overloaded = urgency == Urgency.REQUESTS && post.nowMs() - slot.queuedAtMs >= OVERLOAD_WAIT_MS;
-            Step refusals = overloaded ? slot.lead.refuseRequests() : null;
-            return refusals != null ? refusals : slot.lead.nextStep(urgency, wallMs, commitMs());
+        /** Returns whether the entry has room for more. */
+        private boolean add(Step step, Slot slot, Urgency urgency) {
+            steps.add(step);
+            forFollowers |= urgency == Urgency.BUDGET
+                    || slot.site.isRelayed()
+                    || step.record().getChangesCount() > slot.site.ledger().size() / 4;
+            bytes += step.encoded().getSerializedSize();
+            return hasRoom();
+        }
+
+        private boolean hasRoom() {
+            return bytes < TURN_BYTES && replica.loop().nowNanos() - startNanos < TURN_NANOS;
         }
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -14,13 +15,19 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** Encodes and decodes what a shard stores. Anything unreadable stops the node, with the cause. */
 public final class Formats {
+    /** The format of an entry in which a site has several steps. It is written only once all controllers read it. */
+    public static final int SEVERAL_STEPS = 2;
+
     static final int VERSION = 1;
 
     private Formats() {}
 
+    /** A site's steps must stand together. */
     public static ByteString entry(List<Step> steps) {
+        boolean several = IntStream.range(1, steps.size())
+                .anyMatch(i -> steps.get(i).record().getSite() == steps.get(i - 1).record().getSite());
         return ShardEntry.newBuilder()
-                .setFormat(VERSION)
+                .setFormat(several ? SEVERAL_STEPS : VERSION)
                 .addAllSteps(Lists.transform(steps, Step::encoded))
                 .build()
                 .toByteString();
@@ -28,7 +35,7 @@ public final class Formats {
 
     public static List<Step> steps(ByteString bytes) {
         ShardEntry entry = parse(ShardEntry.parser(), bytes, "log entry");
-        requireKnown(entry.getFormat(), "log entry");
+        requireKnown(entry.getFormat(), SEVERAL_STEPS, "log entry");
         List<Step> steps = new ArrayList<>(entry.getStepsCount());
         for (SiteStep step : entry.getStepsList()) {
             steps.add(new Step(step, parse(SiteRecord.parser(), step.getRecord(), "record")));
@@ -38,7 +45,7 @@ public final class Formats {
 
     public static SiteImage image(ByteString bytes) {
         SiteImage image = parse(SiteImage.parser(), bytes, "snapshot");
-        requireKnown(image.getFormat(), "snapshot");
+        requireKnown(image.getFormat(), VERSION, "snapshot");
         return image;
     }
 
@@ -50,10 +57,10 @@ public final class Formats {
         }
     }
 
-    private static void requireKnown(int format, String what) {
-        if (format != VERSION) {
+    private static void requireKnown(int format, int newest, String what) {
+        if (format < VERSION || format > newest) {
             throw new OperationFailedException("a shard's " + what + " has format " + format
-                    + ", and this version of Tiercast reads only format " + VERSION);
+                    + ", and this version of Tiercast reads formats up to " + newest);
         }
     }
 }

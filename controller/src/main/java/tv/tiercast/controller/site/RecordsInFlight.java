@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 final class RecordsInFlight {
     private final SiteLog log;
     private final List<Step> steps = new ArrayList<>(2);
+    /** How many of them each log entry has. */
+    private final IntArrayList stepsByEntry = new IntArrayList(2);
     /** A copy of the ledger, made only when a record is planned on top of another. */
     private @Nullable Ledger ahead;
 
@@ -25,16 +28,23 @@ final class RecordsInFlight {
         steps.add(step);
     }
 
-    /** The oldest has been applied. */
+    /** The last {@code count} steps go in one entry. */
+    void endEntry(int count) {
+        if (count > 0) {
+            stepsByEntry.add(count);
+        }
+    }
+
+    /** The oldest entry has been applied. */
     void onApplied() {
-        steps.remove(0);
+        steps.subList(0, stepsByEntry.removeInt(0)).clear();
         if (steps.isEmpty() || (ahead != null && ahead.version() < log.ledger().version())) {
             ahead = null;
         }
     }
 
-    int size() {
-        return steps.size();
+    int entries() {
+        return stepsByEntry.size();
     }
 
     /** Whether the last one brings another owner or another ledger, which no record can be planned for yet. */

@@ -1,5 +1,8 @@
 package tv.tiercast.controller.site;
 
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,7 @@ import tv.tiercast.replication.Replica;
 public final class SiteLead {
     private static final Logger LOG = LoggerFactory.getLogger(SiteLead.class);
 
-    private static final int REQUESTS_PER_RECORD = 512;
+    private static final int REQUESTS_PER_ENTRY = 512;
     private static final int REQUESTS_WITH_A_CUT = 16;
     private static final int MAX_ADOPTED_BYTES = Replica.MAX_ENTRY_BYTES * 7 / 8;
     private static final long RETRY_AFTER_FAILURE_MS = 250;
@@ -49,6 +52,9 @@ public final class SiteLead {
     private final SiteHost host;
     private final Measurements unmeasured = new Measurements();
     private SitePlanner planner = new SitePlanner();
+    /** The last entry left requests waiting, and the next need not wait for its commit. */
+    private boolean behind;
+
     private long retryAtMs = Long.MIN_VALUE;
 
     public SiteLead(Site site) {
@@ -76,10 +82,10 @@ public final class SiteLead {
             return Urgency.BUDGET;
         }
         if (site.session.requests.hasAfter(inFlight.throughSeq())
-                && hasRoom(MAX_IN_FLIGHT_FOR_REQUESTS, REQUESTS_GO_AHEAD_MS, commitMs)) {
+                && hasRoom(MAX_IN_FLIGHT_FOR_REQUESTS, behind ? 0 : REQUESTS_GO_AHEAD_MS, commitMs)) {
             return Urgency.REQUESTS;
         }
-        if (inFlight.size() > 0) {
+        if (inFlight.entries() > 0) {
             return Urgency.NONE;
         }
         Ledger ledger = site.ledger();
@@ -91,15 +97,42 @@ public final class SiteLead {
         return due || !wantedBudget(fleet, wallMs).equals(ledger.budget()) ? Urgency.UPKEEP : Urgency.NONE;
     }
 
-    /** The next step, which the caller must propose, or null if there is nothing to say after all. */
-    public @Nullable Step nextStep(Urgency urgency, long wallMs, long commitMs) {
+    /**
+     * Makes the site's steps for the next entry, which the caller must propose; none if there is nothing to say after
+     * all. While the budget binds each request takes a record, and the next is planned on top of it at once.
+     *
+     * @param entry takes each step, and says whether there is room and time for more
+     */
+    public void planEntry(Urgency urgency, long wallMs, long commitMs, Predicate<Step> entry) {
+        long firstSeq = inFlight.throughSeq();
+        List<SiteRequest> requests = site.session.requests.after(
+                firstSeq, urgency == Urgency.BUDGET ? REQUESTS_WITH_A_CUT : REQUESTS_PER_ENTRY);
+        requests.replaceAll(request -> usable(request, commitMs));
+        int steps = 0;
+        int settled = 0;
+        Step step = nextStep(requests, wallMs, commitMs);
+        while (step != null) {
+            steps++;
+            settled = (int) Math.max(settled, step.record().getThroughSeq() - firstSeq);
+            boolean more = entry.test(step)
+                    && settled < requests.size()
+                    && steps < REQUESTS_PER_ENTRY
+                    && !inFlight.endsSession()
+                    && host.node().allControllersRead(Formats.SEVERAL_STEPS);
+            step = more ? nextStep(requests.subList(settled, requests.size()), wallMs, commitMs) : null;
+        }
+        behind = steps > 0 && settled < requests.size();
+        inFlight.endEntry(steps);
+    }
+
+    private @Nullable Step nextStep(List<SiteRequest> requests, long wallMs, long commitMs) {
         try {
             SiteSnapshot offered = site.claims.takeOffered();
             if (offered != null) {
                 return launch(adopt(offered));
             }
             Owner owner = site.claims.nextOwner();
-            SiteRecord.Builder record = owner != null ? emptyRecord().setOwner(owner) : plan(urgency, wallMs, commitMs);
+            SiteRecord.Builder record = owner != null ? emptyRecord().setOwner(owner) : plan(requests, wallMs, commitMs);
             return record == null ? null : launch(step(record));
         } catch (RuntimeException e) {
             // Stopping would only hand the same site, and the same failure, to the next controller.
@@ -110,8 +143,8 @@ public final class SiteLead {
         }
     }
 
-    /** Refuses the waiting joins and channel changes, unplanned. Null if a departure is first in line. */
-    public @Nullable Step refuseRequests() {
+    /** Refuses the waiting joins and channel changes, unplanned. No step if a departure is first in line. */
+    public void refuseRequests(Consumer<Step> entry) {
         SiteRecord.Builder record = emptyRecord();
         for (SiteRequest request : site.session.requests.after(inFlight.throughSeq(), RequestQueue.MAX_REQUESTS)) {
             if (request.getChannel() == 0) {
@@ -125,10 +158,15 @@ public final class SiteLead {
                             .setReason(Reason.OVERLOAD));
         }
         host.node().counters().add(Counter.OVERLOAD_REFUSALS, record.getRefusalsCount());
-        return record.getRefusalsCount() == 0 ? null : launch(step(record));
+        if (record.getRefusalsCount() > 0) {
+            Step step = step(record);
+            inFlight.add(step);
+            inFlight.endEntry(1);
+            entry.accept(step);
+        }
     }
 
-    /** The oldest step in flight has been applied. */
+    /** The oldest entry in flight has been applied. */
     public void onApplied() {
         inFlight.onApplied();
     }
@@ -142,7 +180,7 @@ public final class SiteLead {
 
     private boolean hasRoom(int mostInFlight, long goAheadMs, long commitMs) {
         boolean mayGoAhead = commitMs >= goAheadMs * (1 + site.ledger().size() / VIEWERS_PER_WAIT);
-        return inFlight.size() < (mayGoAhead ? mostInFlight : 1);
+        return inFlight.entries() < (mayGoAhead ? mostInFlight : 1);
     }
 
     private @Nullable Step launch(@Nullable Step step) {
@@ -175,16 +213,13 @@ public final class SiteLead {
                 : request.toBuilder().clearLink().build();
     }
 
-    private SiteRecord.@Nullable Builder plan(Urgency urgency, long wallMs, long commitMs) {
+    private SiteRecord.@Nullable Builder plan(List<SiteRequest> requests, long wallMs, long commitMs) {
         Fleet fleet = host.node().fleet();
         Budget budget = wantedBudget(fleet, wallMs);
         Mend mend = openMend();
         if (mend != null) {
             host.node().counters().count(Counter.MENDS_PLANNED);
         }
-        List<SiteRequest> requests = site.session.requests.after(
-                inFlight.throughSeq(), urgency == Urgency.BUDGET ? REQUESTS_WITH_A_CUT : REQUESTS_PER_RECORD);
-        requests.replaceAll(request -> usable(request, commitMs));
         Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
         long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
         return planner.plan(inFlight.ledger(), fleet.lineup(), measurements(commitMs), work, siteNowMs);

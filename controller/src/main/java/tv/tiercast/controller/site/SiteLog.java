@@ -43,7 +43,8 @@ public final class SiteLog {
 
     /** Returns false if a snapshot already held the step. Throws what {@link Ledger#apply} throws. */
     boolean apply(long index, Step decoded) {
-        if (index <= logIndex) {
+        // An entry may hold several of a site's steps.
+        if (index < logIndex || (index == logIndex && decoded.record().getVersion() <= ledger.version())) {
             return false;
         }
         logIndex = index;

@@ -2,6 +2,7 @@ package tv.tiercast.controller.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import tv.tiercast.controller.node.PeerFormats;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class LoneShard implements Shard.Watcher {
     private static final int SITES = 6;
 
     final LoneReplica replica = new LoneReplica(0, (entry, unused) -> hold(entry));
+    final PeerFormats peerFormats = new PeerFormats();
     final Counters counters = new Counters();
     private final Queue<ByteString> open = new ArrayDeque<>();
     final List<SiteRecord> proposed = new ArrayList<>();
@@ -53,7 +55,7 @@ final class LoneShard implements Shard.Watcher {
         Fleet fleet = new Fleet(
                 new Directory(1, List.of(), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
-        NodeContext node = new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters);
+        NodeContext node = new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, peerFormats);
         shard = new Shard(replica, node, (view, query) -> query, this);
     }
 

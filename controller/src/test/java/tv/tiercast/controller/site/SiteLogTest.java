@@ -150,8 +150,8 @@ class SiteLogTest {
     @Test
     void anUnknownFormatIsRefusedByName() {
         assertThatThrownBy(() -> Formats.steps(
-                        ShardEntry.newBuilder().setFormat(2).build().toByteString()))
-                .hasMessageContaining("format 2");
+                        ShardEntry.newBuilder().setFormat(3).build().toByteString()))
+                .hasMessageContaining("format 3");
     }
 
     private static Step join(long version, long viewer, int kbps) {

@@ -88,19 +88,23 @@ public final class SavedHolds {
                 byViewer.remove(change.getViewer());
             }
         }
-        if (record.hasOwner() && saved.hasUplink()) {
+        // Until a planner has tied the clock to its agent's site time, only the time of day moves it on.
+        boolean adrift = saved.hasUplink() && (record.hasOwner() || !saved.hasSiteMs());
+        long carriedMs = adrift ? saved.getNowMs() + Math.max(0, record.getWallMs() - saved.getWallMs()) : 0;
+        if (record.hasOwner() && adrift) {
             saved = saved.toBuilder()
-                    .setNowMs(saved.getNowMs() + Math.max(0, record.getWallMs() - saved.getWallMs()))
+                    .setNowMs(carriedMs)
                     .setWallMs(record.getWallMs())
                     .clearSiteMs()
                     .build();
         }
         if (record.hasHolds()) {
+            long nowMs = Math.max(carriedMs, record.getHolds().getNowMs());
             saved = record.getHolds().toBuilder()
+                    .setNowMs(nowMs)
                     .setWallMs(record.getWallMs())
                     .clearReservations()
                     .build();
-            long nowMs = record.getHolds().getNowMs();
             record.getRefusalsList()
                     .forEach(refusal -> reservationFor(refusal, nowMs).ifPresent(this::add));
             while (!byViewer.isEmpty()

@@ -1,5 +1,8 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.core.plan.draft.Decision;
+import it.unimi.dsi.fastutil.longs.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -33,8 +36,17 @@ public final class SitePlanner {
     /** In place of the site time, before the site's agent has been heard. Nothing is then fresh. */
     public static final long NO_SITE_TIME = Long.MAX_VALUE;
 
+    private static final int LOWEST_RANK = Priorities.COUNT - 1;
+
     /** Enough of a ledger, and of what it is planned with, to tell whether it is the one that was expected. */
     private record Basis(long version, long loadKbps, int size, long budgetKbps, long lineupVersion) {}
+
+    /** What one record is planned from. {@code changed} has the viewers whose links have; null if anything may have. */
+    private record Occasion(Ledger ledger, Lineup lineup, LinkSource links, Work work, @Nullable LongList changed) {
+        Draft draft(boolean sweeping) {
+            return new Draft(ledger, lineup, links, sweeping);
+        }
+    }
 
     /** Tests set this, to hold the short cuts against a planner that takes none. */
     private final boolean exhaustive;
@@ -57,94 +69,102 @@ public final class SitePlanner {
 
     /**
      * The ledger's next record, or null if there is nothing to say. The caller adds {@code wall_ms}. Any work gives a
-     * record.
+     * record, but not every record settles requests: the caller applies it and asks again.
      */
     public SiteRecord.@Nullable Builder plan(
-            Ledger ledger, Lineup lineup, Measurements measurements, Work offered, long siteNowMs) {
-        Work work = offered.forOneRecord();
+            Ledger ledger, Lineup lineup, Measurements measurements, Work work, long siteNowMs) {
         long budgetKbps = work.budget() == null ? ledger.budgetKbps() : Budgets.effectiveKbps(work.budget());
-        boolean cut = ledger.loadKbps() > budgetKbps;
-        boolean newLineup = ledger.configVersion() != lineup.version();
-        boolean upheaval = newLineup || work.mend() != null;
-        boolean timed = siteNowMs != NO_SITE_TIME;
-        boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
-        LinkSource links = measurements.asSource(fresh, siteNowMs);
-
         boolean asExpected = basisOf(ledger, lineup).equals(expected);
         SiteHolds holds = holdsFor(ledger, asExpected);
-        holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty());
+        boolean timed = siteNowMs != NO_SITE_TIME;
+        boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
+        holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty(), fresh);
         LongList listed = measurements.takeChanges();
-        LongList changed = asExpected && fresh == wasFresh ? listed : null;
-        noteChanges(ledger, holds, fresh ? measurements : null, upheaval ? null : changed);
-        boolean scarce = holds.wasScarce();
-        boolean review = fresh && !cut && holds.startReview(ledger);
-        boolean recovering = holds.isWave();
+        LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
+        wasFresh = fresh;
 
-        Draft draft = new Draft(ledger, lineup, links, cut);
-        boolean ample = !(scarce || cut || upheaval || ledger.parked() > 0);
-        if (ample && !AmplePlan.plan(draft, changed, work.requests(), holds.placingCapKbps(Priorities.COUNT - 1))) {
-            ample = false;
-            draft = new Draft(ledger, lineup, links, false);
-        }
-        survey = ample ? null : survey;
-        int favouredRank = Priorities.COUNT;
-        if (!ample || review || exhaustive) {
-            if (work.mend() != null) {
-                Upheavals.mend(draft, work.mend(), scarce);
-            }
-            if (newLineup) {
-                Upheavals.followLineup(draft);
-            }
-            survey = survey == null ? new SiteSurvey() : survey;
-            Rationing rationing = new Rationing(draft, survey, holds);
-            rationing.settle(cut);
-            if (!ample && rationing.changesPictures()) {
-                // Requests would change who should have a picture. They wait for the next record.
-                work = new Work(List.of(), work.budget(), work.mend());
-            }
-            rationing.receive(ample ? List.of() : work.requests());
-            if (review
-                    || newLineup
-                    || (fresh && !cut && holds.isRaiseDue())
-                    || (!ample && !scarce && !cut && changed == null)) {
-                rationing.review();
-            } else if (!ample && !scarce && !cut && changed != null) {
-                rationing.raiseChanged(new LongLinkedOpenHashSet(changed));
-            }
-            boolean wasteLeft = review && rationing.consolidate();
-            rationing.admit();
-
-            favouredRank = cut ? Priorities.COUNT : rationing.favouredRank();
-            if (review) {
-                holds.reviewed(ledger, rationing.denied(), wasteLeft);
-            } else if (rationing.denied()) {
-                holds.noteShortage();
-            }
-            rationing.finish();
-        }
-        survey = (holds.wasScarce() || !ample) && !exhaustive ? survey : null;
-
-        SiteRecord.Builder record =
-                RecordWriter.write(draft, new MoveReasons(newLineup, favouredRank, recovering), holds.wasScarce());
-        boolean silent = record.getChangesCount() == 0 && work.isEmpty() && !newLineup && !holds.mustSave(ledger);
+        Decision decision =
+                decide(new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed), holds);
+        Draft draft = decision.draft();
+        SiteRecord.Builder record = RecordWriter.write(draft, decision.reasons(), holds.wasScarce());
+        Work done = work.withFirstRequests(decision.settled());
+        boolean newLineup = ledger.configVersion() != lineup.version();
+        boolean silent = record.getChangesCount() == 0 && done.isEmpty() && !newLineup && !holds.mustSave(ledger);
         expected = new Basis(
                 ledger.version() + (silent ? 0 : 1), draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
-        wasFresh = fresh;
         mayResume = !silent;
         if (silent) {
             return null;
         }
-        work.describeIn(record);
+        done.describeIn(record);
         if (newLineup) {
             record.setConfigVersion(lineup.version());
         }
-        for (Seat seat : holds.wasScarce() ? draft.edited() : List.<Seat>of()) {
-            if (!seat.isMeasured()) {
-                holds.noteSilent(seat.viewer);
-            }
-        }
-        holds.save(ledger, record);
+        holds.save(draft, record);
         return record;
+    }
+
+    /** Drafts the first kind of record that there is cause for. While the budget binds, a record is of one kind only. */
+    private Decision decide(Occasion now, SiteHolds holds) {
+        Ledger ledger = now.ledger;
+        boolean cut = ledger.loadKbps() > holds.budgetKbps();
+        Draft draft = now.draft(cut);
+        noteChanges(draft, holds, now.changed);
+        if (cut || now.work.upsets(ledger, now.lineup)) {
+            return refit(draft, holds, now.work.mend(), cut);
+        }
+        if (!holds.wasScarce() && ledger.parked() == 0) {
+            int settled = AmplePlan.plan(draft, now.changed, now.work.requests(), holds.placingCapKbps(LOWEST_RANK));
+            if (settled != AmplePlan.NO_ROOM) {
+                return ample(draft, holds, settled);
+            }
+            draft = now.draft(false);
+            holds.followWaiting(draft, now.changed);
+        }
+        Rationing rationing = rationing(draft, holds);
+        rationing.settle(false);
+        if (rationing.changesPictures()) {
+            return rationing.finish(0);
+        }
+        if (!rationing.reviewIfDue() && !holds.wasScarce() && now.changed != null) {
+            rationing.raiseChanged(new LongLinkedOpenHashSet(now.changed));
+        }
+        boolean idle = now.work.budget() == null && !draft.movesAnyone();
+        return rationing.finish(idle && rationing.admitFirst(now.work.requests()) ? 1 : 0);
+    }
+
+    /** A cut, a mend or a new lineup: everyone is placed anew, and requests wait. */
+    private Decision refit(Draft draft, SiteHolds holds, @Nullable Mend mend, boolean cut) {
+        if (mend != null) {
+            Upheavals.mend(draft, mend, holds.wasScarce());
+        }
+        if (draft.hasNewLineup()) {
+            Upheavals.followLineup(draft);
+        }
+        Rationing rationing = rationing(draft, holds);
+        rationing.settle(cut);
+        if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
+            rationing.raiseAll();
+        }
+        return rationing.finish(0);
+    }
+
+    /** Nobody waits for uplink, so the order of requests does not matter, and one record takes many. */
+    private Decision ample(Draft draft, SiteHolds holds, int settled) {
+        survey = null;
+        if (!holds.isReviewDue(draft.ledger) && !exhaustive) {
+            return new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
+        }
+        Rationing rationing = rationing(draft, holds);
+        rationing.settle(false);
+        rationing.reviewIfDue();
+        survey = null;
+        return rationing.finish(settled);
+    }
+
+    private Rationing rationing(Draft draft, SiteHolds holds) {
+        survey = survey == null || exhaustive ? new SiteSurvey() : survey;
+        return new Rationing(draft, survey, holds);
     }
 
     /**
@@ -164,7 +184,7 @@ public final class SitePlanner {
                 || (!wasFresh && measurements.hasNews())) {
             return 0;
         }
-        return holds.dueAtMs(ledger, wasFresh);
+        return holds.dueAtMs(ledger);
     }
 
     private SiteHolds holdsFor(Ledger ledger, boolean asExpected) {
@@ -176,26 +196,14 @@ public final class SitePlanner {
         return holds;
     }
 
-    /** {@code changed} is null if anything may have changed, and {@code measurements} unless they are fresh. */
-    private void noteChanges(
-            Ledger ledger, SiteHolds holds, @Nullable Measurements measurements, @Nullable LongList changed) {
-        if (changed == null || !changed.isEmpty()) {
-            holds.noteLinkChanges();
-        }
+    private void noteChanges(Draft draft, SiteHolds holds, @Nullable LongList changed) {
         SiteSurvey kept = changed == null ? null : survey;
         survey = kept;
-        if (kept != null && changed != null) {
-            changed.forEach((long viewer) -> kept.noteChange(ledger, viewer));
+        LongConsumer outdate = kept == null ? viewer -> {} : viewer -> kept.noteChange(draft.ledger, viewer);
+        if (changed != null) {
+            changed.forEach(outdate);
         }
-        holds.followSilences(
-                ledger,
-                changed,
-                viewer -> measurements != null && LinkState.isFresh(measurements.link(viewer)),
-                viewer -> {
-                    if (kept != null) {
-                        kept.noteChange(ledger, viewer);
-                    }
-                });
+        holds.followLinks(draft, changed, outdate);
     }
 
     private static Basis basisOf(Ledger ledger, Lineup lineup) {

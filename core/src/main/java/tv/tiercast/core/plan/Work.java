@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.ledger.Ledger;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -12,9 +14,8 @@ import tv.tiercast.protocol.site.SiteRequest;
 /**
  * What a site's next record must deal with.
  *
- * @param requests in order, from the ledger's {@code throughSeq + 1}. The record's {@code through_seq}
- *     says how many it settled: it stops before a viewer's second request, and a record that parks
- *     or resumes anyone settles none.
+ * @param requests in order, from the ledger's {@code throughSeq + 1}. The record's {@code through_seq} says how many
+ *     it settled. While the budget binds that is one, or none if the record has something else to do.
  * @param budget the budget that replaces the ledger's
  * @param mend what viewers really hold, if the agent holds records back
  */
@@ -49,16 +50,12 @@ public record Work(
         }
     }
 
-    /** A record places a viewer at most once. */
-    Work forOneRecord() {
-        if (requests.size() > 1) {
-            LongSet seen = new LongOpenHashSet(requests.size());
-            for (int i = 0; i < requests.size(); i++) {
-                if (!seen.add(requests.get(i).getViewer())) {
-                    return new Work(requests.subList(0, i), budget, mend);
-                }
-            }
-        }
-        return this;
+    /** Whether the ledger no longer tells the whole truth of who has what. */
+    boolean upsets(Ledger ledger, Lineup lineup) {
+        return mend != null || ledger.configVersion() != lineup.version();
+    }
+
+    Work withFirstRequests(int count) {
+        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, mend);
     }
 }

@@ -66,6 +66,7 @@ final class ScriptedSite {
         this.lineup = lineup;
         ledger.apply(SiteRecord.newBuilder()
                 .setVersion(1)
+                .setConfigVersion(lineup.version())
                 .setBudget(Budgets.of(10_000_000))
                 .setOwner(Owner.newBuilder().setEpoch(1).setClockId(1))
                 .build());

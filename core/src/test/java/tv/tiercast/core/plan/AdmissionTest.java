@@ -62,16 +62,18 @@ class AdmissionTest {
     void ofAHundredRequestsWithRoomForOneExactlyOneWins() {
         TestSite site = new TestSite(LINEUP, 700);
 
-        SiteRecord record = site.submit(IntStream.rangeClosed(1, 100)
+        int before = site.records.size();
+        SiteRecord last = site.submit(IntStream.rangeClosed(1, 100)
                 .mapToObj(viewer -> site.request(viewer, viewer, "tv", STANDARD, TestSite.FAST))
                 .toList());
 
-        assertThat(record.getChangesList()).extracting(Change::getViewer).containsExactly(1L);
-        assertThat(record.getRefusalsList())
+        assertThat(site.changesSince(before)).extracting(Change::getViewer).containsExactly(1L);
+        assertThat(site.records).as("one for each request").hasSize(before + 100);
+        assertThat(site.records.stream().flatMap(record -> record.getRefusalsList().stream()))
                 .hasSize(99)
                 .extracting(Refusal::getReason, Refusal::getNeededKbps, Refusal::getFreeKbps)
                 .containsOnly(tuple(Reason.BUDGET, 400, 300));
-        assertThat(record.getThroughSeq()).isEqualTo(100);
+        assertThat(last.getThroughSeq()).isEqualTo(100);
     }
 
     @Test
@@ -143,7 +145,7 @@ class AdmissionTest {
     void aRecordStopsBeforeAViewersSecondRequest() {
         TestSite site = new TestSite(LINEUP, 100_000);
 
-        SiteRecord record = site.submit(List.of(site.request(1, 1, "tv", BASIC, TestSite.FAST), site.leaving(1)));
+        SiteRecord record = site.commit(Work.of(List.of(site.request(1, 1, "tv", BASIC, TestSite.FAST), site.leaving(1))));
 
         assertThat(record.getThroughSeq()).isEqualTo(1);
         assertThat(site.kbps(1)).isEqualTo(4500);

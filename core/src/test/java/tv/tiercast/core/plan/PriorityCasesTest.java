@@ -89,24 +89,33 @@ class PriorityCasesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void roomIsKeptForTenSecondsAfterARefusal(boolean takeover) {
-        TestSite site = new TestSite(LINEUP, 1200);
-        for (int viewer = 1; viewer <= 3; viewer++) {
-            join(site, viewer, viewer, BASIC, 400);
-        }
-        site.budget(800);
-        long parked = site.kbps(1) == 0 ? 1 : site.kbps(2) == 0 ? 2 : 3;
+        TestSite site = new TestSite(LINEUP, 800);
+        join(site, 1, 1, BASIC, 400);
+        join(site, 2, 2, BASIC, 400);
         assertThat(site.tune(4, 4, "tv", PREMIUM).getRefusalsList()).hasSize(1);
-        site.leave(parked % 3 + 1);
+        site.leave(1);
         site.run(4_000);
         if (takeover) {
             site.takeOver(true);
         }
         site.run(5_000);
-
-        assertThat(site.kbps(parked)).isZero();
         assertThat(site.tune(5, 5, "tv", BASIC).getRefusals(0).getReason()).isEqualTo(Reason.PRIORITY);
+
         site.run(2_000);
-        assertThat(site.kbps(parked)).isEqualTo(400);
+        assertThat(site.tune(5, 5, "tv", BASIC).getRefusalsList()).isEmpty();
+    }
+
+    @Test
+    void keptRoomDelaysNoResumption() {
+        TestSite site = new TestSite(LINEUP, 1600);
+        for (int viewer = 1; viewer <= 4; viewer++) {
+            join(site, viewer, viewer, viewer <= 2 ? STANDARD : BASIC, 400);
+        }
+        site.budget(800);
+        assertThat(site.tune(5, 5, "tv", PREMIUM).getRefusalsList()).hasSize(1);
+        site.leave(1);
+        site.run(1);
+        assertThat(List.of(site.kbps(3), site.kbps(4))).containsExactlyInAnyOrder(0, 400);
     }
 
     @Test

@@ -84,7 +84,27 @@ final class TestSite {
             }
         }
         sendDigest();
-        return commit(Work.of(requests));
+        return settle(Work.of(requests));
+    }
+
+    /** Plans until all requests are settled, as a leader does, and returns the last record. */
+    SiteRecord settle(Work work) {
+        SiteRecord record = commit(work);
+        List<SiteRequest> left = unsettled(work);
+        for (int records = 0; !left.isEmpty(); records++) {
+            if (record == null || records > 8 * work.requests().size()) {
+                throw new AssertionError("a request is never settled");
+            }
+            record = commit(Work.of(left));
+            left = unsettled(work);
+        }
+        return record;
+    }
+
+    List<SiteRequest> unsettled(Work work) {
+        return work.requests().stream()
+                .filter(request -> request.getSeq() > ledger.throughSeq())
+                .toList();
     }
 
     void report(long viewer, int link) {

@@ -65,6 +65,15 @@ public final class Draft {
         return sizesByChannel.keySet();
     }
 
+    public boolean hasNewLineup() {
+        return ledger.configVersion() != lineup.version();
+    }
+
+    /** Whether anyone is somewhere else than it was. */
+    public boolean movesAnyone() {
+        return !edited.isEmpty() && edited.values().stream().anyMatch(seat -> seat.kbps != seat.heldKbps);
+    }
+
     /** Before a look at many of the viewers. */
     public void prefetch() {
         if (!prefetched) {
@@ -84,17 +93,14 @@ public final class Draft {
         return slot == Ledger.NONE ? Seat.absent(viewer) : seatAt(slot, ledger.kbps(slot));
     }
 
-    /** Whether the draft carries out a request of this viewer. */
-    public boolean hasSettled(long viewer) {
-        Seat seat = edited.get(viewer);
-        return seat != null && seat.request != null;
+    private Seat seatAt(int slot, int heldKbps) {
+        return seatAt(slot, heldKbps, links.linkOf(ledger.viewer(slot), ledger.number(slot), heldKbps));
     }
 
     /** A new seat for a viewer of the ledger that holds {@code heldKbps}. */
-    Seat seatAt(int slot, int heldKbps) {
+    Seat seatAt(int slot, int heldKbps, int link) {
         int device = deviceByLedgerIndex[ledger.deviceIndex(slot)];
         long viewer = ledger.viewer(slot);
-        int link = links.linkOf(viewer, ledger.number(slot), heldKbps);
         Seat seat = new Seat(viewer, ledger.channel(slot), ledger.rank(slot), device, link, heldKbps);
         seat.slot = slot;
         return seat;

@@ -12,7 +12,7 @@ import tv.tiercast.protocol.ledger.Reason;
  * @param favouredRank the highest priority that the record gave uplink to; none is 4
  * @param recovering a wave of recovery is under way
  */
-public record MoveReasons(boolean newLineup, int favouredRank, boolean recovering) {
+public record MoveReasons(int favouredRank, boolean recovering) {
     Reason of(Seat seat, Ladder ladder, Draft draft) {
         Ledger ledger = draft.ledger;
         Preference wish = seat.wish();
@@ -41,7 +41,7 @@ public record MoveReasons(boolean newLineup, int favouredRank, boolean recoverin
                     : LinkState.has(seat.link, LinkState.LOSSY) ? Reason.LOSS : Reason.OWN_LINK;
         }
         boolean gains = wish.penalty(ladder.tierOf(seat.kbps)) < wish.penalty(seat.heldTier());
-        return gains && seat.cause == Seat.Cause.GRANT ? ofGrant(seat, ledger) : Reason.CONSOLIDATION;
+        return gains && seat.cause == Seat.Cause.GRANT ? ofGrant(seat, draft) : Reason.CONSOLIDATION;
     }
 
     /** A viewer that max_groups would have lowered anyway is lowered for budget if that leaves a group to spare. */
@@ -54,14 +54,15 @@ public record MoveReasons(boolean newLineup, int favouredRank, boolean recoverin
                         && Integer.bitCount(draft.openTiers(ladder)) < draft.lineup.maxGroups());
     }
 
-    private Reason ofGrant(Seat seat, Ledger ledger) {
+    private Reason ofGrant(Seat seat, Draft draft) {
+        Ledger ledger = draft.ledger;
         if (seat.kbps < seat.heldKbps) {
             return LinkState.lossPpm(seat.link) > 0 ? Reason.LOSS : Reason.CONSOLIDATION;
         }
         if (LinkState.has(seat.link, LinkState.TRIAL) && seat.kbps == seat.ceilingKbps) {
             return Reason.TRIAL;
         }
-        if (newLineup) {
+        if (draft.hasNewLineup()) {
             return Reason.CATALOG;
         }
         if (ledger.isRationed(seat.slot)) {

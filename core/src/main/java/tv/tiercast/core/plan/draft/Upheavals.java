@@ -23,7 +23,11 @@ public final class Upheavals {
             }
             int committedKbps = ledger.kbps(slot);
             boolean arriving = mend.getChannel(i) != ledger.channel(slot) || mend.getKbps(i) < 0;
-            Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i));
+            // A viewer that holds nothing of its channel has never been surveyed on its committed tier.
+            int link = arriving
+                    ? draft.links.linkOf(mend.getViewer(i), Long.MAX_VALUE, committedKbps)
+                    : draft.links.linkOf(mend.getViewer(i), ledger.number(slot), mend.getKbps(i));
+            Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i), link);
             if (!seat.isMeasured()) {
                 seat.ceilingKbps = arriving ? committedKbps : Math.min(seat.heldKbps, committedKbps);
             }

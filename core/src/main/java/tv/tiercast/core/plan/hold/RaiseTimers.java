@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
- * When each channel's passed-over viewers of each rank are due to be raised, at a site whose audience is restless. Room that
+ * When each channel's passed-over viewers of one rank are due to be raised, at a site whose audience is restless. Room that
  * comes free there is mostly taken back within seconds, so it is given out only if it lasts.
  */
 final class RaiseTimers {
@@ -14,28 +14,31 @@ final class RaiseTimers {
     /** Timers this close to their end go with one that has ended, which spares records. */
     private static final long TOGETHER_MS = 1_000;
 
+    /** Whoever is still passed over after its turn, as for a higher priority's sake, gets another so soon. */
+    private static final long RETRY_MS = 500;
+
+    private final long holdMs;
     private Int2LongOpenHashMap dueMs = new Int2LongOpenHashMap(0);
     private long nextDueMs = Long.MAX_VALUE;
 
-    static int key(int channel, int rank) {
-        return channel << 2 | rank;
+    RaiseTimers(int rank) {
+        holdMs = rank < UplinkDamper.FIRST_LATE_RANK ? EARLY_HOLD_MS : LATE_HOLD_MS;
     }
 
-    /** Runs the timers of these keys and stops all others. Those that have {@code fired} start again. */
+    /** Runs the timers of these channels and stops all others. {@code fired} says that those due have had their turn. */
     void run(IntList passedOver, boolean fired, long nowMs) {
         Int2LongOpenHashMap running = new Int2LongOpenHashMap(passedOver.size());
         nextDueMs = Long.MAX_VALUE;
-        for (int key : passedOver) {
-            long freshMs = nowMs + ((key & 3) < UplinkDamper.FIRST_LATE_RANK ? EARLY_HOLD_MS : LATE_HOLD_MS);
-            long atMs = fired && isDue(key, nowMs) ? freshMs : dueMs.getOrDefault(key, freshMs);
-            running.put(key, atMs);
+        for (int channel : passedOver) {
+            long atMs = fired && isDue(channel, nowMs) ? nowMs + RETRY_MS : dueMs.getOrDefault(channel, nowMs + holdMs);
+            running.put(channel, atMs);
             nextDueMs = Math.min(nextDueMs, atMs);
         }
         dueMs = running;
     }
 
-    boolean isDue(int key, long nowMs) {
-        return dueMs.getOrDefault(key, Long.MAX_VALUE) <= nowMs + TOGETHER_MS;
+    boolean isDue(int channel, long nowMs) {
+        return dueMs.getOrDefault(channel, Long.MAX_VALUE) <= nowMs + TOGETHER_MS;
     }
 
     long nextDueMs() {

@@ -32,9 +32,9 @@ final class ReviewClock {
         return linksChanged || version != settledAtLastReview ? dueMs : Long.MAX_VALUE;
     }
 
-    /** Someone may have been waiting under an earlier leader or agent. */
     void hurry() {
         dueMs = 0;
+        linksChanged = true;
     }
 
     void noteLinkChanges() {

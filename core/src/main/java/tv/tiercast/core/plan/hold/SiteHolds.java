@@ -1,5 +1,9 @@
 package tv.tiercast.core.plan.hold;
 
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.draft.Draft;
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -31,10 +35,11 @@ public final class SiteHolds {
 
     private final ReviewClock reviews;
     private final SilentViewers silent = new SilentViewers();
-    private final RaiseTimers timers = new RaiseTimers();
+    private final RaiseTimers[] timers = IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
     private final double[] prices = new double[Priorities.COUNT];
     private UplinkDamper damper;
     private long nowMs;
+    private boolean fresh;
     private boolean scarce;
     private boolean wave;
     private boolean restless;
@@ -44,7 +49,6 @@ public final class SiteHolds {
         clockId = ledger.owner().getClockId();
         phase = ((ledger.site() * 0x9E3779B9) >>> 8) / (double) (1 << 24);
         nowMs = saved.getNowMs();
-        offsetMs = saved.hasSiteMs() ? saved.getNowMs() - saved.getSiteMs() : null;
         reviews = new ReviewClock(phase);
         damper = new UplinkDamper(phase);
         reload(ledger);
@@ -63,40 +67,60 @@ public final class SiteHolds {
         }
         restless = false;
         scarce |= ledger.rationed() > 0;
-        if (scarce) {
-            reviews.hurry();
-        }
     }
 
-    /** Takes the budget and the site time of each planning. While that time is not known, the holds' clock stands still. */
-    public void observe(Ledger ledger, long budgetKbps, OptionalLong siteNowMs) {
+    /**
+     * Takes the budget and the site time of each planning. While that time is not known, the holds' clock stands still.
+     *
+     * @param nowFresh whether the site's measurements may be used
+     */
+    public void observe(Ledger ledger, long budgetKbps, OptionalLong siteNowMs, boolean nowFresh) {
+        followClock(ledger);
+        long beforeMs = nowMs;
         if (siteNowMs.isPresent()) {
             offsetMs = offsetMs == null ? nowMs - siteNowMs.getAsLong() : offsetMs;
             nowMs = Math.max(nowMs, siteNowMs.getAsLong() + offsetMs);
             reviews.startAt(nowMs);
         }
+        silent.pass(fresh && nowFresh ? nowMs - beforeMs : 0);
+        fresh = nowFresh;
         scarce |= ledger.holds().nextLapseMs(nowMs) != Long.MAX_VALUE;
         if (damper.observe(budgetKbps, ledger.loadKbps(), scarce, nowMs)) {
             wave = true;
             reviews.hurry();
-            reviews.noteLinkChanges();
+        }
+    }
+
+    /** The ledger carries the clock over a change of agent, until a record ties it to the new one's site time. */
+    private void followClock(Ledger ledger) {
+        Holds saved = ledger.holds().saved();
+        nowMs = Math.max(nowMs, saved.getNowMs());
+        if (saved.hasSiteMs()) {
+            offsetMs = saved.getNowMs() - saved.getSiteMs();
         }
     }
 
     /**
-     * Follows the silences of viewers that were lowered for budget, and tells {@code lapses} of each claim that ends.
-     *
-     * @param changed the viewers whose links have changed; null for all
+     * Takes the viewers whose links have changed, or null for all, and tells {@code lapses} of each silent viewer whose
+     * claim ends.
      */
-    public void followSilences(Ledger ledger, @Nullable LongList changed, LongPredicate measured, LongConsumer lapses) {
-        LongPredicate isSilent =
-                viewer -> ledger.contains(viewer) && ledger.isRationed(ledger.slotOf(viewer)) && !measured.test(viewer);
-        silent.update(isSilent, nowMs, lapses);
-        for (int i = 0; ledger.rationed() > 0 && i < (changed == null ? ledger.size() : changed.size()); i++) {
-            long viewer = changed == null ? ledger.viewer(i) : changed.getLong(i);
-            if (isSilent.test(viewer)) {
-                silent.note(viewer, nowMs);
-            }
+    public void followLinks(Draft draft, @Nullable LongList changed, LongConsumer lapses) {
+        if (changed == null || !changed.isEmpty()) {
+            reviews.noteLinkChanges();
+        }
+        silent.expire(lapses);
+        if (scarce || draft.ledger.parked() > 0) {
+            followWaiting(draft, changed);
+        } else if (draft.ledger.rationed() > 0 || !silent.isEmpty()) {
+            silent.follow(draft, changed, false);
+        }
+    }
+
+    /** The same, once it is known that some may have to wait. After a takeover, some may have waited for long. */
+    public void followWaiting(Draft draft, @Nullable LongList changed) {
+        silent.follow(draft, changed, true);
+        if (changed == null) {
+            reviews.hurry();
         }
     }
 
@@ -110,15 +134,14 @@ public final class SiteHolds {
         scarce = true;
     }
 
-    public void noteLinkChanges() {
-        reviews.noteLinkChanges();
+    /** A review waits for fresh measurements. */
+    public boolean isReviewDue(Ledger ledger) {
+        return fresh && nowMs >= reviews.dueMs(ledger.version());
     }
 
-    /** Whether a review is due. One that ends a restless spell is already free of its timers. */
-    public boolean startReview(Ledger ledger) {
-        boolean due = nowMs >= reviews.dueMs(ledger.version());
-        restless = restless && (!due || reviews.isRestless(ledger));
-        return due;
+    /** A review that ends a restless spell is already free of its timers. */
+    public void startReview(Ledger ledger) {
+        restless = restless && reviews.isRestless(ledger);
     }
 
     /** Whether so many viewers have just been placed that room seldom stays free. */
@@ -128,28 +151,29 @@ public final class SiteHolds {
 
     /** Whether a channel's viewers of a rank may be raised in this record, if there is room. */
     public boolean mayRaise(int channel, int rank) {
-        return !isRestless() || wave || timers.isDue(RaiseTimers.key(channel, rank), nowMs);
+        return !isRestless() || wave || timers[rank].isDue(channel, nowMs);
     }
 
     /** Whether someone at a restless site has been passed over for as long as it may be. */
     public boolean isRaiseDue() {
-        return isRestless() && nowMs >= timers.nextDueMs();
+        return fresh && nowMs >= nextRaiseMs();
+    }
+
+    private long nextRaiseMs() {
+        long dueMs = Long.MAX_VALUE;
+        for (int rank = 0; rank < timers.length && isRestless(); rank++) {
+            dueMs = Math.min(dueMs, timers[rank].nextDueMs());
+        }
+        return dueMs;
     }
 
     /**
-     * Takes who is passed over after a record at a restless site.
+     * Takes the channels in which a rank is passed over after a record at a restless site.
      *
-     * @param channelsByRank the channels that have such a viewer, for each rank
      * @param offered whether the record offered uplink to those that were due
      */
-    public void notePassedOver(List<IntList> channelsByRank, boolean offered) {
-        IntList keys = new IntArrayList();
-        for (int rank = 0; rank < channelsByRank.size(); rank++) {
-            for (int channel : channelsByRank.get(rank)) {
-                keys.add(RaiseTimers.key(channel, rank));
-            }
-        }
-        timers.run(keys, offered, nowMs);
+    public void notePassedOver(int rank, IntList channels, boolean offered) {
+        timers[rank].run(channels, offered, nowMs);
     }
 
     /** Whether the review that is due is a wave of recovery. */
@@ -168,15 +192,11 @@ public final class SiteHolds {
         }
     }
 
-    /** In site time; {@link Long#MAX_VALUE} if nothing is waited for. A review waits for {@code fresh} measurements. */
-    public long dueAtMs(Ledger ledger, boolean fresh) {
-        long dueMs = Math.min(damper.nextWaveMs(), fresh ? reviews.dueMs(ledger.version()) : Long.MAX_VALUE);
-        if (fresh && isRestless()) {
-            dueMs = Math.min(dueMs, timers.nextDueMs());
-        }
-        if (ledger.parked() > 0) {
-            dueMs = Math.min(dueMs, ledger.holds().nextLapseMs(nowMs));
-        }
+    /** In site time; {@link Long#MAX_VALUE} if nothing is waited for. */
+    public long dueAtMs(Ledger ledger) {
+        followClock(ledger);
+        long raiseMs = fresh ? Math.min(reviews.dueMs(ledger.version()), nextRaiseMs()) : Long.MAX_VALUE;
+        long dueMs = Math.min(damper.nextWaveMs(), raiseMs);
         return offsetMs == null ? 0 : dueMs == Long.MAX_VALUE ? dueMs : dueMs - offsetMs;
     }
 
@@ -207,14 +227,9 @@ public final class SiteHolds {
         prices[rank] = gainPerKbps;
     }
 
-    /** A viewer has been placed without a fresh measurement. */
-    public void noteSilent(long viewer) {
-        silent.note(viewer, nowMs);
-    }
-
-    /** For a viewer that was lowered for budget, and is unmeasured. */
+    /** For a viewer that is unmeasured. */
     public boolean keepsClaim(long viewer) {
-        return silent.note(viewer, nowMs);
+        return silent.keepsClaim(viewer);
     }
 
     public Collection<Reservation> reservations(Ledger ledger) {
@@ -230,7 +245,12 @@ public final class SiteHolds {
     }
 
     /** Adds to a record whatever its ledger would otherwise not know. */
-    public void save(Ledger ledger, SiteRecord.Builder record) {
+    public void save(Draft draft, SiteRecord.Builder record) {
+        Ledger ledger = draft.ledger;
+        for (int i = 0; i < record.getChangesCount() && (scarce || !silent.isEmpty()); i++) {
+            Change change = record.getChanges(i);
+            silent.placed(change, draft.seatOf(change.getViewer()));
+        }
         boolean routine =
                 !scarce && !record.hasBudget() && ledger.holds().saved().hasSiteMs() && ledger.rationed() == 0;
         if (routine && record.getRefusalsCount() == 0) {

@@ -67,12 +67,14 @@ final class UplinkDamper {
             lateWaveMs = NEVER;
             wave = true;
         }
+        // On a steady uplink, rises that came while a wave was awaited follow it closely, or more could put them off.
+        long latestMs = nowMs >= earlyWaveMs && strikes == 0 ? earlyWaveMs + HOLD_MS[0] : NEVER;
         if (nowMs >= earlyWaveMs || budgetKbps == earlyKbps) {
             earlyWaveMs = NEVER;
         }
         if (earlyWaveMs == NEVER && budgetKbps > earlyKbps) {
             offeredKbps = budgetKbps;
-            earlyWaveMs = Math.max(nowMs + 1, lastRiseMs + HOLD_MS[strikes] + spreadMs);
+            earlyWaveMs = Math.max(nowMs + 1, Math.min(latestMs, lastRiseMs + HOLD_MS[strikes] + spreadMs));
         }
         return wave;
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.hold.SiteHolds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -22,158 +23,93 @@ import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** Decides one record's requests. It seats a viewer for the least uplink; making room comes afterwards. */
+/** Judges one request while the budget binds. It seats the viewer for the least uplink; making room comes afterwards. */
 final class Admission {
+    /**
+     * Why a request cannot be admitted as things stand.
+     *
+     * @param takenKbps what it would take of the room that higher priorities wait to be raised into; 0 if that is not why
+     */
+    record Obstacle(Refusal refusal, long takenKbps) {}
+
     private final SurveyedDraft site;
     private final Draft draft;
     private final WaitingClaims claims;
-    private final long budgetKbps;
-    private final List<SiteRequest> waiting = new ArrayList<>();
-    private final Map<Long, Refusal> refusals = new LinkedHashMap<>();
+    private final SiteHolds holds;
 
-    Admission(SurveyedDraft site, WaitingClaims claims, long budgetKbps) {
+    Admission(SurveyedDraft site, WaitingClaims claims, SiteHolds holds) {
         this.site = site;
         this.draft = site.draft;
         this.claims = claims;
-        this.budgetKbps = budgetKbps;
+        this.holds = holds;
     }
 
-    /**
-     * Carries out the departures and changes of priority, which need no uplink, and keeps the other requests waiting.
-     *
-     * @return whether it carried any out
-     */
-    boolean receive(List<SiteRequest> requests) {
-        for (SiteRequest request : requests) {
-            Seat present = draft.seatOf(request.getViewer());
-            if (request.getChannel() != 0 && !draft.keepsPlace(request)) {
-                waiting.add(request);
-            } else if (Screening.passes(draft, request, present)) {
-                swap(present, draft.seatFor(request));
-            }
-        }
-        return waiting.size() < requests.size();
-    }
-
-    boolean isWaiting() {
-        return !waiting.isEmpty();
-    }
-
-    boolean isWaiting(int rank) {
-        return waiting.stream().anyMatch(request -> rankOf(request) == rank);
-    }
-
-    /** Tries the waiting requests of one rank, in order, and returns the seats of those that it admits. */
-    List<Seat> admit(int rank, WaitingClaims.Above above, Collection<Reservation> earlier) {
-        List<SiteRequest> requests =
-                waiting.stream().filter(request -> rankOf(request) == rank).toList();
-        List<Seat> admitted = new ArrayList<>();
-        if (requests.isEmpty()) {
-            return admitted;
-        }
-        waiting.removeIf(request -> rankOf(request) == rank);
-
+    /** Puts the viewer of a join or channel change in its new seat, or else leaves the draft as it is and says why. */
+    @Nullable
+    Obstacle seat(SiteRequest request, Seat present, Seat seat) {
         // With higher priorities where they are, and everyone else on its lowest tier.
-        int level = Levels.shortfall(rank) - 1;
-        long roomKbps = budgetKbps - site.survey.keptKbps(level);
-        List<Reservation> reservations = new ArrayList<>(earlier);
-        refusals.values()
-                .forEach(refusal -> SavedHolds.reservationFor(refusal, 0).ifPresent(reservations::add));
-        long reservedKbps = claims.reservedKbps(reservations, rank);
+        int level = Levels.shortfall(seat.rank) - 1;
+        long reservedKbps = claims.reservedKbps(seat.rank, seat.viewer);
+        long[] claimedKbps = claims.claimedKbps(seat.rank);
+        long[] stayKbps = claims.stayKbps(seat.rank);
+        long keptKbps = site.survey.keptKbps(level);
+        long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
+        swap(present, seat);
 
-        boolean freedAny = false;
-        long unclaimedKbps = WaitingClaims.limitKbps(budgetKbps) - above.stayKbps() - above.keptKbps() - reservedKbps;
-        for (SiteRequest request : requests) {
-            Seat present = draft.seatOf(request.getViewer());
-            refusals.remove(request.getViewer());
-            if (!Screening.passes(draft, request, present)) {
-                continue;
-            }
-            Seat seat = draft.seatFor(request);
-            boolean closesGroup = draft.isAlone(present);
-            long extraKbps = -keptKbps(present, seat, level);
-            long enteredKbps = keptKbps(seat.channel, level);
-            swap(present, seat);
-            extraKbps += keptKbps(present, seat, level);
-            long neededKbps = Math.max(extraKbps, keptKbps(seat.channel, level) - enteredKbps);
-            long freedKbps = neededKbps - extraKbps;
-            long takenKbps = above.keptKbps() > 0 && (neededKbps > 0 || closesGroup || draft.isAlone(seat))
-                    ? takenKbps(present, seat, rank)
-                    : 0;
-            Menu menu = site.surveyOf(seat.channel).menu;
-            if (freedAny && neededKbps > 0) {
-                // A higher priority may have a claim to what was freed, which the next round will know.
-                swap(seat, present);
-                waiting.add(request);
-                continue;
-            }
-            Refusal.Builder refusal;
-            if (!menu.parksNobody(menu.last())) {
-                // Its device shares no tier with the others', and the channel may have no more groups.
-                refusal = Screening.refusal(request, Reason.UNPLAYABLE);
-            } else if (extraKbps > roomKbps) {
-                refusal = refusal(request, Reason.BUDGET, neededKbps, roomKbps + freedKbps);
-            } else if (extraKbps > Math.max(0, roomKbps - reservedKbps)) {
-                refusal = refusal(request, Reason.PRIORITY, neededKbps, roomKbps + freedKbps - reservedKbps);
-            } else if (takenKbps > Math.max(0, unclaimedKbps)) {
-                refusal = refusal(request, Reason.PRIORITY, takenKbps, unclaimedKbps);
-            } else {
-                roomKbps -= extraKbps;
-                freedAny |= rank > 0 && (extraKbps < 0 || closesGroup);
-                unclaimedKbps -= Math.max(0, takenKbps);
-                admitted.add(seat);
-                continue;
-            }
-            swap(seat, present);
-            waiting.add(request);
-            refusals.put(request.getViewer(), refusal.build());
+        long budgetKbps = holds.budgetKbps();
+        long lackedKbps = site.survey.keptKbps(level) - budgetKbps;
+        long floorAfterKbps = site.survey.keptKbps(Levels.LAST_PARKING);
+        long ofReservedKbps = Math.max(
+                excess(keptKbps, site.survey.keptKbps(level), budgetKbps - reservedKbps),
+                excess(floorKbps, floorAfterKbps, budgetKbps - reservedKbps));
+        // A channel change may cost nothing beside the priority next above it, and still cost a higher one.
+        long ofClaimedKbps = 0;
+        long takenKbps = 0;
+        long[] stayAfterKbps = claims.stayKbps(seat.rank);
+        for (int higher = 0; higher < seat.rank; higher++) {
+            long limitKbps = budgetKbps - reservedKbps - claimedKbps[higher];
+            long excessKbps = claimedKbps[higher] == 0 ? 0 : excess(stayKbps[higher], stayAfterKbps[higher], limitKbps);
+            ofClaimedKbps = Math.max(ofClaimedKbps, excessKbps);
+            takenKbps = Math.max(takenKbps, excessKbps == 0 ? 0 : stayAfterKbps[higher] - stayKbps[higher]);
         }
-        refresh(admitted);
-        return admitted;
+
+        ChannelSurvey entered = site.surveyOf(seat.channel);
+        Obstacle obstacle;
+        if (!entered.menu.parksNobody(entered.menu.last())) {
+            // Its device shares no tier with the others', and the channel may have no more groups.
+            obstacle = new Obstacle(Screening.refusal(request, Reason.UNPLAYABLE).build(), 0);
+        } else if (lackedKbps > 0) {
+            obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
+        } else if (ofReservedKbps > 0 || (holds.wasScarce() && entered.position.beats(entered.menu.last(), level))) {
+            obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofReservedKbps), 0);
+        } else if (ofClaimedKbps > 0) {
+            obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofClaimedKbps), takenKbps + reservedKbps);
+        } else {
+            site.refresh(site.audience(entered.ladder));
+            return null;
+        }
+        swap(seat, present);
+        return obstacle;
     }
 
-    /** Those that are refused, as things stand. */
-    Collection<Refusal> refusals() {
-        return refusals.values();
+    /** How far a cost that has grown is past its limit. */
+    private static long excess(long beforeKbps, long afterKbps, long limitKbps) {
+        return afterKbps > beforeKbps ? Math.max(0, afterKbps - limitKbps) : 0;
     }
 
-    private static Refusal.Builder refusal(SiteRequest request, Reason reason, long neededKbps, long freeKbps) {
+    /** It needs its whole lowest tier, which is what is then kept for it. */
+    private Refusal refusal(SiteRequest request, Seat seat, Reason reason, long lackedKbps) {
+        Ladder ladder = site.surveyOf(seat.channel).ladder;
+        int neededKbps = ladder.kbps(Integer.numberOfTrailingZeros(seat.wish().options()));
         return Screening.refusal(request, reason)
                 .setPriority(request.getPriority())
-                .setNeededKbps((int) neededKbps)
-                .setFreeKbps((int) Math.max(0, Math.min(freeKbps, neededKbps)));
+                .setNeededKbps(neededKbps)
+                .setFreeKbps(lackedKbps == 0 ? 0 : (int) Math.max(0, neededKbps - lackedKbps))
+                .build();
     }
 
-    /** What a swap that was just made takes from the room by which claims are measured. */
-    private long takenKbps(Seat present, Seat next, int rank) {
-        long afterKbps = stayKbps(present, next, rank);
-        swap(next, present);
-        long beforeKbps = stayKbps(present, next, rank);
-        swap(present, next);
-        return afterKbps - beforeKbps;
-    }
-
-    /** The cost of two seats' channels if the ranks above this one stay, and all others fall. */
-    private long stayKbps(Seat present, Seat next, int rank) {
-        return IntStream.of(present.channel, next.channel)
-                .distinct()
-                .mapToObj(site.survey::get)
-                .filter(Objects::nonNull)
-                .mapToLong(channel -> claims.of(channel).stayKbps[rank - 1])
-                .sum();
-    }
-
-    private long keptKbps(Seat present, Seat next, int level) {
-        return keptKbps(next.channel, level) + (present.channel == next.channel ? 0 : keptKbps(present.channel, level));
-    }
-
-    private long keptKbps(int channel, int level) {
-        ChannelSurvey survey = site.survey.get(channel);
-        return survey == null ? 0 : survey.keptKbps(level);
-    }
-
-    /** Edits the audiences in place: building them anew for each request of a burst would take quadratic time. */
-    private void swap(Seat present, Seat next) {
+    /** Puts one seat of a viewer in the place of another, and surveys their channels. */
+    void swap(Seat present, Seat next) {
         ChannelAudience left = audienceOf(present);
         ChannelAudience entered = audienceOf(next);
         draft.replace(present, next);
@@ -192,16 +128,8 @@ final class Admission {
         }
     }
 
-    private void refresh(List<Seat> seats) {
-        seats.stream().map(this::audienceOf).filter(Objects::nonNull).distinct().forEach(site::refresh);
-    }
-
     private @Nullable ChannelAudience audienceOf(Seat seat) {
         Ladder ladder = draft.lineup.ladder(seat.channel);
         return ladder == null ? null : site.audience(ladder);
-    }
-
-    private static int rankOf(SiteRequest request) {
-        return Priorities.isValid(request.getPriority()) ? Priorities.rank(request.getPriority()) : 0;
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,19 +20,22 @@ import tv.tiercast.protocol.site.SiteRequest;
  * channel has too many groups.
  */
 public final class AmplePlan {
+    /** It does not do, and the draft must be thrown away. */
+    public static final int NO_ROOM = -1;
+
     private AmplePlan() {}
 
     /**
-     * False if that does not do; the draft must then be thrown away. It must leave room under {@code capKbps} for any
-     * one tier, so that it cannot have taken the room of someone who waits for the next review.
+     * Returns how many requests it has settled, or {@link #NO_ROOM}. It stops before a viewer's second request. It must
+     * leave room under {@code capKbps} for any one tier, so that it cannot have taken the room of someone who waits for
+     * the next review.
      *
      * @param changedViewers null for all
      */
-    public static boolean plan(
-            Draft draft, @Nullable LongList changedViewers, List<SiteRequest> requests, long capKbps) {
+    public static int plan(Draft draft, @Nullable LongList changedViewers, List<SiteRequest> requests, long capKbps) {
         long maxLoadKbps = capKbps - capKbps / 100 - draft.cache.topKbps;
         if (draft.loadKbps() > maxLoadKbps) {
-            return false;
+            return NO_ROOM;
         }
         if (changedViewers == null) {
             draft.prefetch();
@@ -42,7 +47,12 @@ public final class AmplePlan {
                 serve(draft, draft.seatOf(changedViewers.getLong(i)));
             }
         }
+        LongSet askers = new LongOpenHashSet(0);
         for (SiteRequest request : requests) {
+            boolean mayNotFit = !askers.isEmpty() && draft.loadKbps() + draft.cache.topKbps > maxLoadKbps;
+            if (mayNotFit || !askers.add(request.getViewer())) {
+                break;
+            }
             Seat present = draft.seatOf(request.getViewer());
             if (Screening.passes(draft, request, present)) {
                 Seat seat = draft.seatFor(request);
@@ -52,10 +62,10 @@ public final class AmplePlan {
         }
         for (int channel : draft.editedChannels().toIntArray()) {
             if (!regroup(draft, channel)) {
-                return false;
+                return NO_ROOM;
             }
         }
-        return draft.loadKbps() <= maxLoadKbps;
+        return draft.loadKbps() <= maxLoadKbps ? askers.size() : NO_ROOM;
     }
 
     private static void serve(Draft draft, Seat seat) {

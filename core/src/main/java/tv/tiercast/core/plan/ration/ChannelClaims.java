@@ -1,5 +1,8 @@
 package tv.tiercast.core.plan.ration;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import java.util.Set;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -16,6 +19,9 @@ import tv.tiercast.core.plan.solve.Preference;
  */
 final class ChannelClaims {
     private static final int NO_SET = -1;
+
+    /** Some viewers of a rank on a tier. Of the tiers that are {@code better}, some gain no more than a cheaper one. */
+    private record Wish(int rank, int tier, int better, int worthwhile) {}
 
     /** A bit for each rank that has a viewer below its goal. */
     final int wantingRanks;
@@ -41,7 +47,7 @@ final class ChannelClaims {
         this.maxGroups = maxGroups;
         int[] members = new int[ladder.size() * Priorities.COUNT];
 
-        LongSet wishes = new LongArraySet(0);
+        Set<Wish> wishes = new ObjectArraySet<>();
         int wanting = 0;
         for (Seat seat : audience.seats) {
             int tier = audience.tierOf(seat);
@@ -52,10 +58,10 @@ final class ChannelClaims {
                 if (!falls.contains(fall)) {
                     falls.add(fall);
                 }
-                int better = betterTiers(claim.apply(seat), tier, openTiers);
-                if (better != 0) {
+                Wish wish = wishOf(claim.apply(seat), seat.rank, tier, openTiers);
+                if (wish != null) {
                     wanting |= 1 << seat.rank;
-                    wishes.add((long) better << 8 | (long) tier << 2 | seat.rank);
+                    wishes.add(wish);
                 }
             } else if (options != 0) {
                 int kbps = ladder.kbps(Integer.numberOfTrailingZeros(options));
@@ -72,18 +78,26 @@ final class ChannelClaims {
             }
             int fallen = withFallen(staying, rank);
             stayKbps[rank] = ChannelSurvey.costKbps(ladder, fallen == NO_SET ? openTiers : fallen);
-            for (long wish : wishes) {
-                int tier = (int) wish >> 2 & 63;
-                int others = members[tier * Priorities.COUNT + rank] == 1 ? staying & ~(1 << tier) : staying;
-                for (int rest = (wish & 3) == rank ? (int) (wish >> 8) : 0; rest != 0; rest &= rest - 1) {
-                    int tiers = withFallen(others | Integer.lowestOneBit(rest), rank);
-                    if (tiers != NO_SET) {
-                        long extraKbps = (long) ChannelSurvey.costKbps(ladder, tiers) - stayKbps[rank];
-                        steps.add(extraKbps << 32
-                                | (long) ChannelSurvey.costKbps(ladder, Integer.lowestOneBit(rest) & ~others) << 2
-                                | rank);
-                    }
+            for (Wish wish : wishes) {
+                if (wish.rank == rank) {
+                    boolean alone = members[wish.tier * Priorities.COUNT + rank] == 1;
+                    addSteps(wish, alone ? staying & ~(1 << wish.tier) : staying);
                 }
+            }
+        }
+    }
+
+    /** A dearer tier that gains no more is claimed only if the step to it is the smaller one. */
+    private void addSteps(Wish wish, int others) {
+        long cheaperKbps = Long.MAX_VALUE;
+        for (int rest = wish.better; rest != 0; rest &= rest - 1) {
+            int tier = Integer.lowestOneBit(rest);
+            int tiers = withFallen(others | tier, wish.rank);
+            cheaperKbps = (tier & wish.worthwhile) != 0 ? Long.MAX_VALUE : cheaperKbps;
+            long extraKbps = tiers == NO_SET ? cheaperKbps : ChannelSurvey.costKbps(ladder, tiers) - stayKbps[wish.rank];
+            if (extraKbps < cheaperKbps) {
+                cheaperKbps = extraKbps;
+                steps.add(extraKbps << 32 | (long) ChannelSurvey.costKbps(ladder, tier & ~others) << 2 | wish.rank);
             }
         }
     }
@@ -94,6 +108,9 @@ final class ChannelClaims {
      */
     int claimKbps(int rank, long roomKbps) {
         int largest = -1;
+        if ((wantingRanks >> rank & 1) == 0) {
+            return largest;
+        }
         for (long step : steps) {
             if ((step & 3) == rank && step >> 32 <= roomKbps) {
                 largest = Math.max(largest, (int) step >> 2);
@@ -102,19 +119,21 @@ final class ChannelClaims {
         return largest;
     }
 
-    /** The options that beat a tier. One that is no better than a cheaper one counts only if it is open. */
-    private static int betterTiers(Preference preference, int tier, int openTiers) {
+    /** Null if no option beats the tier. One that is no better than a cheaper one counts only if it is open. */
+    private static @Nullable Wish wishOf(Preference preference, int rank, int tier, int openTiers) {
         int better = 0;
+        int worthwhile = 0;
         long least = preference.penalty(tier);
         for (int rest = least == 0 ? 0 : preference.options(); rest != 0; rest &= rest - 1) {
             long penalty = preference.penalty(Integer.numberOfTrailingZeros(rest));
             if (penalty < least
                     || (penalty < preference.penalty(tier) && (Integer.lowestOneBit(rest) & openTiers) != 0)) {
                 better |= Integer.lowestOneBit(rest);
+                worthwhile |= penalty < least ? Integer.lowestOneBit(rest) : 0;
                 least = Math.min(least, penalty);
             }
         }
-        return better;
+        return better == 0 ? null : new Wish(rank, tier, better, worthwhile);
     }
 
     /**

@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.draft.MoveReasons;
+import tv.tiercast.core.plan.draft.Decision;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -35,13 +37,12 @@ public final class Rationing {
     private final Draft draft;
     private final SiteHolds holds;
     private final WaitingClaims claims;
-    private final Admission admission;
     private final long budgetKbps;
-    private final Collection<Reservation> reservations;
+    private final boolean recovering;
     private int fits;
     private boolean denied;
     private boolean offered;
-    private boolean resumedAnyone;
+    private boolean cut;
     private int favouredRank = Priorities.COUNT;
 
     /** Brings the survey up to date. It is either empty, or the one that the ledger's last record left. */
@@ -53,8 +54,7 @@ public final class Rationing {
         this.holds = holds;
         this.claims = new WaitingClaims(site, holds);
         this.budgetKbps = holds.budgetKbps();
-        this.reservations = holds.reservations(draft.ledger);
-        this.admission = new Admission(site, claims, budgetKbps);
+        this.recovering = holds.isWave();
         if (whole) {
             draft.prefetch();
         }
@@ -71,6 +71,7 @@ public final class Rationing {
 
     /** Fits the budget, and resumes the parked in priority order, parking lower priorities for them if need be. */
     public void settle(boolean cut) {
+        this.cut = cut;
         denied |= !site.fit(budgetKbps, cut);
         // A fit leaves no room for those that it parked itself, unless they could ride up into an open group.
         boolean mayResume = draft.ledger.parked() > 0 || site.strandedAnyone();
@@ -81,27 +82,30 @@ public final class Rationing {
 
     /** Whether the draft parks or resumes anyone. */
     public boolean changesPictures() {
-        return resumedAnyone
-                || (site.parkedAnyone()
-                        && draft.edited().stream().anyMatch(seat -> seat.kbps() == 0 && seat.heldKbps != 0));
+        return draft.edited().stream().anyMatch(seat -> (seat.kbps() == 0) != (seat.heldKbps == 0));
     }
 
-    /** Carries out the departures, and keeps the other requests for {@link #admit}. */
-    public void receive(List<SiteRequest> requests) {
-        if (admission.receive(requests)) {
-            fit();
+    /** Returns whether a review was due, or a raise at a restless site. */
+    public boolean reviewIfDue() {
+        if (holds.isReviewDue(draft.ledger)) {
+            holds.startReview(draft.ledger);
+            raiseAll();
+            holds.reviewed(draft.ledger, denied, Consolidation.run(site, holds.settledVersion()));
+        } else if (holds.isRaiseDue()) {
+            raiseAll();
         }
+        return offered;
     }
 
     /** Offers what is free to everyone below its goal, in priority order. */
-    public void review() {
+    public void raiseAll() {
         offered = true;
         rideOpenGroups(site.survey.channels);
         int fitsBefore = fits;
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
             List<ChannelSurvey> wanting = wanting(site.survey.channels, rank);
             if (!wanting.isEmpty()) {
-                holds.setPrice(rank, raise(rank, wanting, seat -> true, claims.above(rank), true));
+                holds.setPrice(rank, raise(rank, wanting));
             } else if (!holds.isRestless()) {
                 holds.setPrice(rank, 0);
             }
@@ -113,57 +117,83 @@ public final class Rationing {
     public void raiseChanged(Set<Long> viewers) {
         List<Seat> seats = viewers.stream().map(draft::seatOf).toList();
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            raiseAtGoingPrice(rank, seats, seat -> viewers.contains(seat.viewer), WaitingClaims.NONE);
+            raiseAtGoingPrice(rank, seats, seat -> viewers.contains(seat.viewer), WaitingClaims.NONE, 0);
         }
     }
 
     /**
-     * Admits requests in priority order, and gives each what it may have before the next priority's turn. Those refused are
-     * tried again until nobody more is admitted, so that a refusal is true of the record as a whole.
+     * Settles the first of these requests, and returns whether it did. If higher priorities wait for the room that it
+     * needs, the record raises them instead, and the next one sees whether the request fits in what they have left.
      */
-    public void admit() {
-        for (int fitsBefore = -1; fitsBefore != fits && admission.isWaiting(); ) {
-            fitsBefore = fits;
-            for (int rank = 0; rank < Priorities.COUNT; rank++) {
-                if (admission.isWaiting(rank)) {
-                    admit(rank);
-                }
+    public boolean admitFirst(List<SiteRequest> requests) {
+        if (requests.isEmpty()) {
+            return false;
+        }
+        SiteRequest request = requests.get(0);
+        Seat present = draft.seatOf(request.getViewer());
+        if (!Screening.passes(draft, request, present)) {
+            return true;
+        }
+        Admission admission = new Admission(site, claims, holds);
+        Seat seat = draft.seatFor(request);
+        if (seat.isAbsent() || draft.keepsPlace(request)) {
+            admission.swap(present, seat);
+            fit();
+            return true;
+        }
+        WaitingClaims.Above above = claims.above(seat.rank);
+        Admission.Obstacle obstacle = admission.seat(request, present, seat);
+        if (obstacle == null) {
+            favouredRank = Math.min(favouredRank, seat.rank);
+            fit();
+            if (!seat.isAtGoal(site.surveyOf(seat.channel).ladder)) {
+                raiseAtGoingPrice(seat.rank, List.of(seat), seat::equals, above, seat.viewer);
             }
-            if (offered) {
-                raisePassedOver(fitsBefore);
+            return true;
+        }
+        if (obstacle.takenKbps() > 0) {
+            raiseClaimants(seat.rank, obstacle.takenKbps());
+            raiseClaimants(seat.rank, 0);
+            if (draft.movesAnyone()) {
+                return false;
             }
         }
-        denied |= !admission.refusals().isEmpty();
-        draft.refusals.addAll(admission.refusals());
+        denied = true;
+        draft.refusals.add(obstacle.refusal());
+        return true;
     }
 
-    /** Regroups wasteful channels, and returns whether waste is left. */
-    public boolean consolidate() {
-        return Consolidation.run(site, holds.settledVersion());
-    }
-
-    /** Whether anyone was denied uplink. */
-    public boolean denied() {
-        return denied;
-    }
-
-    /** The highest priority that was given uplink. */
-    public int favouredRank() {
-        return favouredRank;
-    }
-
-    /** Leaves the survey ready for the next record. */
-    public void finish() {
-        if (holds.isRestless()) {
-            holds.notePassedOver(
-                    IntStream.range(0, Priorities.COUNT)
-                            .mapToObj(rank -> (IntList) IntArrayList.toList(
-                                    claims.passedOver(rank).stream().mapToInt(channel -> channel.ladder.number())))
-                            .toList(),
-                    offered);
+    /** Ends the record, which has settled so many requests, and leaves the survey and the holds ready for the next. */
+    public Decision finish(int settled) {
+        if (denied) {
+            holds.noteShortage();
+        }
+        for (int rank = 0; rank < Priorities.COUNT && holds.isRestless(); rank++) {
+            IntList channels = new IntArrayList();
+            passedOver(rank).forEach(channel -> channels.add(channel.ladder.number()));
+            holds.notePassedOver(rank, channels, offered);
         }
         site.survey.outdated.clear();
         site.survey.outdated.addAll(draft.editedChannels());
+        return new Decision(draft, new MoveReasons(cut ? Priorities.COUNT : favouredRank, recovering), settled);
+    }
+
+    /** A site may leave the last 1% unspent. */
+    private List<ChannelSurvey> passedOver(int rank) {
+        return claims.passedOver(rank, budgetKbps - budgetKbps / 100);
+    }
+
+    /** Raises those above a rank at once, into the whole budget but for {@code sparedKbps}, unless the uplink is held. */
+    private void raiseClaimants(int rank, long sparedKbps) {
+        for (int higher = 0; higher < rank && holds.raisingCapKbps(higher) == budgetKbps; higher++) {
+            List<ChannelSurvey> channels = claims.passedOver(higher, budgetKbps - sparedKbps);
+            if (!channels.isEmpty()) {
+                long roomKbps = roomAsItStandsKbps(higher, channels, budgetKbps - sparedKbps);
+                UplinkOffer offer = offer(higher, channels, seat -> true, claims.above(higher));
+                offer.choose(roomKbps, roomKbps, 0, false);
+                grant(higher, offer, Long.MAX_VALUE);
+            }
+        }
     }
 
     /** Moves into open groups cost nothing. They come before any offer, so that what they free goes to the highest priority. */
@@ -195,16 +225,16 @@ public final class Rationing {
     }
 
     /**
-     * Ends a review. One priority's moves or requests can make another's step cheaper, so whoever is passed over after
+     * Ends a review. One priority's moves can make another's step cheaper, so whoever is passed over after
      * them is offered the room again. Each grant improves the plan, so this comes to rest.
      */
     private void raisePassedOver(int fitsBefore) {
         for (int round = 0, seen = fitsBefore; round < MAX_ROUNDS && fits > seen; round++) {
             seen = fits;
             for (int rank = 0; rank < Priorities.COUNT; rank++) {
-                List<ChannelSurvey> wanting = wanting(claims.passedOver(rank), rank);
+                List<ChannelSurvey> wanting = wanting(passedOver(rank), rank);
                 if (!wanting.isEmpty()) {
-                    raise(rank, wanting, seat -> true, claims.above(rank), true);
+                    raise(rank, wanting);
                 }
             }
         }
@@ -217,17 +247,6 @@ public final class Rationing {
         }
     }
 
-    private void admit(int rank) {
-        WaitingClaims.Above above = claims.above(rank);
-        List<Seat> admitted = admission.admit(rank, above, reservations);
-        if (!admitted.isEmpty()) {
-            favouredRank = Math.min(favouredRank, rank);
-            fit();
-            admitted.removeIf(seat -> seat.isAtGoal(site.surveyOf(seat.channel).ladder));
-            raiseAtGoingPrice(rank, admitted, new HashSet<>(admitted)::contains, above);
-        }
-    }
-
     private void resume(int rank) {
         int level = Levels.parking(rank);
         List<ChannelSurvey> parked = site.survey.channels.stream()
@@ -236,108 +255,102 @@ public final class Rationing {
         if (parked.isEmpty()) {
             return;
         }
-        long freeKbps = budgetKbps - site.survey.keptKbps(Levels.LAST_PARKING);
-        long capKbps = budgetKbps - Math.min(freeKbps, claims.reservedKbps(reservations, rank));
-        long roomKbps = capKbps - site.survey.keptKbps(level);
+        long roomKbps = budgetKbps - site.survey.keptKbps(level);
         List<ChannelSurvey> hopeful = parked.stream()
                 .filter(channel -> channel.openTiers != 0 || claims.of(channel).resumeKbps[rank] <= roomKbps)
                 .toList();
         UplinkOffer offer =
                 new UplinkOffer(site, level, hopeful, seat -> seat.rank == rank && seat.kbps() == 0, Long.MAX_VALUE);
         offer.choose(roomKbps, roomKbps, 0, false);
-        if (offer.grant(Long.MAX_VALUE)) {
-            resumedAnyone = true;
-            favouredRank = Math.min(favouredRank, rank);
-            long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
-            if (capKbps < Math.min(budgetKbps, floorKbps) && lowestTiersKbps() > budgetKbps) {
-                site.fit(capKbps, false); // only to choose who is parked: the kept room stays free of lowest tiers
-            }
-            fit();
-        }
-        denied |= hopeful.size() < parked.size() || !offer.served();
-    }
-
-    /** The least uplink that would give everyone a picture. */
-    private long lowestTiersKbps() {
-        long kbps = 0;
-        for (ChannelSurvey channel : site.survey.channels) {
-            Menu menu = channel.menu;
-            if (Arrays.stream(claims.of(channel).resumeKbps).anyMatch(resumeKbps -> resumeKbps > 0)) {
-                Census wishes = new Census(1);
-                site.audience(channel.ladder).seats.forEach(seat -> wishes.add(seat.wish()));
-                menu = site.menu(channel.ladder, wishes);
-            }
-            kbps += menu.kbps(menu.stripped(menu.last(), Levels.LAST_PARKING));
-        }
-        return kbps;
+        grant(rank, offer, Long.MAX_VALUE);
+        denied |= hopeful.size() < parked.size();
     }
 
     /** While a rank is short, its newcomers get only what is worth the going price: more would soon be taken back. */
-    private void raiseAtGoingPrice(int rank, List<Seat> seats, Predicate<Seat> eligible, WaitingClaims.Above earlier) {
+    private void raiseAtGoingPrice(
+            int rank, List<Seat> seats, Predicate<Seat> eligible, WaitingClaims.Above earlier, long asker) {
         IntSet numbers = new IntAVLTreeSet();
         seats.stream().filter(seat -> seat.rank == rank).forEach(seat -> numbers.add(seat.channel));
         List<ChannelSurvey> channels = numbers.intStream()
                 .mapToObj(site.survey::get)
                 .filter(Objects::nonNull)
                 .toList();
-        if (!channels.isEmpty()) {
-            raise(rank, channels, eligible, claims.above(rank).or(earlier), false);
-            if (!holds.isRestless()) {
-                rideOpenGroups(channels);
-            }
+        if (channels.isEmpty()) {
+            return;
+        }
+        long capKbps = holds.placingCapKbps(rank);
+        UplinkOffer offer = offer(rank, channels, eligible, claims.above(rank).or(earlier));
+        long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
+        boolean rankIsShort = holds.isRestless() || holds.price(rank) > 0;
+        offer.choose(rankIsShort ? shortRoomKbps : roomKbps(rank, capKbps), shortRoomKbps, holds.price(rank), false);
+        long reservedKbps = claims.reservedKbps(rank, asker);
+        long floorRoomKbps = budgetKbps - site.survey.keptKbps(Levels.LAST_PARKING) - reservedKbps;
+        grant(rank, offer, reservedKbps == 0 ? Long.MAX_VALUE : Math.max(0, floorRoomKbps));
+        if (!holds.isRestless()) {
+            rideOpenGroups(channels);
         }
     }
 
-    /** Returns the gain per kbit/s of the first step that was denied. */
-    private double raise(
-            int rank,
-            List<ChannelSurvey> channels,
-            Predicate<Seat> eligible,
-            WaitingClaims.Above above,
-            boolean review) {
-        long capKbps = review ? holds.raisingCapKbps(rank) : holds.placingCapKbps(rank);
-        long reserveKbps = capKbps / 100;
-        long roomKbps = capKbps - site.survey.keptKbps(Levels.shortfall(rank));
-        if (review && capKbps < budgetKbps) {
+    /** A review's offer to one rank. Returns the gain per kbit/s of the first step that was denied. */
+    private double raise(int rank, List<ChannelSurvey> channels) {
+        long capKbps = holds.raisingCapKbps(rank);
+        if (capKbps < budgetKbps) {
             denied = true;
-            if (above.any() || roomKbps <= reserveKbps) {
+            if (roomKbps(rank, capKbps) <= capKbps / 100) {
                 return 0; // the rank waits out the uplink's hold
             }
         }
-        long shortRoomKbps = roomKbps - reserveKbps;
-        if (holds.isRestless()) {
-            // Not what regrouping other channels would free, since a restless audience soon undoes that.
-            shortRoomKbps = claims.roomKbps(rank, capKbps);
-            for (ChannelSurvey channel : channels) {
-                shortRoomKbps += claims.of(channel).stayKbps[rank] - channel.keptKbps(Levels.shortfall(rank));
-            }
-        }
-        boolean rankIsShort = holds.isRestless() || (!review && holds.price(rank) > 0);
+        UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank));
+        long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
+        offer.choose(
+                holds.isRestless() ? shortRoomKbps : roomKbps(rank, capKbps),
+                shortRoomKbps,
+                0,
+                !holds.isRestless() && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
+        grant(rank, offer, Long.MAX_VALUE);
+        return offer.price();
+    }
 
-        // Whatever higher priorities wait for must still fit without taking back what this rank is given.
-        long openableKbps = above.any() ? claims.roomKbps(rank, capKbps) - above.keptKbps() : Long.MAX_VALUE;
-
-        UplinkOffer offer = new UplinkOffer(
+    /** Whatever higher priorities wait for must still fit without taking back what this rank is given. */
+    private UplinkOffer offer(
+            int rank, List<ChannelSurvey> channels, Predicate<Seat> eligible, WaitingClaims.Above above) {
+        denied |= above.any();
+        return new UplinkOffer(
                 site,
                 Levels.shortfall(rank),
                 channels,
                 seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat),
-                openableKbps);
-        offer.choose(
-                rankIsShort ? shortRoomKbps : roomKbps,
-                shortRoomKbps,
-                review ? 0 : holds.price(rank),
-                review && !holds.isRestless() && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
-        long reservedKbps = review ? 0 : claims.reservedKbps(reservations, rank);
-        long floorRoomKbps = reservedKbps == 0
-                ? Long.MAX_VALUE
-                : Math.max(0, budgetKbps - site.survey.keptKbps(Levels.LAST_PARKING) - reservedKbps);
-        if (offer.grant(floorRoomKbps)) {
+                above.any() ? claims.roomKbps(rank, budgetKbps) - above.keptKbps() : Long.MAX_VALUE);
+    }
+
+    private boolean grant(int rank, UplinkOffer offer, long floorRoomKbps) {
+        boolean any = offer.grant(floorRoomKbps);
+        if (any) {
             favouredRank = Math.min(favouredRank, rank);
             fit();
         }
-        denied |= !offer.served() || above.any();
-        return offer.price();
+        denied |= !offer.served();
+        return any;
+    }
+
+    /** The uplink that is free, or spent on lower priorities. */
+    private long roomKbps(int rank, long capKbps) {
+        return capKbps - site.survey.keptKbps(Levels.shortfall(rank));
+    }
+
+    /** The same if not all can be served: less 1%, and less what a restless audience would soon take back. */
+    private long shortRoomKbps(int rank, List<ChannelSurvey> channels, long capKbps) {
+        long limitKbps = capKbps - capKbps / 100;
+        return holds.isRestless() ? roomAsItStandsKbps(rank, channels, limitKbps) : roomKbps(rank, limitKbps);
+    }
+
+    /** The room for these channels, without what regrouping the others would free. */
+    private long roomAsItStandsKbps(int rank, List<ChannelSurvey> channels, long capKbps) {
+        long roomKbps = claims.roomKbps(rank, capKbps);
+        for (ChannelSurvey channel : channels) {
+            roomKbps += claims.of(channel).stayKbps[rank] - channel.keptKbps(Levels.shortfall(rank));
+        }
+        return roomKbps;
     }
 
     private void fit() {

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,20 +17,15 @@ import tv.tiercast.protocol.ledger.Reservation;
 
 /** The room that is kept for higher priorities: for viewers that wait to be raised or resumed, and for refused requests. */
 final class WaitingClaims {
-    /**
-     * What the ranks above one are waiting for.
-     *
-     * @param keptKbps the uplink that they could use
-     * @param stayKbps the load if they stay where they are, and all others fall
-     */
-    record Above(boolean any, long keptKbps, long stayKbps) {
+    /** Whether any rank above one is waiting, and the uplink that they could use. */
+    record Above(boolean any, long keptKbps) {
         /** Whichever keeps more. */
         Above or(Above other) {
             return other.any && other.keptKbps >= keptKbps ? other : this;
         }
     }
 
-    static final Above NONE = new Above(false, 0, 0);
+    static final Above NONE = new Above(false, 0);
 
     private final SurveyedDraft site;
     private final Draft draft;
@@ -54,69 +50,69 @@ final class WaitingClaims {
         return claims;
     }
 
-    /** The load up to which viewers with a picture are raised: 1% is held back. */
-    static long limitKbps(long capKbps) {
-        return capKbps - capKbps / 100;
+    /** The claims on the whole budget of the ranks above one. A tier that cannot fit anyway is no claim. */
+    Above above(int rank) {
+        return rank == 0 ? NONE : through(rank - 1, stayKbps(rank));
     }
 
-    /** The claims of viewers that are passed over. A tier that cannot fit anyway is no claim. */
-    Above above(int rank) {
+    /** For each rank above one, the uplink that is claimed by it and those above it. */
+    long[] claimedKbps(int rank) {
+        long[] stayKbps = stayKbps(rank);
+        return IntStream.range(0, rank)
+                .mapToLong(higher -> through(higher, stayKbps).keptKbps)
+                .toArray();
+    }
+
+    /** For each rank above one, the load if it and those above it stay where they are, and all others fall. */
+    long[] stayKbps(int rank) {
         long[] stayKbps = new long[rank];
-        long[] resumableKbps = new long[rank];
-        List<ChannelClaims> waiting = new ArrayList<>();
-        boolean parked = false;
         for (int c = 0; c < site.survey.channels.size() && rank > 0; c++) {
             ChannelClaims claims = of(site.survey.channels.get(c));
-            boolean waits = false;
             for (int higher = 0; higher < rank; higher++) {
                 stayKbps[higher] += claims.stayKbps[higher];
-                parked |= claims.resumeKbps[higher] > 0;
-                waits |= claims.resumeKbps[higher] > 0 || (claims.wantingRanks >> higher & 1) != 0;
-            }
-            if (waits) {
-                waiting.add(claims);
             }
         }
-        for (int higher = 0; higher < rank && parked; higher++) {
-            resumableKbps[higher] = pictureRoomKbps(higher);
+        return stayKbps;
+    }
+
+    private Above through(int lastRank, long[] stayKbps) {
+        long[] resumableKbps = new long[lastRank + 1];
+        for (int rank = 0; rank <= lastRank && (draft.ledger.parked() > 0 || site.parkedAnyone()); rank++) {
+            resumableKbps[rank] = pictureRoomKbps(rank);
         }
         boolean any = false;
         long keptKbps = 0;
-        long limitKbps = limitKbps(budgetKbps);
-        for (ChannelClaims claims : waiting) {
+        for (ChannelSurvey channel : site.survey.channels) {
+            ChannelClaims claims = of(channel);
             int largest = -1;
-
-            for (int higher = 0; higher < rank; higher++) {
-                largest = Math.max(largest, claims.claimKbps(higher, limitKbps - stayKbps[higher]));
-                if (claims.resumeKbps[higher] > 0 && claims.resumeKbps[higher] <= resumableKbps[higher]) {
-                    largest = Math.max(largest, claims.resumeKbps[higher]);
+            for (int rank = 0; rank <= lastRank; rank++) {
+                largest = Math.max(largest, claims.claimKbps(rank, budgetKbps - stayKbps[rank]));
+                if (claims.resumeKbps[rank] > 0 && claims.resumeKbps[rank] <= resumableKbps[rank]) {
+                    largest = Math.max(largest, claims.resumeKbps[rank]);
                 }
             }
             any |= largest >= 0;
             keptKbps += Math.max(0, largest);
         }
-        return new Above(any, keptKbps, rank == 0 ? 0 : stayKbps[rank - 1]);
+        return new Above(any, keptKbps);
     }
 
-    /** The room by which a rank's viewers are judged to be passed over. */
+    /** What is left of {@code capKbps} if a rank and those above it stay, and all others fall. */
     long roomKbps(int rank, long capKbps) {
-        long roomKbps = limitKbps(capKbps);
-        for (ChannelSurvey channel : site.survey.channels) {
-            roomKbps -= of(channel).stayKbps[rank];
-        }
-        return roomKbps;
+        return capKbps - stayKbps(rank + 1)[rank];
     }
 
-    /** The channels in which a viewer of a rank has a picture, and is passed over. */
-    List<ChannelSurvey> passedOver(int rank) {
-        long roomKbps = Math.max(0, roomKbps(rank, budgetKbps)); // a move that costs nothing always fits
+    /** The channels in which a viewer of a rank has a picture, and could have a better one within {@code capKbps}. */
+    List<ChannelSurvey> passedOver(int rank, long capKbps) {
+        long roomKbps = Math.max(0, roomKbps(rank, capKbps)); // a move that costs nothing always fits
         return site.survey.channels.stream()
                 .filter(channel -> of(channel).claimKbps(rank, roomKbps) >= 0)
                 .toList();
     }
 
-    /** What these refused requests keep for the ranks above one: a group for each channel, if it could fit at all. */
-    long reservedKbps(Collection<Reservation> reservations, int rank) {
+    /** What refused requests keep from an asker of a rank: a group for each channel, if it could fit at all. */
+    long reservedKbps(int rank, long asker) {
+        Collection<Reservation> reservations = holds.reservations(draft.ledger);
         if (reservations.isEmpty() || rank == 0) {
             return 0;
         }
@@ -129,7 +125,7 @@ final class WaitingClaims {
             int higher = Priorities.rank(reservation.getPriority());
             if (higher < rank
                     && reservation.getKbps() <= roomKbps[higher] + vacatedKbps(reservation.getViewer())
-                    && !draft.hasSettled(reservation.getViewer())) {
+                    && reservation.getViewer() != asker) {
                 byChannel.mergeInt(reservation.getChannel(), reservation.getKbps(), Math::max);
             }
         }
@@ -148,11 +144,11 @@ final class WaitingClaims {
         return budgetKbps - site.survey.keptKbps(Levels.parking(rank));
     }
 
-    /** A viewer that was lowered for budget, and is briefly unmeasured, may have a link for any tier. */
+    /** A viewer that was below its goal for budget, and is briefly unmeasured, may have a link for any tier. */
     private Preference claim(Seat seat, Ladder ladder) {
         boolean silent = !seat.isMeasured()
                 && seat.slot() != Ledger.NONE
-                && (draft.ledger.isRationed(seat.slot()) ? holds.keepsClaim(seat.viewer) : seat.kbps() < seat.heldKbps);
+                && (seat.kbps() < seat.heldKbps || holds.keepsClaim(seat.viewer));
         return silent ? draft.wishWithoutCeiling(seat, ladder) : seat.wish();
     }
 }

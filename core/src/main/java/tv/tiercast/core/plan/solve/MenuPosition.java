@@ -52,6 +52,11 @@ public final class MenuPosition {
         return differing <= level && menu.penalty(item, differing) < penalties[penaltiesFrom + differing];
     }
 
+    /** Whether the arrangement is better than an item in the levels through this one. */
+    public boolean beats(int item, int level) {
+        return firstDifference(item) <= level && !isBeatenBy(item, level);
+    }
+
     /** The cheapest item that gives up nothing in the levels through this one. */
     public int kept(int level) {
         return menu.stripped(level < cheaperServesBefore ? asGood - 1 : asGood, level);

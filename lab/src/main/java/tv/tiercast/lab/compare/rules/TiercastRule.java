@@ -141,7 +141,7 @@ final class TiercastRule implements Rule {
         }
         while (!requests.isEmpty()) {
             long settled = ledger.throughSeq();
-            plan(List.copyOf(requests), null, nowMs);
+            plan(requests, null, nowMs);
             requests.subList(0, (int) (ledger.throughSeq() - settled)).clear();
         }
         while (!late.isEmpty() && late.element().arrivesMs <= nowMs) {
@@ -178,7 +178,7 @@ final class TiercastRule implements Rule {
         }
         measurements.accept(
                 CLOCK_ID,
-                digest.setOldestMeasurementMs(survey.oldestMeasurementMs()).build());
+                digest.setOldestMeasurementMs(survey.oldestMeasurementMs()).setSurveyedVersion(ledger.version()).build());
         digest = Digest.newBuilder().setSeq(digest.getSeq() + 1);
     }
 
