@@ -85,12 +85,12 @@ final class FuzzedSite {
         if (random.nextInt(budgetOdds) == 0) {
             long kbps = budgetKbps();
             noteBudget(kbps);
-            commit(new Work(random.nextInt(4) == 0 ? requests() : List.of(), Budgets.of(kbps), null));
+            settle(new Work(random.nextInt(4) == 0 ? requests() : List.of(), Budgets.of(kbps), null));
             return;
         }
         int kind = random.nextInt(40);
         if (kind < 18 || site.ledger.size() == 0) {
-            commit(Work.of(requests()));
+            settle(Work.of(requests()));
         } else if (kind < 27) {
             for (int count = 1 + random.nextInt(3); count > 0; count--) {
                 int slot = random.nextInt(site.ledger.size());
@@ -100,12 +100,13 @@ final class FuzzedSite {
         } else if (kind < 36) {
             pass(500L * (1 + random.nextInt(random.nextInt(4) == 0 ? 40 : 6)));
         } else if (kind == 36) {
-            commit(new Work(random.nextInt(3) == 0 ? requests() : List.of(), null, mend()));
+            settle(new Work(random.nextInt(3) == 0 ? requests() : List.of(), null, mend()));
         } else if (kind == 37) {
             installed = site.state();
         } else if (kind == 38) {
             tell("a record is lost");
             site.plan(Work.of(Budgets.of(budgetKbps())));
+            oracle.forgetLinks(); // a record is lost only with its planner
         } else {
             tell("a takeover");
             site.takeOver(random.nextBoolean());
@@ -123,7 +124,9 @@ final class FuzzedSite {
         flapping |= risen && kbps < site.ledger.budgetKbps();
         risen |= kbps > site.ledger.budgetKbps();
         lastChangeMs = site.wallMs();
-        oracle.restartHold();
+        if (flapping) {
+            oracle.restartHold();
+        }
     }
 
     private void pass(long durationMs) {
@@ -144,13 +147,26 @@ final class FuzzedSite {
         oracle.watch(site.state(), site.wallMs(), flapping ? FLAPPING_HOLD_MS : STEADY_HOLD_MS);
     }
 
+    /** Plans until all requests are settled, as a leader does. */
+    private void settle(Work work) {
+        commit(work);
+        for (int records = 0; !site.unsettled(work).isEmpty(); records++) {
+            if (records > 8 * work.requests().size()) {
+                throw new AssertionError("a request is never settled");
+            }
+            commit(Work.of(site.unsettled(work)));
+        }
+    }
+
     private void commit(Work work) {
+
         SiteState committed = site.state();
         SiteState held = work.mend() == null ? committed : mended(committed);
         if (work.budget() != null || work.mend() != null) {
             tell("planning " + (work.mend() == null ? "a budget" : "a mend"));
         }
         SiteRecord record = site.commit(work);
+        oracle.shown(committed);
         if (record == null) {
             return;
         }
@@ -166,7 +182,7 @@ final class FuzzedSite {
         site.sendDigest();
         SiteState after = site.state();
         if (story != null) {
-            work.requests()
+            work.requests().stream().filter(r -> r.getSeq() <= record.getThroughSeq())
                     .forEach(r -> tell("  asks " + r.getViewer() + " ch" + r.getChannel() + " " + r.getPriority() + " "
                             + r.getDevice() + " " + LinkState.describe(r.getLink())));
             record.getRefusalsList()

@@ -2,6 +2,7 @@ package tv.tiercast.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import tv.tiercast.protocol.site.SiteRequest;
 /** Sites too large for the fuzzer to play by the million. Each record is judged, and each site must recover in full. */
 class LivePromisesTest {
     private final PriorityOracle oracle = new PriorityOracle();
-    private final Map<Long, SiteRequest> asked = new HashMap<>();
+    private final List<SiteRequest> asked = new ArrayList<>();
     private TestSite site;
     private SiteState before;
 
@@ -114,24 +115,23 @@ class LivePromisesTest {
     }
 
     private void submit(List<SiteRequest> requests) {
-        requests.forEach(request -> asked.put(request.getViewer(), request));
+        asked.addAll(requests);
         site.submit(requests);
     }
 
     private void cutWith(SiteRequest first, SiteRequest second, long budgetKbps) {
-        asked.put(second.getViewer(), second);
-        asked.put(first.getViewer(), first);
-        site.commit(new Work(List.of(first, second), Budgets.of(budgetKbps), null));
+        asked.addAll(List.of(first, second));
+        site.settle(new Work(List.of(first, second), Budgets.of(budgetKbps), null));
     }
 
     private void check(SiteRecord record) {
         SiteState after = site.state();
-        List<SiteRequest> requests = List.copyOf(asked.values());
+        List<SiteRequest> requests = List.copyOf(asked);
         oracle.tick(site.nowMs);
         oracle.judge(before.withLinksOf(after), before.withLinksOf(after), after, record, requests);
 
         record.getChangesList().forEach(change -> checkReason(change, after));
-        asked.clear();
+        asked.removeIf(request -> request.getSeq() <= record.getThroughSeq());
         before = after;
     }
 

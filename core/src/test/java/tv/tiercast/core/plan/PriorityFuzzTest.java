@@ -26,8 +26,7 @@ class PriorityFuzzTest {
         LongAdder records = new LongAdder();
         StringBuilder story = SEEDS == 1 ? new StringBuilder() : null;
 
-        Map<Long, String> findings = findings(
-                SEEDS,
+        Map<Long, String> findings = FuzzCampaign.findings(FIRST, SEEDS,
                 seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
 
         System.out.printf(
@@ -46,7 +45,7 @@ class PriorityFuzzTest {
     /** The other planner keeps no survey, and runs the full solve on every record. */
     @Test
     void theShortCutsChangeNoDecision() {
-        assertThat(findings((SEEDS + 9) / 10, seed -> {
+        assertThat(FuzzCampaign.findings(FIRST, (SEEDS + 9) / 10, seed -> {
                     List<SiteRecord> quick = new FuzzedSite(seed, false, null).play();
                     List<SiteRecord> full = new FuzzedSite(seed, true, null).play();
                     for (int i = 0; i < quick.size(); i++) {
@@ -57,17 +56,5 @@ class PriorityFuzzTest {
                     }
                 }))
                 .isEmpty();
-    }
-
-    private static Map<Long, String> findings(long seeds, LongConsumer play) {
-        Map<Long, String> findings = new ConcurrentSkipListMap<>();
-        LongStream.range(FIRST, FIRST + seeds).parallel().forEach(seed -> {
-            try {
-                play.accept(seed);
-            } catch (AssertionError | RuntimeException e) {
-                findings.put(seed, e instanceof AssertionError ? e.getMessage() : e + " at " + e.getStackTrace()[0]);
-            }
-        });
-        return findings;
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.ledger.Change;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,12 +28,19 @@ final class PriorityOracle {
 
     private record Refused(Watcher viewer, long neededKbps, long atMs) {}
 
+    /** Since when a viewer has been passed over, and the budget then. */
+    private record Wait(long sinceMs, long budgetKbps) {}
+
     private final Map<Long, Refused> refused = new HashMap<>();
-    private final Map<Long, Long> passedOverSinceMs = new HashMap<>();
+    private final Map<Long, Wait> waits = new HashMap<>();
     private final Map<Long, Long> silentSinceMs = new HashMap<>();
 
     /** Each viewer that was lowered for budget, with the rate that it lost. */
     private final Map<Long, Integer> lostKbps = new HashMap<>();
+    /** Each viewer's last measured state, until it is moved or another planner takes over. */
+    private final Map<Long, Watcher> lastMeasured = new HashMap<>();
+    /** Those of them that were below their goal for budget. */
+    private final Set<Long> lacking = new HashSet<>();
 
     private final Map<Long, Long> movedMs = new HashMap<>();
     private long nowMs;
@@ -41,6 +49,13 @@ final class PriorityOracle {
     /** A successor starts to count silences anew. */
     void newPlanner() {
         newPlannerMs = nowMs;
+        forgetLinks();
+    }
+
+    /** A successor knows only what the ledger says of who lacked uplink. */
+    void forgetLinks() {
+        lastMeasured.clear();
+        lacking.clear();
     }
 
     void tick(long timeMs) {
@@ -63,27 +78,51 @@ final class PriorityOracle {
             }
         }
         for (Watcher viewer : site.viewers()) {
-            if (site.passedOverFor(viewer, 0) != 0 && isOwed(site, viewer)) {
+            if (isOwed(site, viewer)) {
                 waiting.add(viewer.id());
-                long waitedMs = nowMs - passedOverSinceMs.computeIfAbsent(viewer.id(), id -> nowMs);
+                Wait wait = waits.get(viewer.id());
+                // If the room that it waited for has gone, what a later rise has brought is held from the start.
+                if (wait == null || (wait.budgetKbps < site.budgetKbps() && !isOwed(site.withBudget(wait.budgetKbps), viewer))) {
+                    wait = new Wait(nowMs, site.budgetKbps());
+                    waits.put(viewer.id(), wait);
+                }
+                long waitedMs = nowMs - wait.sinceMs;
                 long allowedMs = 2_000 + (viewer.kbps() == 0 ? 0 : holdMs + (viewer.rank() < 2 ? 0 : 3_000));
-                require(waitedMs <= allowedMs, "not raised in time", viewer);
+                require(waitedMs <= allowedMs, "not raised in time", List.of(viewer, nowMs));
             }
         }
-        passedOverSinceMs.keySet().retainAll(waiting);
+        waits.keySet().retainAll(waiting);
+    }
+
+    /** Takes the links that the planner has just been shown. */
+    void shown(SiteState site) {
+        for (Watcher viewer : site.viewers()) {
+            if (viewer.isMeasured()) {
+                lastMeasured.put(viewer.id(), viewer);
+                lacking.remove(viewer.id());
+                if (site.shortfall(viewer, viewer.kbps()) == 0) {
+                    lostKbps.remove(viewer.id());
+                } else if (site.lacksUplink(viewer)) {
+                    lacking.add(viewer.id());
+                }
+            }
+        }
     }
 
     /** Whether there is room for a passed-over viewer beside all that may be kept for higher priorities. */
     private boolean isOwed(SiteState site, Watcher viewer) {
-        long keptKbps = viewer.kbps() == 0 ? reservedAbove(viewer.rank()) : claimedAbove(site, viewer.rank());
+        if (site.passedOverFor(viewer, site.unspentKbps(viewer)) == 0) {
+            return false;
+        }
+        long keptKbps = viewer.kbps() == 0 ? 0 : claimedAbove(site, viewer.rank());
         // Beside a claim, a new group counts in full: it may stay open for others.
         long ownKbps = keptKbps > 0 ? viewer.kbps() + site.ladder(viewer).kbps(0) : 0;
-        return site.passedOverFor(viewer, keptKbps + (viewer.kbps() == 0 ? 0 : ownKbps)) != 0;
+        return site.passedOverFor(viewer, site.unspentKbps(viewer) + keptKbps + ownKbps) != 0;
     }
 
-    /** The hold starts anew with each change of the budget. */
+    /** While the uplink flaps, its hold runs from its last change. */
     void restartHold() {
-        passedOverSinceMs.clear();
+        waits.clear();
     }
 
     /**
@@ -117,15 +156,19 @@ final class PriorityOracle {
                 require(viewer.kbps() > 0, "admitted to the slate", viewer);
                 lostKbps.remove(viewer.id());
             } else if (before != null && viewer.kbps() != before.kbps()) {
-                anyFell |= judgeMove(after, viewer, before, committed.find(viewer.id()), admitted);
+                anyFell |= judgeMove(after, viewer, before, committed, admitted);
             }
             if (before == null || viewer.kbps() != before.kbps()) {
                 bestChanged = Math.min(bestChanged, viewer.rank());
-                passedOverSinceMs.remove(viewer.id());
+                waits.remove(viewer.id());
             }
         }
         refused.keySet().removeAll(admitted);
-        record.getChangesList().forEach(change -> movedMs.put(change.getViewer(), nowMs));
+        for (Change change : record.getChangesList()) {
+            movedMs.put(change.getViewer(), nowMs);
+            lastMeasured.remove(change.getViewer());
+            lacking.remove(change.getViewer());
+        }
         if (!record.hasBudget() && record.getMendId() == 0) {
             judgeTakenRoom(held, after, bestChanged, anyFell, admitted);
         }
@@ -151,7 +194,8 @@ final class PriorityOracle {
     }
 
     /** Returns whether its link forced the viewer down. */
-    private boolean judgeMove(SiteState after, Watcher viewer, Watcher before, Watcher committed, Set<Long> admitted) {
+    private boolean judgeMove(SiteState after, Watcher viewer, Watcher before, SiteState ledger, Set<Long> admitted) {
+        Watcher committed = ledger.find(viewer.id());
         Watcher was = new Watcher(
                 viewer.id(),
                 viewer.channel(),
@@ -173,7 +217,7 @@ final class PriorityOracle {
                 && viewer.kbps() != committed.kbps()
                 && (committed.kbps() == before.kbps()
                         || after.shortfall(judged, viewer.kbps()) > after.shortfall(judged, committed.kbps()))) {
-            long keptKbps = viewer.kbps() == 0 ? reservedAbove(viewer.rank()) : 0;
+            long keptKbps = ledger.loadKbps() > after.budgetKbps() ? after.unspentKbps(viewer) : 0;
             require(after.passedOverFor(judged, keptKbps) == 0, "lowered and passed over", viewer);
         }
         boolean roomForGroup = Integer.bitCount(after.openTiers(after.ladder(viewer), v -> true))
@@ -198,10 +242,7 @@ final class PriorityOracle {
             Watcher now = after.find(viewer.id());
             rest = now == null ? rest.without(viewer.id()) : rest;
             if (now != null && now.kbps() > 0 && viewer.kbps() == 0) {
-                if (after.loadKbps() > held.loadKbps()) {
-                    judgeKeptRoom(held, after, bestChanged);
-                }
-                return; // pictures come before anyone's quality
+                return; // pictures come before anyone's quality, and before any request
             }
         }
         int bestAdmitted = after.viewers().stream()
@@ -225,31 +266,14 @@ final class PriorityOracle {
                 unlowered = unlowered.with(was);
             }
         }
-        SiteState onlyFreeRiders = rest;
-        for (long id : admitted) {
-            Watcher newcomer = after.find(id);
-            int open = newcomer == null
-                    ? 0
-                    : rest.without(id).openTiers(rest.ladder(newcomer), v -> true) & after.options(newcomer);
-            if (open != 0) {
-                onlyFreeRiders = onlyFreeRiders.with(
-                        newcomer.at((int) SiteState.costKbps(rest.ladder(newcomer), Integer.highestOneBit(open))));
-            }
-        }
         if (needsMore) {
             judgeKeptRoom(rest, after, bestChanged);
         }
         for (Watcher viewer : after.viewers()) {
-            Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, lostKbps.get(viewer.id()));
+            Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, claimedLink(viewer));
             int tiers = viewer.rank() < bestChanged && viewer.kbps() > 0
                     ? rest.passedOverFor(claimant, 0) & rest.worthwhile(claimant)
                     : 0;
-            for (int left = tiers; left != 0; left &= left - 1) {
-                // A request that needs no uplink may have ended the claim, by keeping a group open.
-                boolean ended =
-                        onlyFreeRiders.loadWith(claimant, Integer.numberOfTrailingZeros(left)) > rest.limitKbps();
-                tiers &= ended ? ~Integer.lowestOneBit(left) : tiers;
-            }
             if (tiers != 0
                     && Integer.bitCount(after.openTiers(after.ladder(viewer), v -> true))
                             < after.lineup().maxGroups()) {
@@ -260,7 +284,7 @@ final class PriorityOracle {
                                     & Integer.lowestOneBit(left))
                             != 0;
                     require(
-                            !needsMore || isOpen || loadKbps <= after.limitKbps(),
+                            !needsMore || isOpen || loadKbps <= after.budgetKbps(),
                             "its room was taken",
                             List.of(viewer, after.ladder(viewer).kbps(Integer.numberOfTrailingZeros(left))));
                 }
@@ -280,12 +304,9 @@ final class PriorityOracle {
             int rank = refusal.viewer.rank();
             boolean couldFit =
                     after.fallenKbps(viewer -> viewer.rank() <= rank) + refusal.neededKbps <= after.budgetKbps();
-            boolean displaces = after.lowestTiersKbps() <= after.budgetKbps()
-                    && after.floorKbps(viewer -> viewer.rank() <= bestChanged) < floorKbps;
             if (rank < bestChanged
                     && nowMs < refusal.atMs + KEPT_MS
                     && couldFit
-                    && !displaces
                     && floorKbps > rest.floorKbps(viewer -> true)) {
                 SiteState admitted =
                         after.with(refusal.viewer.at(Integer.MAX_VALUE).withLink(LinkState.of(1, 0)));
@@ -325,9 +346,8 @@ final class PriorityOracle {
             return;
         }
         long claimedKbps = claimedAbove(after, asker.rank());
-        long limitKbps = claimedKbps > 0 ? after.limitKbps() : after.budgetKbps();
         require(
-                after.loadAdmitting(asker) + claimedKbps + reservedAbove(asker.rank()) > limitKbps,
+                after.loadAdmitting(asker) + claimedKbps + reservedAbove(asker.rank()) > after.budgetKbps(),
                 "refused although there was room",
                 refusal);
     }
@@ -339,7 +359,11 @@ final class PriorityOracle {
             if (viewer.rank() < rank) {
                 boolean lately =
                         nowMs - Math.max(newPlannerMs, movedMs.getOrDefault(viewer.id(), 0L)) < CLAIM_AT_MOST_MS;
-                Watcher claimant = claimant(viewer, lately ? Long.MAX_VALUE : CLAIM_AT_MOST_MS, LinkState.NO_CEILING);
+                Watcher last = lastMeasured.get(viewer.id());
+                int link = last != null && site.shortfall(last, last.kbps()) == 0
+                        ? LinkState.NONE
+                        : LinkState.of(LinkState.NO_CEILING, 0);
+                Watcher claimant = claimant(viewer, lately ? Long.MAX_VALUE : CLAIM_AT_MOST_MS, link);
                 int tiers = viewer.kbps() == 0 ? site.options(viewer) : site.reachable(claimant, 0, 0);
                 long floorKbps = viewer.kbps() == 0 ? site.floorKbps(other -> other.rank() <= viewer.rank()) : 0;
                 int tier = viewer.kbps() == 0 ? Integer.lowestOneBit(tiers) : Integer.highestOneBit(tiers);
@@ -357,12 +381,18 @@ final class PriorityOracle {
                 .sum();
     }
 
-    /** A viewer that has been silent for less than {@code withinMs} claims up to {@code claimKbps}, if that is not null. */
-    private Watcher claimant(Watcher viewer, long withinMs, Integer claimKbps) {
-        boolean claims = !viewer.isMeasured()
-                && claimKbps != null
-                && nowMs - silentSinceMs.getOrDefault(viewer.id(), nowMs) < withinMs;
-        return claims ? viewer.withLink(LinkState.of(claimKbps, 0)) : viewer;
+    /** The least link by which a silent viewer's claim must be judged. */
+    private int claimedLink(Watcher viewer) {
+        if (lacking.contains(viewer.id())) {
+            return lastMeasured.get(viewer.id()).link();
+        }
+        return lostKbps.containsKey(viewer.id()) ? LinkState.of(lostKbps.get(viewer.id()), 0) : LinkState.NONE;
+    }
+
+    /** A viewer that has been silent for less than {@code withinMs} claims what this link would carry. */
+    private Watcher claimant(Watcher viewer, long withinMs, int link) {
+        boolean claims = !viewer.isMeasured() && nowMs - silentSinceMs.getOrDefault(viewer.id(), nowMs) < withinMs;
+        return claims ? viewer.withLink(link) : viewer;
     }
 
     private static Watcher asker(SiteState site, Refusal refusal, List<SiteRequest> requests) {

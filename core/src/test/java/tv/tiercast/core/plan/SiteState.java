@@ -49,6 +49,10 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         return new SiteState(lineup, relinked, budgetKbps);
     }
 
+    SiteState withBudget(long kbps) {
+        return new SiteState(lineup, viewers, kbps);
+    }
+
     SiteState with(Watcher viewer) {
         SiteState others = without(viewer.id);
         others.viewers.add(viewer);
@@ -85,9 +89,16 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
                 .sum();
     }
 
-    /** The load that a viewer with a picture may bring about: 1% may be held back. */
-    long limitKbps() {
-        return budgetKbps - budgetKbps / 100;
+    /** What a site may leave unspent rather than raise this viewer, or fit a cut exactly. */
+    long unspentKbps(Watcher viewer) {
+        return viewer.kbps == 0 ? 0 : budgetKbps / 100;
+    }
+
+    /** Whether a viewer has a picture, and the free uplink is too little for any better one. */
+    boolean lacksUplink(Watcher viewer) {
+        SiteState unbounded = withBudget(NEVER / 128);
+        int tiers = viewer.kbps == 0 ? 0 : unbounded.passedOverFor(viewer, 0);
+        return tiers != 0 && with(viewer.at(ladder(viewer).kbps(Integer.numberOfTrailingZeros(tiers)))).loadKbps() > budgetKbps;
     }
 
     /** The better tiers that a viewer alone could have, as bits, if so much more is kept for others. */
@@ -102,7 +113,7 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         for (int rest = shortfall == 0 ? 0 : options(viewer); rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
             if (shortfall(viewer, ladder(viewer).kbps(tier)) < shortfall - leastGain
-                    && loadWith(viewer, tier) + keptKbps <= (viewer.kbps == 0 ? budgetKbps : limitKbps())) {
+                    && loadWith(viewer, tier) + keptKbps <= budgetKbps) {
                 tiers |= 1 << tier;
             }
         }
@@ -154,17 +165,13 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         return new SiteState(lineup, free, budgetKbps).leastLoad(null, 0, other -> false, who);
     }
 
-    /** The lowest tier of everyone, parked or not; {@link #NEVER} if max_groups forbids it. */
+    /** The least load with a picture for everyone, parked or not. One may fall only as far as another's lowest tier. */
     long lowestTiersKbps() {
-        long kbps = 0;
-        for (Ladder ladder : lineup.ladders()) {
-            int tiers = 0;
-            for (Watcher viewer : viewers) {
-                tiers |= viewer.channel == ladder.number() ? Integer.lowestOneBit(ladder.playable(viewer.device)) : 0;
-            }
-            kbps += Integer.bitCount(tiers) > lineup.maxGroups() ? NEVER / 64 : costKbps(ladder, tiers);
-        }
-        return kbps;
+        List<Watcher> all = viewers.stream()
+                .filter(v -> options(v) != 0)
+                .map(v -> v.kbps > 0 ? v : v.at(ladder(v).kbps(Integer.numberOfTrailingZeros(options(v)))))
+                .toList();
+        return new SiteState(lineup, all, budgetKbps).leastLoad(null, 0, other -> false, other -> true);
     }
 
     /** {@code mover} takes {@code tier}. Of the others, some stay, some fall but keep a picture, and the rest have none. */

@@ -64,10 +64,9 @@ class UpheavalTest {
                 checkPlaces();
                 record.getChangesList().forEach(change -> checkChange(change, held));
                 assertThat(record.getRefusalsCount() + answered(record, work))
-                        .isEqualTo(
-                                record.getThroughSeq() == 0
-                                        ? 0
-                                        : work.requests().size());
+                        .isEqualTo(work.requests().stream()
+                                .filter(request -> request.getSeq() <= record.getThroughSeq())
+                                .count());
             }
             if (mend != null || random.nextBoolean()) {
                 installed = Ledger.fromSnapshot(site.ledger.snapshot());

@@ -1,0 +1,37 @@
+package tv.tiercast.core.plan;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/** Plays a range of the fuzzer's seeds on all cores. It needs no test framework, so a long campaign can run anywhere. */
+final class FuzzCampaign {
+    private FuzzCampaign() {}
+
+    /** Takes the first seed and how many to play. One seed comes with its whole story. */
+    public static void main(String[] args) {
+        long seeds = Long.parseLong(args[1]);
+        StringBuilder story = seeds == 1 ? new StringBuilder() : null;
+        LongAdder records = new LongAdder();
+        Map<Long, String> findings = findings(
+                Long.parseLong(args[0]), seeds, seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
+        System.out.print(story == null ? "" : story);
+        findings.forEach((seed, finding) -> System.out.println(seed + " " + finding));
+        System.out.printf("%,d records judged, %d findings%n", records.sum(), findings.size());
+        System.exit(findings.isEmpty() ? 0 : 1);
+    }
+
+    static Map<Long, String> findings(long first, long seeds, LongConsumer play) {
+        Map<Long, String> findings = new ConcurrentSkipListMap<>();
+        LongStream.range(first, first + seeds).parallel().forEach(seed -> {
+            try {
+                play.accept(seed);
+            } catch (AssertionError | RuntimeException e) {
+                findings.put(seed, e instanceof AssertionError ? e.getMessage() : e + " at " + e.getStackTrace()[0]);
+            }
+        });
+        return findings;
+    }
+}
