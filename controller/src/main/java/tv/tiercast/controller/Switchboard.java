@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import tv.tiercast.controller.site.Formats;
-import tv.tiercast.controller.node.PeerFormats;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
@@ -21,8 +19,10 @@ import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.node.PeerFormats;
 import tv.tiercast.controller.rehearsal.Drills;
 import tv.tiercast.controller.shard.Shard;
+import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterHandler;
@@ -56,7 +56,13 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
         this.operator = operator;
         ClusterClock clock = new ClusterClock(platform::wallMs, cluster.loop()::nowMs);
         this.node = new NodeContext(
-                cluster.id(), () -> requireNonNull(fleet), this::send, clock, platform::wallMs, new Counters(), new PeerFormats());
+                cluster.id(),
+                () -> requireNonNull(fleet),
+                this::send,
+                clock,
+                platform::wallMs,
+                new Counters(),
+                new PeerFormats());
         this.guard = platform.network().guard();
         this.port = new SitePort(platform, node, shards);
     }

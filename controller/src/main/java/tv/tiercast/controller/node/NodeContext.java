@@ -5,7 +5,13 @@ import java.util.function.Supplier;
 
 /** What the parts of one controller share. Any thread may use any of it. */
 public record NodeContext(
-        int id, Supplier<Fleet> fleets, Peers peers, ClusterClock clock, LongSupplier wallMs, Counters counters, PeerFormats peerFormats) {
+        int id,
+        Supplier<Fleet> fleets,
+        Peers peers,
+        ClusterClock clock,
+        LongSupplier wallMs,
+        Counters counters,
+        PeerFormats peerFormats) {
 
     public Fleet fleet() {
         return fleets.get();

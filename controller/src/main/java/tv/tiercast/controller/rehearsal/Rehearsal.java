@@ -1,6 +1,5 @@
 package tv.tiercast.controller.rehearsal;
 
-import tv.tiercast.controller.node.PeerFormats;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -11,6 +10,7 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.node.PeerFormats;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.shard.Shard;
 import tv.tiercast.controller.site.Formats;
@@ -60,7 +60,8 @@ public final class Rehearsal implements Shard.Watcher {
                 (to, number, message) -> pass(overTheWire(message)),
                 clock,
                 replica::nowMs,
-                counters, new PeerFormats());
+                counters,
+                new PeerFormats());
         this.shard = new Shard(replica, node, (view, query) -> query, this);
         this.calls = new DeclareCalls(replica, node);
     }

@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.Inbox;
 import tv.tiercast.controller.node.Beat;
 import tv.tiercast.controller.node.Counter;

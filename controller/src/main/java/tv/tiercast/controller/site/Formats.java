@@ -1,12 +1,12 @@
 package tv.tiercast.controller.site;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
@@ -25,7 +25,8 @@ public final class Formats {
     /** A site's steps must stand together. */
     public static ByteString entry(List<Step> steps) {
         boolean several = IntStream.range(1, steps.size())
-                .anyMatch(i -> steps.get(i).record().getSite() == steps.get(i - 1).record().getSite());
+                .anyMatch(i -> steps.get(i).record().getSite()
+                        == steps.get(i - 1).record().getSite());
         return ShardEntry.newBuilder()
                 .setFormat(several ? SEVERAL_STEPS : VERSION)
                 .addAllSteps(Lists.transform(steps, Step::encoded))

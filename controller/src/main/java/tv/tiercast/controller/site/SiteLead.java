@@ -1,10 +1,9 @@
 package tv.tiercast.controller.site;
 
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,7 +131,8 @@ public final class SiteLead {
                 return launch(adopt(offered));
             }
             Owner owner = site.claims.nextOwner();
-            SiteRecord.Builder record = owner != null ? emptyRecord().setOwner(owner) : plan(requests, wallMs, commitMs);
+            SiteRecord.Builder record =
+                    owner != null ? emptyRecord().setOwner(owner) : plan(requests, wallMs, commitMs);
             return record == null ? null : launch(step(record));
         } catch (RuntimeException e) {
             // Stopping would only hand the same site, and the same failure, to the next controller.

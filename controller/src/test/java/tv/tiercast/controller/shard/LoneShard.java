@@ -2,7 +2,6 @@ package tv.tiercast.controller.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tv.tiercast.controller.node.PeerFormats;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.node.PeerFormats;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.rehearsal.LoneReplica;
 import tv.tiercast.controller.site.Formats;
@@ -55,7 +55,8 @@ final class LoneShard implements Shard.Watcher {
         Fleet fleet = new Fleet(
                 new Directory(1, List.of(), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
-        NodeContext node = new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, peerFormats);
+        NodeContext node =
+                new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, peerFormats);
         shard = new Shard(replica, node, (view, query) -> query, this);
     }
 

@@ -233,15 +233,11 @@ public final class LinkFilter extends ReportWindow {
 
     private int freshState(int[] ladderKbps, boolean upstream, int count, long nowMs) {
         if (!has(0, CAPACITY) && (upstream || !isEnough(count))) {
-            return LinkState.of(snap(ladderKbps, tierKbps), 0);
+            return LinkState.of(snap(ladderKbps, tierKbps), 0, upstream ? 0 : LinkState.THIN);
         }
         if (!isEnough(count)) {
-            return held(
-                    ladderKbps,
-                    corroborated(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, count),
-                    allowedKbps(count, nowMs),
-                    0,
-                    count);
+            double offerKbps = corroborated(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, count);
+            return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), 0, count) | (count == 1 ? LinkState.THIN : 0);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
             return LinkState.of(snap(ladderKbps, mostKbps(count)), 0);

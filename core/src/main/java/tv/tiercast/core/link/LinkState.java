@@ -29,6 +29,12 @@ public final class LinkState {
      */
     public static final int UNPROVEN = 1 << 4;
 
+    /**
+     * The reports are too few to show what more the link could carry. This, {@link #TRIAL} and {@link #LOSSY} exclude each
+     * other, and share two bits.
+     */
+    public static final int THIN = TRIAL | LOSSY;
+
     /** Less loss than this counts as none. */
     static final int LEAST_LOSS_PPM = 20;
 
@@ -85,7 +91,7 @@ public final class LinkState {
     }
 
     public static boolean has(int state, int flag) {
-        return (state & flag) != 0;
+        return (state & ((flag & THIN) == 0 ? flag : THIN)) == flag;
     }
 
     public static String describe(int state) {

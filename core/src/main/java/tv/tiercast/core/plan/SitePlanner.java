@@ -1,29 +1,26 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.site.Mend;
-import tv.tiercast.core.plan.draft.Decision;
 import it.unimi.dsi.fastutil.longs.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.draft.Decision;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.RecordWriter;
-import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.draft.Upheavals;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.ration.AmplePlan;
 import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Mend;
 
 /**
  * Makes one site's records, as docs/planner.md describes. It never changes the ledger. Its own state is only a cache
@@ -42,7 +39,12 @@ public final class SitePlanner {
     private record Basis(long version, long loadKbps, int size, long budgetKbps, long lineupVersion) {}
 
     /** What one record is planned from. {@code changed} has the viewers whose links have; null if anything may have. */
-    private record Occasion(Ledger ledger, Lineup lineup, LinkSource links, Work work, @Nullable LongList changed) {
+    private record Occasion(
+            Ledger ledger,
+            Lineup lineup,
+            LinkSource links,
+            Work work,
+            @Nullable LongList changed) {
         Draft draft(boolean sweeping) {
             return new Draft(ledger, lineup, links, sweeping);
         }

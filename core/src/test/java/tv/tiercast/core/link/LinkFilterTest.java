@@ -42,6 +42,16 @@ class LinkFilterTest {
         assertThat(state(filter, 1500, 1000 + 65_536)).isEqualTo(LinkState.NONE);
     }
 
+    @Test
+    void aLoneReportIsMarkedThin() {
+        filter.report(1000, 1000, 9000, ABSENT, 0, 0);
+        assertThat(LinkState.has(state(filter, 400, 1000), LinkState.THIN)).isTrue();
+        assertThat(LinkState.describe(state(filter, 400, 1000))).doesNotContain("trial", "lossy");
+
+        filter.report(2000, 2000, 9000, ABSENT, 0, 0);
+        assertThat(LinkState.has(state(filter, 400, 2000), LinkState.THIN)).isFalse();
+    }
+
     /** The {@code fresh} promise: two viewers that differ only in old measurements are treated alike. */
     @Test
     void oldMeasurementsLeaveNoTrace() {

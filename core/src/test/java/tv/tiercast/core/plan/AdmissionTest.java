@@ -145,7 +145,8 @@ class AdmissionTest {
     void aRecordStopsBeforeAViewersSecondRequest() {
         TestSite site = new TestSite(LINEUP, 100_000);
 
-        SiteRecord record = site.commit(Work.of(List.of(site.request(1, 1, "tv", BASIC, TestSite.FAST), site.leaving(1))));
+        SiteRecord record =
+                site.commit(Work.of(List.of(site.request(1, 1, "tv", BASIC, TestSite.FAST), site.leaving(1))));
 
         assertThat(record.getThroughSeq()).isEqualTo(1);
         assertThat(site.kbps(1)).isEqualTo(4500);

@@ -16,7 +16,9 @@ final class FuzzCampaign {
         StringBuilder story = seeds == 1 ? new StringBuilder() : null;
         LongAdder records = new LongAdder();
         Map<Long, String> findings = findings(
-                Long.parseLong(args[0]), seeds, seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
+                Long.parseLong(args[0]),
+                seeds,
+                seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
         System.out.print(story == null ? "" : story);
         findings.forEach((seed, finding) -> System.out.println(seed + " " + finding));
         System.out.printf("%,d records judged, %d findings%n", records.sum(), findings.size());

@@ -182,7 +182,8 @@ final class FuzzedSite {
         site.sendDigest();
         SiteState after = site.state();
         if (story != null) {
-            work.requests().stream().filter(r -> r.getSeq() <= record.getThroughSeq())
+            work.requests().stream()
+                    .filter(r -> r.getSeq() <= record.getThroughSeq())
                     .forEach(r -> tell("  asks " + r.getViewer() + " ch" + r.getChannel() + " " + r.getPriority() + " "
                             + r.getDevice() + " " + LinkState.describe(r.getLink())));
             record.getRefusalsList()

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +23,9 @@ class PriorityFuzzTest {
         LongAdder records = new LongAdder();
         StringBuilder story = SEEDS == 1 ? new StringBuilder() : null;
 
-        Map<Long, String> findings = FuzzCampaign.findings(FIRST, SEEDS,
+        Map<Long, String> findings = FuzzCampaign.findings(
+                FIRST,
+                SEEDS,
                 seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
 
         System.out.printf(

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.ledger.Change;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.SiteState.Watcher;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -82,7 +82,8 @@ final class PriorityOracle {
                 waiting.add(viewer.id());
                 Wait wait = waits.get(viewer.id());
                 // If the room that it waited for has gone, what a later rise has brought is held from the start.
-                if (wait == null || (wait.budgetKbps < site.budgetKbps() && !isOwed(site.withBudget(wait.budgetKbps), viewer))) {
+                if (wait == null
+                        || (wait.budgetKbps < site.budgetKbps() && !isOwed(site.withBudget(wait.budgetKbps), viewer))) {
                     wait = new Wait(nowMs, site.budgetKbps());
                     waits.put(viewer.id(), wait);
                 }

@@ -98,7 +98,10 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     boolean lacksUplink(Watcher viewer) {
         SiteState unbounded = withBudget(NEVER / 128);
         int tiers = viewer.kbps == 0 ? 0 : unbounded.passedOverFor(viewer, 0);
-        return tiers != 0 && with(viewer.at(ladder(viewer).kbps(Integer.numberOfTrailingZeros(tiers)))).loadKbps() > budgetKbps;
+        return tiers != 0
+                && with(viewer.at(ladder(viewer).kbps(Integer.numberOfTrailingZeros(tiers))))
+                                .loadKbps()
+                        > budgetKbps;
     }
 
     /** The better tiers that a viewer alone could have, as bits, if so much more is kept for others. */

@@ -87,6 +87,11 @@ public final class Seat {
         return LinkState.isFresh(link);
     }
 
+    /** Whether its measurement could have shown room for more, and so says what its goal is. */
+    public boolean knowsGoal() {
+        return isMeasured() && !LinkState.has(link, LinkState.THIN);
+    }
+
     /** Where the draft puts it; 0 on the slate. */
     public int kbps() {
         return kbps;

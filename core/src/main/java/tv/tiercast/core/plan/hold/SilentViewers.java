@@ -1,18 +1,17 @@
 package tv.tiercast.core.plan.hold;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Priorities;
-import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.core.lineup.Ladder;
-import tv.tiercast.core.plan.draft.Seat;
-import tv.tiercast.core.plan.draft.Draft;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.protocol.ledger.Change;
 
 /**
  * Who was below its goal for budget when last measured, and so keeps its claim for a while if it falls silent. Silence
@@ -52,7 +51,7 @@ final class SilentViewers {
         long viewer = seat.viewer;
         boolean rationed = draft.ledger.isRationed(seat.slot());
         Ladder ladder = draft.lineup.ladder(seat.channel);
-        if (seat.isMeasured() && ladder != null) {
+        if (seat.knowsGoal() && ladder != null) {
             draft.classify(seat, ladder);
             forget(viewer);
             if (rationed != (scarce && !seat.isAtGoal(ladder))) {
@@ -66,10 +65,10 @@ final class SilentViewers {
     /** A record has placed a viewer, and the ledger's word on it is new again. */
     void placed(Change change, Seat seat) {
         long viewer = change.getViewer();
-        if (seat.isMeasured() || change.getRequestKey() != 0 || change.getGone()) {
+        if (seat.knowsGoal() || change.getRequestKey() != 0 || change.getGone()) {
             forget(viewer);
         }
-        if (!seat.isMeasured() && change.getRationed() && seat.rank < LOWEST_RANK && !lapsed.contains(viewer)) {
+        if (!seat.knowsGoal() && change.getRationed() && seat.rank < LOWEST_RANK && !lapsed.contains(viewer)) {
             sinceMs.putIfAbsent(viewer, clockMs);
         }
     }
@@ -88,7 +87,8 @@ final class SilentViewers {
 
     /** Tells {@code lapses} of each claim that has just ended. */
     void expire(LongConsumer lapses) {
-        for (long viewer : sinceMs.isEmpty() ? LongArrays.EMPTY_ARRAY : sinceMs.keySet().toLongArray()) {
+        for (long viewer :
+                sinceMs.isEmpty() ? LongArrays.EMPTY_ARRAY : sinceMs.keySet().toLongArray()) {
             if (clockMs - sinceMs.get(viewer) >= CLAIM_MS) {
                 forget(viewer);
                 lapsed.add(viewer);

@@ -1,20 +1,16 @@
 package tv.tiercast.core.plan.hold;
 
-import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.core.plan.draft.Seat;
-import tv.tiercast.core.plan.draft.Draft;
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -35,7 +31,8 @@ public final class SiteHolds {
 
     private final ReviewClock reviews;
     private final SilentViewers silent = new SilentViewers();
-    private final RaiseTimers[] timers = IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
+    private final RaiseTimers[] timers =
+            IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
     private final double[] prices = new double[Priorities.COUNT];
     private UplinkDamper damper;
     private long nowMs;

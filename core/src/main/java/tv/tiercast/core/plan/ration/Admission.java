@@ -1,26 +1,15 @@
 package tv.tiercast.core.plan.ration;
 
-import tv.tiercast.core.plan.hold.SiteHolds;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.Priorities;
-import tv.tiercast.core.ledger.SavedHolds;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.solve.Levels;
-import tv.tiercast.core.plan.solve.Menu;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** Judges one request while the budget binds. It seats the viewer for the least uplink; making room comes afterwards. */
@@ -77,7 +66,8 @@ final class Admission {
         Obstacle obstacle;
         if (!entered.menu.parksNobody(entered.menu.last())) {
             // Its device shares no tier with the others', and the channel may have no more groups.
-            obstacle = new Obstacle(Screening.refusal(request, Reason.UNPLAYABLE).build(), 0);
+            obstacle =
+                    new Obstacle(Screening.refusal(request, Reason.UNPLAYABLE).build(), 0);
         } else if (lackedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
         } else if (ofReservedKbps > 0 || (holds.wasScarce() && entered.position.beats(entered.menu.last(), level))) {

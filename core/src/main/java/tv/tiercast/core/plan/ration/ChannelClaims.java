@@ -1,12 +1,12 @@
 package tv.tiercast.core.plan.ration;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.objects.ObjectArraySet;
-import java.util.Set;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.ChannelAudience;
@@ -94,7 +94,8 @@ final class ChannelClaims {
             int tier = Integer.lowestOneBit(rest);
             int tiers = withFallen(others | tier, wish.rank);
             cheaperKbps = (tier & wish.worthwhile) != 0 ? Long.MAX_VALUE : cheaperKbps;
-            long extraKbps = tiers == NO_SET ? cheaperKbps : ChannelSurvey.costKbps(ladder, tiers) - stayKbps[wish.rank];
+            long extraKbps =
+                    tiers == NO_SET ? cheaperKbps : ChannelSurvey.costKbps(ladder, tiers) - stayKbps[wish.rank];
             if (extraKbps < cheaperKbps) {
                 cheaperKbps = extraKbps;
                 steps.add(extraKbps << 32 | (long) ChannelSurvey.costKbps(ladder, tier & ~others) << 2 | wish.rank);

@@ -1,29 +1,22 @@
 package tv.tiercast.core.plan.ration;
 
-import tv.tiercast.core.plan.draft.MoveReasons;
-import tv.tiercast.core.plan.draft.Decision;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.draft.Decision;
 import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.hold.SiteHolds;
-import tv.tiercast.core.plan.solve.Census;
 import tv.tiercast.core.plan.solve.Levels;
-import tv.tiercast.core.plan.solve.Menu;
-import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /**

@@ -1,10 +1,9 @@
 package tv.tiercast.core.plan.ration;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -146,7 +145,7 @@ final class WaitingClaims {
 
     /** A viewer that was below its goal for budget, and is briefly unmeasured, may have a link for any tier. */
     private Preference claim(Seat seat, Ladder ladder) {
-        boolean silent = !seat.isMeasured()
+        boolean silent = !seat.knowsGoal()
                 && seat.slot() != Ledger.NONE
                 && (seat.kbps() < seat.heldKbps || holds.keepsClaim(seat.viewer));
         return silent ? draft.wishWithoutCeiling(seat, ladder) : seat.wish();

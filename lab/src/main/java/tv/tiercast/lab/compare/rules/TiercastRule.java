@@ -178,7 +178,9 @@ final class TiercastRule implements Rule {
         }
         measurements.accept(
                 CLOCK_ID,
-                digest.setOldestMeasurementMs(survey.oldestMeasurementMs()).setSurveyedVersion(ledger.version()).build());
+                digest.setOldestMeasurementMs(survey.oldestMeasurementMs())
+                        .setSurveyedVersion(ledger.version())
+                        .build());
         digest = Digest.newBuilder().setSeq(digest.getSeq() + 1);
     }
 
