@@ -1,9 +1,15 @@
 package tv.tiercast.cli.viewer;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.util.concurrent.Futures;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,12 +38,13 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 @Command(
         name = "watch",
-        header = "Joins as one real viewer, and prints each move with its reason.",
+        header = "Joins as one real viewer, prints each move with its reason, and can play the video.",
         description = "With no flags it asks the cluster for a ticket, as the operator. With --ticket and --agent it"
                 + " talks to the site's agent alone, as a player does. Ctrl-C leaves.")
 public final class WatchCommand implements Callable<Integer> {
     private static final long ANSWER_WITHIN_S = 10;
     private static final long LEAVE_WITHIN_S = 2;
+    private static final int MADE_UP_KBPS = 100_000;
     /** Below the ids of the lab's site 1, and above those of its site 0. */
     private static final long FIRST_OWN_ID = 900_000_000;
 
@@ -48,6 +55,9 @@ public final class WatchCommand implements Callable<Integer> {
 
     @Mixin
     private ClusterOption cluster;
+
+    @Mixin
+    private VideoOptions videoOptions;
 
     @Option(names = "--site", paramLabel = "ID", description = "The site's number or name.")
     private String site = "0";
@@ -68,8 +78,11 @@ public final class WatchCommand implements Callable<Integer> {
     @Option(names = "--viewer", paramLabel = "ID", description = "The viewer's number. Default: a random one.")
     private @Nullable Long viewerId;
 
-    @Option(names = "--bandwidth-kbps", paramLabel = "N", description = "What it reports that its link can carry.")
-    private int bandwidthKbps = 100_000;
+    @Option(
+            names = "--bandwidth-kbps",
+            paramLabel = "N",
+            description = "What it reports that its link can carry. Default: 100000, or with video nothing.")
+    private @Nullable Integer bandwidthKbps;
 
     @Option(names = "--loss-percent", paramLabel = "P", description = "The loss that it reports.")
     private double lossPercent;
@@ -94,29 +107,47 @@ public final class WatchCommand implements Callable<Integer> {
             Ticket ticket, Address agent, @Nullable Address standby, List<ChannelConfig> channels) {}
 
     @Override
-    public Integer call() {
-        if (bandwidthKbps < 0 || !(lossPercent >= 0 && lossPercent <= 100) || (forS != null && !(forS >= 0))) {
+    public Integer call() throws IOException {
+        if ((bandwidthKbps != null && bandwidthKbps < 0)
+                || !(lossPercent >= 0 && lossPercent <= 100)
+                || (forS != null && !(forS >= 0))) {
             throw new BadInputException(
                     "--bandwidth-kbps and --for cannot be negative, and --loss-percent is 0 to 100");
         }
+        if (videoOptions.isWanted() && lossPercent > 0) {
+            throw new BadInputException("--loss-percent is for a viewer without video; with video, loss is measured");
+        }
+        videoOptions.check(json);
         Seat seat = findSeat();
         int number = channelNumber(seat.channels());
-        Measurement link = new Measurement(bandwidthKbps, Measurement.UNKNOWN, (int) (lossPercent * 10_000), 0);
-        WatchLog log = new WatchLog(spec.commandLine().getOut(), json, seat.ticket(), seat.channels(), link);
+        int lineKbps = requireNonNullElse(bandwidthKbps, videoOptions.isWanted() ? Measurement.UNKNOWN : MADE_UP_KBPS);
+        Measurement link = new Measurement(lineKbps, Measurement.UNKNOWN, (int) (lossPercent * 10_000), 0);
+        PrintWriter out = videoOptions.takesStandardOutput()
+                ? spec.commandLine().getErr()
+                : spec.commandLine().getOut();
+        WatchLog log = new WatchLog(out, json, seat.ticket(), seat.channels(), link);
+        WatchedVideo video =
+                videoOptions.isWanted() ? new WatchedVideo(videoOptions, seat.agent(), lineKbps, log) : null;
         try (RealPlatform platform = RealPlatform.withoutLinks()) {
-            Viewer viewer = new Viewer(platform, seat.agent(), seat.standby(), seat.ticket(), device, log);
+            Viewer viewer = new Viewer(
+                    platform, seat.agent(), seat.standby(), seat.ticket(), device, video == null ? log : video);
             log.begin(device, seat.agent());
             requireAdmission(within(viewer.tune(number), ANSWER_WITHIN_S), seat.agent(), log);
-            Thread onCtrlC = new Thread(() -> leave(viewer, log));
-            Runtime.getRuntime().addShutdownHook(onCtrlC);
-            CompletableFuture<OperationFailedException> failure =
-                    platform.failure().copy();
-            OperationFailedException failed = forS == null ? failure.join() : within(failure, forS);
-            Runtime.getRuntime().removeShutdownHook(onCtrlC);
+            // Once, since Ctrl-C ends the player too.
+            FutureTask<Viewer> leaving = new FutureTask<>(() -> leave(viewer, video, log), viewer);
+            Runnable leaveOnce = () -> {
+                leaving.run();
+                Futures.getUnchecked(leaving);
+            };
+            Runtime.getRuntime().addShutdownHook(new Thread(leaveOnce));
+            CompletableFuture<OperationFailedException> end = video == null
+                    ? platform.failure().copy()
+                    : platform.failure().applyToEither(video.ended(), failure -> failure);
+            OperationFailedException failed = forS == null ? end.join() : within(end, forS);
+            leaveOnce.run();
             if (failed != null) {
                 throw failed;
             }
-            leave(viewer, log);
         }
         return 0;
     }
@@ -182,9 +213,13 @@ public final class WatchCommand implements Callable<Integer> {
         }
     }
 
-    private static void leave(Viewer viewer, WatchLog log) {
+    private static void leave(Viewer viewer, @Nullable WatchedVideo video, WatchLog log) {
         Answer answer = within(viewer.leave(), LEAVE_WITHIN_S);
-        log.end(answer != null && answer.getOutcome() == Answer.Outcome.ADMITTED);
+        boolean left = answer != null && answer.getOutcome() == Answer.Outcome.ADMITTED;
+        if (video != null) {
+            video.finish();
+        }
+        log.end(left);
     }
 
     private static <T> @Nullable T within(CompletableFuture<T> future, double seconds) {

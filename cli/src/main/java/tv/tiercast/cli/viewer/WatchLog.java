@@ -35,6 +35,7 @@ final class WatchLog implements ViewerListener {
     private final Measurement link;
     private final ArrayNode assignments = JsonNodeFactory.instance.arrayNode();
     private Assignment held = Assignment.getDefaultInstance();
+    private Measurement seen = Measurement.NOTHING;
     private Identify.@Nullable Cause hint;
 
     WatchLog(PrintWriter out, boolean json, Ticket ticket, List<ChannelConfig> channels, Measurement link) {
@@ -60,6 +61,9 @@ final class WatchLog implements ViewerListener {
                     .put("viewer", ticket.viewer())
                     .put("site", ticket.site())
                     .put("left", left);
+            if (seen.receivedKbps() != Measurement.UNKNOWN) {
+                all.put("received_kbps", seen.receivedKbps()).put("loss_ppm", seen.lossPpm());
+            }
             out.println(all.set("assignments", assignments).toPrettyString());
             out.flush();
         }
@@ -68,6 +72,19 @@ final class WatchLog implements ViewerListener {
     /** What the agent last said was wrong, to add to an error. */
     synchronized String hint() {
         return hint == null ? "" : "; it last said: " + lowerCase(hint).replace('_', ' ');
+    }
+
+    /** Of real video. Loss is told when it begins. */
+    synchronized void onMeasurement(Measurement next) {
+        if (next.lossPpm() > 0 && seen.lossPpm() == 0) {
+            say(String.format(
+                    Locale.ROOT,
+                    "%s  receiving %d kbit/s, with %.2f%% lost",
+                    TIME.format(Instant.now()),
+                    next.receivedKbps(),
+                    next.lossPpm() / 10_000.0));
+        }
+        seen = next.receivedKbps() == Measurement.UNKNOWN ? seen : next;
     }
 
     @Override
@@ -123,7 +140,7 @@ final class WatchLog implements ViewerListener {
         return (next.getKbps() > held.getKbps() ? "up to " : "down to ") + tier;
     }
 
-    private void say(String line) {
+    synchronized void say(String line) {
         if (!json) {
             out.println(line);
             out.flush();
