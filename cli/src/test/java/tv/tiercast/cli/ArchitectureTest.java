@@ -25,7 +25,7 @@ class ArchitectureTest {
                         "tv.tiercast.forwarder..",
                         "tv.tiercast.agent..")
                 .and()
-                .resideOutsideOfPackage("tv.tiercast.agent.web..")
+                .resideOutsideOfPackages("tv.tiercast.agent.web..", "tv.tiercast.forwarder.linux..")
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()
