@@ -8,7 +8,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>tiercast-forwarder</artifactId>
-  <description>The stand-in for an access node.</description>
+  <description>Holds sites' forwarding tables, and counts bytes or steers a Linux bridge.</description>
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>
@@ -19,6 +19,10 @@
       <groupId>tv.tiercast</groupId>
       <artifactId>tiercast-storage</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
     </dependency>
     <dependency>
       <groupId>tv.tiercast</groupId>

@@ -3,6 +3,8 @@ package tv.tiercast.forwarder;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
+import tv.tiercast.forwarder.plane.ByteCounters;
+import tv.tiercast.forwarder.plane.DataPlane;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,11 +40,15 @@ final class Rig {
     final Machine forwarder;
 
     Rig(long seed) {
+        this(seed, ByteCounters.FACTORY);
+    }
+
+    Rig(long seed, DataPlane.Factory planes) {
         world = new World(seed);
         SiteSet sites = SiteSet.parse("0-7");
         forwarder = world.machine("forwarder", new Identity(Identity.Role.FORWARDER, "forwarder", sites));
         forwarder.start(platform ->
-                new ForwarderNode(platform, new ForwarderSettings(ADDRESS, Path.of("data"), sites, 2, 4_096)));
+                new ForwarderNode(platform, new ForwarderSettings(ADDRESS, Path.of("data"), sites, 2, 4_096), planes));
     }
 
     Peer connect(Identity.Role role, String sites) {

@@ -1,5 +1,6 @@
 package tv.tiercast.cli.node;
 
+import picocli.CommandLine.Mixin;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 @Command(
         name = "forwarder",
-        description = "Runs a forwarder, which holds the forwarding tables and byte counters of one or many sites.")
+        description = "Runs a forwarder, which holds sites' forwarding tables, and counts bytes or steers a bridge.")
 public final class ForwarderCommand implements Runnable {
     @ParentCommand
     private Main main;
@@ -50,6 +51,9 @@ public final class ForwarderCommand implements Runnable {
             description = "Threads that share the sites; 0 for up to 4, by cores.")
     private int threads;
 
+    @Mixin
+    private BridgeOptions bridge;
+
     @Override
     public void run() {
         Credentials credentials = Credentials.load(keys);
@@ -63,7 +67,7 @@ public final class ForwarderCommand implements Runnable {
                 new ForwarderSettings(listen, data, hosted, threads, ForwarderSettings.COMPACT_AFTER_BYTES);
         WarmStart.begin(ForwarderNode.class);
         try (RealPlatform platform = RealPlatform.start(credentials)) {
-            ForwarderNode forwarder = new ForwarderNode(main.adapt(platform), settings);
+            ForwarderNode forwarder = new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted));
             spec.commandLine().getOut().println("forwarder ready: listening on " + forwarder.address());
             platform.awaitFailure();
         }

@@ -7,4 +7,8 @@ package tv.tiercast.forwarder.plane;
  * @param address the IPv4 group << 16 | the UDP port
  * @param source the sender of a source-specific group, or 0
  */
-public record Feed(int channel, int kbps, long address, int source) {}
+public record Feed(int channel, int kbps, long address, int source) {
+    public Flow flow() {
+        return new Flow((int) (address >>> 16), source);
+    }
+}

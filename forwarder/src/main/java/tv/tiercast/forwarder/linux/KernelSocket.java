@@ -1,0 +1,96 @@
+package tv.tiercast.forwarder.linux;
+
+import com.sun.jna.LastErrorException;
+import com.sun.jna.Native;
+import com.sun.jna.NativeLong;
+import com.sun.jna.Platform;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import tv.tiercast.runtime.OperationFailedException;
+
+/** A socket of a family that Java lacks. A call that fails throws {@link LastErrorException}. */
+final class KernelSocket implements AutoCloseable {
+    static final int SOL_SOCKET = 1;
+
+    private static final int SOCK_CLOEXEC = 0x80000;
+    private static final int MSG_DONTWAIT = 0x40;
+    private static final int EPERM = 1;
+    private static final int EINTR = 4;
+    private static final int EAGAIN = 11;
+    private static final int ENETDOWN = 100;
+
+    private static final class LibC {
+        static {
+            Native.register(Platform.C_LIBRARY_NAME);
+        }
+
+        static native int socket(int family, int type, int protocol) throws LastErrorException;
+
+        static native int bind(int fd, byte[] address, int length) throws LastErrorException;
+
+        static native int setsockopt(int fd, int level, int name, byte[] value, int length) throws LastErrorException;
+
+        static native int ioctl(int fd, NativeLong request, byte[] result) throws LastErrorException;
+
+        static native NativeLong sendto(int fd, ByteBuffer data, NativeLong size, int flags, byte[] to, int length)
+                throws LastErrorException;
+
+        static native NativeLong recv(int fd, ByteBuffer into, NativeLong size, int flags);
+
+        static native int close(int fd);
+    }
+
+    private final int fd;
+
+    KernelSocket(int family, int type, int protocol) {
+        try {
+            fd = LibC.socket(family, type | SOCK_CLOEXEC, protocol);
+        } catch (LastErrorException e) {
+            throw new OperationFailedException(
+                    "cannot open a kernel socket: " + e.getMessage()
+                            + (e.getErrorCode() == EPERM ? "; the forwarder needs CAP_NET_RAW and CAP_NET_ADMIN" : ""),
+                    e);
+        }
+    }
+
+    /** A C structure, in the machine's byte order. */
+    static ByteBuffer struct(int bytes) {
+        return ByteBuffer.allocate(bytes).order(ByteOrder.nativeOrder());
+    }
+
+    void bind(ByteBuffer address) {
+        LibC.bind(fd, address.array(), address.capacity());
+    }
+
+    void setOption(int level, int name, ByteBuffer value) {
+        LibC.setsockopt(fd, level, name, value.array(), value.capacity());
+    }
+
+    void control(long request, ByteBuffer result) {
+        LibC.ioctl(fd, new NativeLong(request), result.array());
+    }
+
+    /** Sends a direct buffer from its start to its position. */
+    void send(ByteBuffer data, ByteBuffer to) {
+        NativeLong size = new NativeLong(data.position());
+        LibC.sendto(fd, data.flip(), size, MSG_DONTWAIT, to.array(), to.capacity());
+    }
+
+    /** Fills a direct buffer with one message. Returns false if there is none. */
+    boolean receive(ByteBuffer into, boolean waits) {
+        into.clear();
+        int size = LibC.recv(fd, into, new NativeLong(into.capacity()), waits ? 0 : MSG_DONTWAIT)
+                .intValue();
+        int error = size < 0 ? Native.getLastError() : 0;
+        if (size < 0 && error != EAGAIN && error != EINTR && error != ENETDOWN) {
+            throw new LastErrorException(error);
+        }
+        into.limit(Math.max(0, size));
+        return size > 0;
+    }
+
+    @Override
+    public void close() {
+        LibC.close(fd);
+    }
+}

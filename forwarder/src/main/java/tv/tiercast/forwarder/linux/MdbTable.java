@@ -1,0 +1,98 @@
+package tv.tiercast.forwarder.linux;
+
+import com.google.common.primitives.Ints;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+
+/** The IPv4 entries in a bridge's multicast table, which {@code bridge mdb} shows. One thread uses it. */
+final class MdbTable implements AutoCloseable {
+    private static final int RTM_NEWMDB = 84;
+    private static final int RTM_DELMDB = 85;
+    private static final int RTM_GETMDB = 86;
+    private static final int PORT_MESSAGE_BYTES = 8;
+    private static final int SET_ENTRY = 1;
+    private static final int SET_ENTRY_ATTRS = 2;
+    private static final int SET_SOURCE = 1;
+    private static final int MDB = 1;
+    private static final int MDB_ENTRY = 1;
+    private static final int ENTRY_INFO = 1;
+    private static final int ENTRY_BYTES = 28;
+    private static final int ENTRY_SOURCE = 4;
+    private static final byte PERMANENT = 1;
+    /** The kernel's own copy of an any-source entry, beside a source-specific one. */
+    private static final int STAR_EXCL = 4;
+
+    private static final int ETH_P_IP = 0x800;
+    private static final byte[] REST_OF_IPV4_ENTRY = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ETH_P_IP >> 8, 0, 0, 0};
+
+    private final Netlink netlink = new Netlink(Netlink.ROUTE);
+
+    Set<Entry> read(BridgeSurvey bridge) {
+        Set<Entry> entries = new HashSet<>();
+        request(RTM_GETMDB, Netlink.DUMP, 0);
+        netlink.send(answer -> {
+            if (answer.getInt(4) == bridge.bridgeIndex()) {
+                new NetlinkAttributes(answer).after(PORT_MESSAGE_BYTES).get(MDB).all(MDB_ENTRY).stream()
+                        .flatMap(group -> group.all(ENTRY_INFO).stream())
+                        .forEach(info -> addTo(entries, info, bridge));
+            }
+        });
+        return entries;
+    }
+
+    /** Errors are not reported: reading the table shows what failed, whatever the cause. */
+    void change(BridgeSurvey bridge, List<Entry> add, List<Entry> remove) {
+        for (Entry entry : add) {
+            write(RTM_NEWMDB, Netlink.CREATE_ONLY, bridge, entry);
+        }
+        for (Entry entry : remove) {
+            write(RTM_DELMDB, 0, bridge, entry);
+        }
+        netlink.send();
+    }
+
+    @Override
+    public void close() {
+        netlink.close();
+    }
+
+    private static void addTo(Set<Entry> entries, NetlinkAttributes info, BridgeSurvey bridge) {
+        String port = bridge.ports().inverse().get(info.number());
+        if (port != null && info.bigEndian(24, 2) == ETH_P_IP && (info.bytes().get(5) & STAR_EXCL) == 0) {
+            int source = (int) info.after(ENTRY_BYTES).get(ENTRY_SOURCE).bigEndian(0, 4);
+            entries.add(new Entry(port, new Flow((int) info.bigEndian(8, 4), source)));
+        }
+    }
+
+    private void write(int type, int flags, BridgeSurvey bridge, Entry entry) {
+        Integer port = bridge.ports().get(entry.port());
+        if (port == null) {
+            return;
+        }
+        ByteBuffer out = request(type, flags, bridge.bridgeIndex());
+        int at = netlink.begin(SET_ENTRY);
+        out.putInt(port).put(PERMANENT).put((byte) 0).putShort((short) 0);
+        out.put(Ints.toByteArray(entry.flow().group())).put(REST_OF_IPV4_ENTRY);
+        netlink.end(at);
+        if (entry.flow().source() != 0) {
+            at = netlink.beginNest(SET_ENTRY_ATTRS);
+            netlink.put(SET_SOURCE, Ints.toByteArray(entry.flow().source()));
+            netlink.end(at);
+        }
+        if (netlink.isFull()) {
+            netlink.send();
+        }
+    }
+
+    private ByteBuffer request(int type, int flags, int bridgeIndex) {
+        return netlink.request(type, flags)
+                .put((byte) Netlink.AF_BRIDGE)
+                .put((byte) 0)
+                .putShort((short) 0)
+                .putInt(bridgeIndex);
+    }
+}

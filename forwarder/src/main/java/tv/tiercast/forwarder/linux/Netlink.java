@@ -1,0 +1,123 @@
+package tv.tiercast.forwarder.linux;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.function.Consumer;
+
+/** Writes requests to the kernel and reads its answers, which it gives before a send returns. One thread uses it. */
+final class Netlink implements AutoCloseable {
+    static final int ROUTE = 0;
+    static final int NETFILTER = 12;
+    static final int AF_BRIDGE = 7;
+    static final int DUMP = 0x300;
+    static final int CREATE_ONLY = 0x600;
+
+    private static final int AF_NETLINK = 16;
+    private static final int SOCK_RAW = 3;
+    private static final int REQUEST = 1;
+    private static final int ERROR = 2;
+    private static final int DONE = 3;
+    private static final int NESTED = 0x8000;
+    private static final int HEADER_BYTES = 16;
+    /** Few enough that the socket has room for an error about each. */
+    private static final int BYTES_PER_SEND = 8 << 10;
+
+    private static final ByteBuffer KERNEL = KernelSocket.struct(12).putShort((short) AF_NETLINK);
+
+    private final KernelSocket socket;
+    private final ByteBuffer out = ByteBuffer.allocateDirect(2 * BYTES_PER_SEND).order(ByteOrder.nativeOrder());
+    private final ByteBuffer in = ByteBuffer.allocateDirect(64 << 10).order(ByteOrder.nativeOrder());
+    private int requestAt = -1;
+
+    Netlink(int protocol) {
+        socket = new KernelSocket(AF_NETLINK, SOCK_RAW, protocol);
+    }
+
+    /** Begins a request. Returns the buffer for its fixed part, after which come its attributes. */
+    ByteBuffer request(int type, int flags) {
+        endRequest();
+        requestAt = out.position();
+        return out.putInt(0).putShort((short) type).putShort((short) (REQUEST | flags)).putLong(0);
+    }
+
+    /** Begins an attribute. Write its value to {@link #buffer}, then give the result to {@link #end}. */
+    int begin(int type) {
+        int at = out.position();
+        out.putShort((short) 0).putShort((short) type);
+        return at;
+    }
+
+    int beginNest(int type) {
+        return begin(type | NESTED);
+    }
+
+    ByteBuffer buffer() {
+        return out;
+    }
+
+    void end(int attributeAt) {
+        out.putShort(attributeAt, (short) (out.position() - attributeAt));
+        while (out.position() % 4 != 0) {
+            out.put((byte) 0);
+        }
+    }
+
+    void put(int type, byte... value) {
+        int at = begin(type);
+        out.put(value);
+        end(at);
+    }
+
+    void put(int type, String value) {
+        put(type, (value + "\0").getBytes(UTF_8));
+    }
+
+    boolean isFull() {
+        return out.position() >= BYTES_PER_SEND;
+    }
+
+    /** Sends requests that have no answers. Returns the last errno, or 0. */
+    int send() {
+        return send(answer -> {});
+    }
+
+    /** Sends the requests, and hands over each answer without its header. Returns the last errno, or 0. */
+    int send(Consumer<ByteBuffer> answers) {
+        endRequest();
+        if (out.position() == 0) {
+            return 0;
+        }
+        try {
+            socket.send(out, KERNEL);
+        } finally {
+            out.clear();
+        }
+        int errno = 0;
+        while (socket.receive(in, false)) {
+            for (int at = 0; at < in.limit(); at += NetlinkAttributes.align(in.getInt(at))) {
+                int type = in.getShort(at + 4);
+                if (type == ERROR) {
+                    errno = -in.getInt(at + HEADER_BYTES);
+                } else if (type != DONE) {
+                    answers.accept(in.slice(at + HEADER_BYTES, in.getInt(at) - HEADER_BYTES)
+                            .order(ByteOrder.nativeOrder()));
+                }
+            }
+        }
+        return errno;
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+    }
+
+    private void endRequest() {
+        if (requestAt >= 0) {
+            out.putInt(requestAt, out.position() - requestAt);
+            requestAt = -1;
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package tv.tiercast.forwarder.linux;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A classic BPF program over IPv4 packets, so that the kernel copies out only the few that matter. */
+public final class PacketFilter {
+    private static final int LOAD_BYTE = 0x30;
+    private static final int LOAD_HALF = 0x28;
+    private static final int LOAD_BYTE_PAST_X = 0x50;
+    private static final int LOAD_HALF_PAST_X = 0x48;
+    private static final int HEADER_LENGTH_TO_X = 0xB1;
+    private static final int ADD_X = 0x0C;
+    private static final int SUBTRACT = 0x14;
+    private static final int AND = 0x54;
+    private static final int MODULO = 0x94;
+    private static final int TO_X = 0x07;
+    private static final int IF_EQUAL = 0x15;
+    private static final int IF_ANY_BIT = 0x45;
+    private static final int KEEP = 0x06;
+    private static final int ETHER_TYPE = -0x1000;
+    private static final int WHOLE = 0xFFFF;
+    private static final int TS_BYTES = 188;
+    private static final int MOST_TS_PACKETS = 7;
+
+    private final ByteBuffer code = KernelSocket.struct(1_024);
+
+    private PacketFilter() {
+        op(LOAD_HALF, ETHER_TYPE).dropUnless(0x800);
+        op(LOAD_BYTE, 16).op(AND, 0xF0).dropUnless(0xE0);
+    }
+
+    /** The IP header of each multicast packet. */
+    public static PacketFilter multicastHeaders() {
+        return new PacketFilter().op(KEEP, 20);
+    }
+
+    /** IGMP, and the datagrams in which a TS packet starts a unit and has the random access indicator. */
+    static PacketFilter igmpAndRandomAccess() {
+        PacketFilter filter = new PacketFilter();
+        filter.op(LOAD_BYTE, 9).skipUnless(IF_EQUAL, 2, 1).op(KEEP, WHOLE).dropUnless(17);
+        // What is left over from whole TS packets is an RTP header.
+        filter.op(HEADER_LENGTH_TO_X, 0).op(LOAD_HALF_PAST_X, 4).op(SUBTRACT, 8).op(MODULO, TS_BYTES);
+        filter.op(ADD_X, 0).op(TO_X, 0);
+        for (int at = 8; at < MOST_TS_PACKETS * TS_BYTES; at += TS_BYTES) {
+            filter.op(LOAD_BYTE_PAST_X, at + 1).skipUnless(IF_ANY_BIT, 0x40, 5);
+            filter.op(LOAD_BYTE_PAST_X, at + 3).skipUnless(IF_ANY_BIT, 0x20, 3);
+            filter.op(LOAD_BYTE_PAST_X, at + 5).skipUnless(IF_ANY_BIT, 0x40, 1);
+            filter.op(KEEP, WHOLE);
+        }
+        return filter.op(KEEP, 0);
+    }
+
+    byte[] code() {
+        return Arrays.copyOf(code.array(), code.position());
+    }
+
+    private PacketFilter op(int op, int value) {
+        return add(op, 0, 0, value);
+    }
+
+    private PacketFilter skipUnless(int test, int value, int steps) {
+        return add(test, 0, steps, value);
+    }
+
+    private void dropUnless(int value) {
+        add(IF_EQUAL, 1, 0, value).op(KEEP, 0);
+    }
+
+    private PacketFilter add(int op, int ifTrue, int ifFalse, int value) {
+        code.putShort((short) op).put((byte) ifTrue).put((byte) ifFalse).putInt(value);
+        return this;
+    }
+}

@@ -1,0 +1,39 @@
+package tv.tiercast.forwarder.plane;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A site's switch, with one uplink and a port for each line. What it has been told outlives the forwarder. */
+public interface MulticastSwitch {
+    /** The switch copies this flow to this port. */
+    record Entry(String port, Flow flow) {}
+
+    /** Hears the uplink, on any thread. */
+    interface Listener {
+        /** A key frame began to arrive this long ago, from this flow's source. */
+        void onKeyFrame(Flow flow, long agoUs);
+
+        /** The upstream switch asks whether the site still wants this group or, for 0, which ones it wants. */
+        void onQuery(int group);
+    }
+
+    void listen(Listener listener);
+
+    Set<Entry> entries();
+
+    /** Not atomic, but all additions come before any removal. What fails is missing from {@link #entries}. */
+    void change(List<Entry> add, List<Entry> remove);
+
+    /** Asks the upstream switch for these flows. The message may be lost. */
+    void join(Collection<Flow> flows);
+
+    void leave(Collection<Flow> flows);
+
+    /** What the uplink has brought, by group and real source. A count may start again from 0. */
+    Map<Flow, Long> receivedBytes();
+
+    /** What is wrong with the switch's set-up at present. */
+    List<String> faults();
+}

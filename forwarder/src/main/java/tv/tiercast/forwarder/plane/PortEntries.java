@@ -1,0 +1,60 @@
+package tv.tiercast.forwarder.plane;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+
+/** The entries that a switch should have. Screens that share a port and a group share one. */
+final class PortEntries {
+    private final MulticastSwitch device;
+    private final Object2IntOpenHashMap<Entry> screens = new Object2IntOpenHashMap<>();
+    /** Whether the switch has each entry whose count has touched 0 since the last flush. */
+    private final Map<Entry, Boolean> inSwitch = new LinkedHashMap<>();
+
+    PortEntries(MulticastSwitch device) {
+        this.device = device;
+    }
+
+    void add(Entry entry) {
+        if (screens.addTo(entry, 1) == 0) {
+            inSwitch.putIfAbsent(entry, false);
+        }
+    }
+
+    void remove(Entry entry) {
+        if (screens.addTo(entry, -1) == 1) {
+            screens.removeInt(entry);
+            inSwitch.putIfAbsent(entry, true);
+        }
+    }
+
+    void flush() {
+        List<Entry> add = new ArrayList<>();
+        List<Entry> remove = new ArrayList<>();
+        for (Map.Entry<Entry, Boolean> each : inSwitch.entrySet()) {
+            if (screens.containsKey(each.getKey()) != each.getValue()) {
+                (each.getValue() ? remove : add).add(each.getKey());
+            }
+        }
+        inSwitch.clear();
+        device.change(add, remove);
+    }
+
+    /** Reads the switch's table and changes what differs. Returns the entries that the switch will not take. */
+    List<Entry> mend() {
+        inSwitch.clear();
+        Set<Entry> present = device.entries();
+        List<Entry> missing = absentFrom(present, screens.keySet());
+        device.change(missing, absentFrom(screens.keySet(), present));
+        return missing.isEmpty() ? missing : absentFrom(device.entries(), new HashSet<>(missing));
+    }
+
+    private static List<Entry> absentFrom(Set<Entry> table, Set<Entry> entries) {
+        return entries.stream().filter(entry -> !table.contains(entry)).toList();
+    }
+}

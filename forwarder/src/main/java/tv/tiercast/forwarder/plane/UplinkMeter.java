@@ -1,0 +1,66 @@
+package tv.tiercast.forwarder.plane;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The switch's counters, as totals that never fall, and the time at which each flow last brought something. */
+final class UplinkMeter {
+    private static final class Count {
+        long bytes;
+        long movedUs;
+    }
+
+    private final MulticastSwitch device;
+    /** Each packet counts under its own source, and under any source. */
+    private final Map<Flow, Count> counts = new HashMap<>();
+
+    private Map<Flow, Long> lastRead = Map.of();
+    private long totalBytes;
+
+    UplinkMeter(MulticastSwitch device) {
+        this.device = device;
+    }
+
+    void read(long nowUs) {
+        Map<Flow, Long> read = device.receivedBytes();
+        for (Map.Entry<Flow, Long> each : read.entrySet()) {
+            long before = lastRead.getOrDefault(each.getKey(), 0L);
+            long more = each.getValue() - (each.getValue() < before ? 0 : before);
+            if (more > 0) {
+                totalBytes += more;
+                add(each.getKey(), more, nowUs);
+                add(each.getKey().fromAnySource(), more, nowUs);
+            }
+        }
+        lastRead = read;
+    }
+
+    long totalBytes() {
+        return totalBytes;
+    }
+
+    long bytes(Flow flow) {
+        Count count = counts.get(flow);
+        return count == null ? 0 : count.bytes;
+    }
+
+    boolean hasMovedSince(Flow flow, long sinceUs) {
+        Count count = counts.get(flow);
+        return count != null && count.movedUs > sinceUs;
+    }
+
+    /** By their real sources. */
+    List<Flow> movedSince(long sinceUs) {
+        List<Flow> moved = new ArrayList<>(lastRead.keySet());
+        moved.removeIf(flow -> !hasMovedSince(flow, sinceUs));
+        return moved;
+    }
+
+    private void add(Flow flow, long bytes, long nowUs) {
+        Count count = counts.computeIfAbsent(flow, key -> new Count());
+        count.bytes += bytes;
+        count.movedUs = nowUs;
+    }
+}

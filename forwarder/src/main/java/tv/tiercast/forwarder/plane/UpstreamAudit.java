@@ -1,0 +1,79 @@
+package tv.tiercast.forwarder.plane;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Compares what the uplink brings with what the site has joined, and repeats the messages that seem to be lost. */
+final class UpstreamAudit {
+    /** Upstream forgets a group 260 s after the last report, so pictures outlive the forwarder by about 250 s. */
+    private static final long REPORT_ALL_EVERY_US = 10_000_000;
+
+    private static final long SLOW_LEAVE_US = 500_000;
+
+    private final MulticastSwitch device;
+    private final Upstream upstream;
+    private final UplinkMeter meter;
+    private long lastUs;
+    private long reportedAllUs;
+    private List<Flow> silent = List.of();
+    private List<Flow> unasked = List.of();
+
+    UpstreamAudit(MulticastSwitch device, Upstream upstream, UplinkMeter meter, long nowUs) {
+        this.device = device;
+        this.upstream = upstream;
+        this.meter = meter;
+        this.lastUs = nowUs;
+        this.reportedAllUs = nowUs;
+    }
+
+    /** Call it about once a second. */
+    void run(long nowUs) {
+        meter.read(nowUs);
+        long sinceUs = lastUs;
+        lastUs = nowUs;
+        silent = upstream.joined(sinceUs).stream()
+                .filter(flow -> !meter.hasMovedSince(flow, sinceUs))
+                .toList();
+        if (nowUs - reportedAllUs >= REPORT_ALL_EVERY_US) {
+            reportedAllUs = nowUs;
+            device.join(upstream.joined(nowUs));
+        } else {
+            device.join(silent);
+        }
+        unasked = meter.movedSince(sinceUs).stream()
+                .filter(flow -> !isAskedFor(flow, sinceUs) && !isAskedFor(flow.fromAnySource(), sinceUs))
+                .toList();
+        leave(unasked, nowUs);
+        upstream.forgetDrained(nowUs);
+    }
+
+    void answer(int group, long nowUs) {
+        device.join(upstream.joined(nowUs).stream()
+                .filter(flow -> group == 0 || flow.group() == group)
+                .toList());
+    }
+
+    List<Flow> silent() {
+        return silent;
+    }
+
+    List<Flow> unasked() {
+        return unasked;
+    }
+
+    private boolean isAskedFor(Flow flow, long sinceUs) {
+        return upstream.viewers(flow) > 0 || upstream.leftUs(flow) > sinceUs - SLOW_LEAVE_US;
+    }
+
+    /** An earlier forwarder may have joined a flow by its source, or from any. */
+    private void leave(List<Flow> flows, long nowUs) {
+        List<Flow> left = new ArrayList<>(flows);
+        List<Flow> joined = flows.isEmpty() ? List.of() : upstream.joined(nowUs);
+        for (Flow flow : flows) {
+            if (joined.stream().noneMatch(other -> other.group() == flow.group())) {
+                left.add(flow.fromAnySource());
+            }
+        }
+        device.leave(left);
+    }
+}

@@ -1,0 +1,119 @@
+package tv.tiercast.forwarder;
+
+import static java.time.Duration.ofMillis;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.simulator.World;
+
+/** A switch and its upstream, millisecond by millisecond. A group's address holds its channel and rate. */
+final class FakeSwitch implements MulticastSwitch {
+    private static final int SOURCE = 0xC0000201;
+
+    /** What a port got in one millisecond. */
+    record Moment(long atMs, Set<Integer> kbps) {}
+
+    final Set<Entry> table = new HashSet<>();
+    long peakKbps;
+    long keyFrameMs = 1_000;
+    long leaveMs = 2;
+    boolean losesReports;
+
+    private final World world;
+    private final Map<Flow, Long> flowsUntilMs = new HashMap<>();
+    private final Map<Flow, Long> bytes = new HashMap<>();
+    private final Map<String, List<Moment>> seen = new HashMap<>();
+    private Listener listener;
+
+    FakeSwitch(World world) {
+        this.world = world;
+        world.after(ofMillis(1), this::tick);
+    }
+
+    static long address(int channel, int kbps) {
+        return (239L << 24 | (long) channel << 16 | kbps) << 16 | 5_000;
+    }
+
+    /** Starts a new record of what the port gets. */
+    List<Moment> record(String port) {
+        seen.put(port, new ArrayList<>());
+        return seen.get(port);
+    }
+
+    long loadKbps() {
+        return flowsUntilMs.keySet().stream().mapToLong(FakeSwitch::kbps).sum();
+    }
+
+    Set<Integer> gets(String port) {
+        Set<Integer> kbps = new HashSet<>();
+        table.stream()
+                .filter(entry -> entry.port().equals(port) && flowsUntilMs.containsKey(entry.flow()))
+                .forEach(entry -> kbps.add(kbps(entry.flow())));
+        return kbps;
+    }
+
+    private static int kbps(Flow flow) {
+        return flow.group() & 0xFFFF;
+    }
+
+    private void tick() {
+        flowsUntilMs.values().removeIf(untilMs -> untilMs <= world.nowMs());
+        for (Flow flow : flowsUntilMs.keySet()) {
+            Flow real = new Flow(flow.group(), SOURCE);
+            bytes.merge(real, kbps(flow) / 8L, Long::sum);
+            if (listener != null && world.nowMs() % keyFrameMs == 0) {
+                listener.onKeyFrame(real, 0);
+            }
+        }
+        peakKbps = Math.max(peakKbps, loadKbps());
+        seen.forEach((port, moments) -> moments.add(new Moment(world.nowMs(), gets(port))));
+        world.after(ofMillis(1), this::tick);
+    }
+
+    @Override
+    public void listen(Listener next) {
+        listener = next;
+    }
+
+    @Override
+    public Set<Entry> entries() {
+        return Set.copyOf(table);
+    }
+
+    @Override
+    public void change(List<Entry> add, List<Entry> remove) {
+        table.addAll(add);
+        remove.forEach(table::remove);
+    }
+
+    @Override
+    public void join(Collection<Flow> flows) {
+        if (!losesReports) {
+            flows.forEach(flow -> flowsUntilMs.put(flow, Long.MAX_VALUE));
+        }
+    }
+
+    @Override
+    public void leave(Collection<Flow> flows) {
+        if (!losesReports) {
+            flows.forEach(flow -> flowsUntilMs.computeIfPresent(flow, (same, ms) -> Math.min(ms, world.nowMs() + leaveMs)));
+        }
+    }
+
+    @Override
+    public Map<Flow, Long> receivedBytes() {
+        return Map.copyOf(bytes);
+    }
+
+    @Override
+    public List<String> faults() {
+        return List.of();
+    }
+}
