@@ -103,7 +103,8 @@ final class FakeSwitch implements MulticastSwitch {
     @Override
     public void leave(Collection<Flow> flows) {
         if (!losesReports) {
-            flows.forEach(flow -> flowsUntilMs.computeIfPresent(flow, (same, ms) -> Math.min(ms, world.nowMs() + leaveMs)));
+            flows.forEach(flow ->
+                    flowsUntilMs.computeIfPresent(flow, (same, ms) -> Math.min(ms, world.nowMs() + leaveMs)));
         }
     }
 

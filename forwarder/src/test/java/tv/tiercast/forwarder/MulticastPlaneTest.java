@@ -28,7 +28,8 @@ import tv.tiercast.runtime.Identity.Role;
 
 class MulticastPlaneTest {
     private Map<Long, String> ports = Map.of(1L, "p1", 2L, "p2", 3L, "p1", 4L, "p4");
-    private final Rig rig = new Rig(1, (site, loop, clockUs) -> new MulticastPlane(device(), () -> ports, loop, clockUs));
+    private final Rig rig =
+            new Rig(1, (site, loop, clockUs) -> new MulticastPlane(device(), () -> ports, loop, clockUs));
     private final FakeSwitch device = new FakeSwitch(rig.world);
     private final Rig.Peer agent = rig.connect(Role.AGENT, "0");
     private long version;
@@ -170,7 +171,8 @@ class MulticastPlaneTest {
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
         assertThat(device.loadKbps()).isEqualTo(loadKbps(table));
-        table.forEach((viewer, place) -> assertThat(device.gets(ports.get(viewer))).containsExactly(place.getKbps()));
+        table.forEach(
+                (viewer, place) -> assertThat(device.gets(ports.get(viewer))).containsExactly(place.getKbps()));
     }
 
     private static long loadKbps(Map<Long, Change> table) {
@@ -189,16 +191,22 @@ class MulticastPlaneTest {
     }
 
     private void commit(long budgetKbps, Change... changes) {
-        assertThat(agent.install(Rig.install(1, Rig.record(0, ++version, budgetKbps, changes))).hasInstalled())
+        assertThat(agent.install(Rig.install(1, Rig.record(0, ++version, budgetKbps, changes)))
+                        .hasInstalled())
                 .isTrue();
     }
 
     private String concerns() {
-        return String.join("", agent.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters)
-                .getVitals().getConcernsList().stream()
-                .filter(concern -> concern.getName().equals("multicast"))
-                .map(Concern::getDetail)
-                .toList());
+        return String.join(
+                "",
+                agent
+                        .last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters)
+                        .getVitals()
+                        .getConcernsList()
+                        .stream()
+                        .filter(concern -> concern.getName().equals("multicast"))
+                        .map(Concern::getDetail)
+                        .toList());
     }
 
     private FakeSwitch device() {
@@ -206,14 +214,24 @@ class MulticastPlaneTest {
     }
 
     private static Set<Integer> at(List<Moment> moments, long atMs) {
-        return moments.stream().filter(moment -> moment.atMs() == atMs).findFirst().orElseThrow().kbps();
+        return moments.stream()
+                .filter(moment -> moment.atMs() == atMs)
+                .findFirst()
+                .orElseThrow()
+                .kbps();
     }
 
     private static Change place(long viewer, int channel, int kbps, Reason reason) {
-        return Rig.place(viewer, channel, kbps, reason).toBuilder().setAddress(FakeSwitch.address(channel, kbps)).build();
+        return Rig.place(viewer, channel, kbps, reason).toBuilder()
+                .setAddress(FakeSwitch.address(channel, kbps))
+                .build();
     }
 
     private static Change gone(long viewer) {
-        return Change.newBuilder().setViewer(viewer).setGone(true).setReason(Reason.LEFT).build();
+        return Change.newBuilder()
+                .setViewer(viewer)
+                .setGone(true)
+                .setReason(Reason.LEFT)
+                .build();
     }
 }

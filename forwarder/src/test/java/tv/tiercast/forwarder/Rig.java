@@ -3,8 +3,6 @@ package tv.tiercast.forwarder;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
-import tv.tiercast.forwarder.plane.ByteCounters;
-import tv.tiercast.forwarder.plane.DataPlane;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.forwarder.plane.ByteCounters;
+import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;

@@ -18,6 +18,7 @@ import tv.tiercast.lab.run.Run;
 import tv.tiercast.lab.run.RunFolder;
 import tv.tiercast.lab.run.RunPlan;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.runtime.BadInputException;
 
 @Command(
         name = "demo",
@@ -42,13 +43,26 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--keep", description = "Leave it running afterwards, to explore.")
     private boolean keep;
 
+    @Option(
+            names = "--video",
+            description = "Play real video over real multicast, cut the link, and show what each screen saw.")
+    private boolean video;
+
     @Option(names = "--json", description = "Print the summary as JSON.")
     private boolean json;
 
     @Override
     public Integer call() {
-        Path file = Path.of(System.getProperty("tiercast.home", "."), "scenarios", "demo.yaml");
+        if (video && keep) {
+            throw new BadInputException(
+                    "--video has a network of its own that nothing else can reach; leave out --keep");
+        }
+        Path file =
+                Path.of(System.getProperty("tiercast.home", "."), "scenarios", video ? "demo-video.yaml" : "demo.yaml");
         Scenario scenario = Scenario.load(file);
+        if (RunCommand.needsOwnNetwork(scenario)) {
+            return RunCommand.inOwnNetwork(spec);
+        }
         RunFolder folder = RunFolder.open(null, false);
         Narrator narrator = new Narrator(spec.commandLine().getErr());
         try (Run run =
@@ -72,7 +86,9 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     private void introduce(Run run, Narrator narrator) {
-        narrator.say("Console: %s", run.profile().consoleUrl());
+        if (!video) {
+            narrator.say("Console: %s", run.profile().consoleUrl());
+        }
         if (!keep) {
             return;
         }

@@ -17,6 +17,8 @@ import tv.tiercast.lab.run.Run;
 import tv.tiercast.lab.run.RunFolder;
 import tv.tiercast.lab.run.RunPlan;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.lab.video.OwnNetwork;
+import tv.tiercast.lab.video.VideoNetwork;
 
 @Command(
         name = "run",
@@ -64,7 +66,13 @@ public final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        RunPlan plan = plan();
+        Scenario scenario = Scenario.load(file);
+        scenario = sites == null ? scenario : scenario.withSites(sites);
+        scenario = seed == null ? scenario : scenario.withSeed(seed);
+        if (needsOwnNetwork(scenario)) {
+            return inOwnNetwork(spec);
+        }
+        RunPlan plan = plan(scenario);
         try (Run run = new Run(plan, new Narrator(spec.commandLine().getErr()))) {
             boolean passed = true;
             if (plan.isRunner()) {
@@ -77,10 +85,20 @@ public final class RunCommand implements Callable<Integer> {
         }
     }
 
-    private RunPlan plan() {
-        Scenario scenario = Scenario.load(file);
-        scenario = sites == null ? scenario : scenario.withSites(sites);
-        scenario = seed == null ? scenario : scenario.withSeed(seed);
+    static boolean needsOwnNetwork(Scenario scenario) {
+        if (scenario.video() == null) {
+            return false;
+        }
+        VideoNetwork.check(scenario);
+        return !OwnNetwork.isInside();
+    }
+
+    /** Runs the same command again, where it may make interfaces. */
+    static int inOwnNetwork(CommandSpec spec) {
+        return OwnNetwork.runInside(spec.root().commandLine().getParseResult().originalArgs());
+    }
+
+    private RunPlan plan(Scenario scenario) {
         RunPlan.Spread spread = machines.spread();
         if (spread != null) {
             spread.check(scenario);
@@ -93,7 +111,7 @@ public final class RunCommand implements Callable<Integer> {
     /** Prints the summary and the verdict, and returns whether the run passed. */
     static boolean print(Outcome outcome, boolean json, CommandSpec spec) {
         PrintWriter out = spec.commandLine().getOut();
-        out.println(json ? outcome.toJson() : "\n" + outcome.summary().toTable());
+        out.println(json ? outcome.toJson() : "\n" + outcome.toTable());
         (json ? spec.commandLine().getErr() : out).println(outcome.verdict().toText());
         return outcome.verdict().passed();
     }

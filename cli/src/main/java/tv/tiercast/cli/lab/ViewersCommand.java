@@ -1,7 +1,9 @@
 package tv.tiercast.cli.lab;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,8 @@ import tv.tiercast.lab.audience.ShareNode;
 import tv.tiercast.lab.audience.ShareSettings;
 import tv.tiercast.lab.audience.SiteRoute;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.lab.video.VideoNetwork;
+import tv.tiercast.lab.video.VideoShare;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -29,7 +33,7 @@ import tv.tiercast.runtime.real.RealPlatform;
         header = "Plays one share of a scenario's simulated viewers.",
         description = "'tiercast run' starts these for you. The share joins its first audience, takes the start time"
                 + " from the runner, records what its viewers send and hear, and exits when the run is over.")
-public final class ViewersCommand implements Runnable {
+public final class ViewersCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO.yaml", description = "The same scenario as the runner's.")
     private Path scenarioFile;
 
@@ -72,7 +76,7 @@ public final class ViewersCommand implements Runnable {
     private int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
 
     @Override
-    public void run() {
+    public Integer call() throws IOException {
         Scenario scenario = Scenario.load(scenarioFile);
         scenario = sites == null ? scenario : scenario.withSites(sites);
         scenario = seed == null ? scenario : scenario.withSeed(seed);
@@ -87,11 +91,19 @@ public final class ViewersCommand implements Runnable {
         checkCertificate(credentials.identity(), settings);
         WarmStart.begin(Scenario.class, Checker.class, Viewer.class);
         try (RealPlatform platform = RealPlatform.start(credentials)) {
-            ShareNode share = new ShareNode(platform, settings, out == null ? null : HistoryStore.inRunFolder(out));
-            if (CompletableFuture.anyOf(share.finished(), platform.failure()).join()
+            HistoryStore store = out == null ? null : HistoryStore.inRunFolder(out);
+            VideoShare video =
+                    scenario.video() == null || out == null ? null : new VideoShare(new VideoNetwork(scenario, out));
+            ShareNode share = video == null
+                    ? new ShareNode(platform, settings, store)
+                    : new ShareNode(platform, settings, store, video);
+            CompletableFuture<?> videoFailure = video == null ? new CompletableFuture<>() : video.failure();
+            if (CompletableFuture.anyOf(share.finished(), platform.failure(), videoFailure)
+                            .join()
                     instanceof OperationFailedException failure) {
                 throw failure;
             }
+            return 0;
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }

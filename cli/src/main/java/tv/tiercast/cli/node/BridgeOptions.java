@@ -22,7 +22,8 @@ final class BridgeOptions {
     @Option(
             names = "--bridge",
             paramLabel = "NAME",
-            description = "Steer real multicast on this Linux bridge. With several sites, put " + SITE + " in the name.")
+            description =
+                    "Steer real multicast on this Linux bridge. With several sites, put " + SITE + " in the name.")
     private @Nullable String bridge;
 
     @Option(names = "--uplink", paramLabel = "NAME", description = "The bridge's port towards the head-end.")

@@ -50,7 +50,10 @@ record BridgeSurvey(int bridgeIndex, int uplinkIndex, ImmutableBiMap<String, Int
             surveyor.openPorts.forEach(port -> close(netlink, port));
         }
         return new BridgeSurvey(
-                surveyor.bridgeIndex, surveyor.uplinkIndex, ImmutableBiMap.copyOf(surveyor.ports), List.copyOf(surveyor.faults));
+                surveyor.bridgeIndex,
+                surveyor.uplinkIndex,
+                ImmutableBiMap.copyOf(surveyor.ports),
+                List.copyOf(surveyor.faults));
     }
 
     /** A flooded port gets the groups that have no entry, and a router's port gets all. */
@@ -86,7 +89,8 @@ record BridgeSurvey(int bridgeIndex, int uplinkIndex, ImmutableBiMap<String, Int
         }
 
         void onBridge(ByteBuffer answer) {
-            NetlinkAttributes info = new NetlinkAttributes(answer).after(IFINFO_BYTES).get(IFLA_LINKINFO);
+            NetlinkAttributes info =
+                    new NetlinkAttributes(answer).after(IFINFO_BYTES).get(IFLA_LINKINFO);
             if (!info.get(INFO_KIND).text().equals("bridge")) {
                 faults.add(bridge + " is not a bridge");
                 return;
@@ -97,7 +101,10 @@ record BridgeSurvey(int bridgeIndex, int uplinkIndex, ImmutableBiMap<String, Int
             option(has.get(BR_MCAST_SNOOPING).number() == 1, "does not snoop", "mcast_snooping 1");
             option(has.get(BR_MCAST_QUERIER).number() == 1, "ignores its table without a querier", "mcast_querier 1");
             option(has.get(BR_MCAST_IGMP_VERSION).number() == 3, "cannot forward by source", "mcast_igmp_version 3");
-            option(has.get(BR_MCAST_HASH_MAX).number() >= LEAST_HASH_MAX, "holds too few groups", "mcast_hash_max 65536");
+            option(
+                    has.get(BR_MCAST_HASH_MAX).number() >= LEAST_HASH_MAX,
+                    "holds too few groups",
+                    "mcast_hash_max 65536");
             option(has.get(BR_VLAN_FILTERING).number() == 0, "filters VLANs", "vlan_filtering 0");
         }
 
@@ -114,7 +121,8 @@ record BridgeSurvey(int bridgeIndex, int uplinkIndex, ImmutableBiMap<String, Int
                 return;
             }
             ports.forcePut(name, index);
-            if (has.get(BRPORT_MCAST_FLOOD).number() != 0 || has.get(BRPORT_MULTICAST_ROUTER).number() != 0) {
+            if (has.get(BRPORT_MCAST_FLOOD).number() != 0
+                    || has.get(BRPORT_MULTICAST_ROUTER).number() != 0) {
                 openPorts.add(index);
             }
         }

@@ -61,7 +61,9 @@ final class IgmpReporter {
                 if (flow.source() == 0) {
                     packet.putInt((joins ? TO_EXCLUDE : TO_INCLUDE) << 24).putInt(flow.group());
                 } else {
-                    packet.putInt((joins ? ALLOW : BLOCK) << 24 | 1).putInt(flow.group()).putInt(flow.source());
+                    packet.putInt((joins ? ALLOW : BLOCK) << 24 | 1)
+                            .putInt(flow.group())
+                            .putInt(flow.source());
                 }
             }
             send(ALL_V3_ROUTERS);

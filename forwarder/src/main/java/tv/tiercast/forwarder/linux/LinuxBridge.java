@@ -30,8 +30,11 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private final MdbTable table;
     private final NftTable nft;
     /** A survey of a thousand ports takes milliseconds, which a cut must not wait for. */
-    private final ScheduledExecutorService surveyor = Executors.newSingleThreadScheduledExecutor(
-            new ThreadFactoryBuilder().setNameFormat("bridge-survey").setDaemon(true).build());
+    private final ScheduledExecutorService surveyor =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setNameFormat("bridge-survey")
+                    .setDaemon(true)
+                    .build());
 
     private volatile BridgeSurvey survey;
     private volatile List<String> faults = List.of();

@@ -36,9 +36,10 @@ final class MdbTable implements AutoCloseable {
         request(RTM_GETMDB, Netlink.DUMP, 0);
         netlink.send(answer -> {
             if (answer.getInt(4) == bridge.bridgeIndex()) {
-                new NetlinkAttributes(answer).after(PORT_MESSAGE_BYTES).get(MDB).all(MDB_ENTRY).stream()
-                        .flatMap(group -> group.all(ENTRY_INFO).stream())
-                        .forEach(info -> addTo(entries, info, bridge));
+                new NetlinkAttributes(answer)
+                        .after(PORT_MESSAGE_BYTES).get(MDB).all(MDB_ENTRY).stream()
+                                .flatMap(group -> group.all(ENTRY_INFO).stream())
+                                .forEach(info -> addTo(entries, info, bridge));
             }
         });
         return entries;

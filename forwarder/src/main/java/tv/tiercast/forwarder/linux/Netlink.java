@@ -39,7 +39,10 @@ final class Netlink implements AutoCloseable {
     ByteBuffer request(int type, int flags) {
         endRequest();
         requestAt = out.position();
-        return out.putInt(0).putShort((short) type).putShort((short) (REQUEST | flags)).putLong(0);
+        return out.putInt(0)
+                .putShort((short) type)
+                .putShort((short) (REQUEST | flags))
+                .putLong(0);
     }
 
     /** Begins an attribute. Write its value to {@link #buffer}, then give the result to {@link #end}. */

@@ -3,12 +3,12 @@ package tv.tiercast.forwarder.linux;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import java.util.Set;
-import java.util.TreeSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -80,7 +80,9 @@ final class NftTable implements AutoCloseable {
 
     private static void run(String commands) {
         try {
-            Process nft = new ProcessBuilder("nft", "-f", "-").redirectErrorStream(true).start();
+            Process nft = new ProcessBuilder("nft", "-f", "-")
+                    .redirectErrorStream(true)
+                    .start();
             try (OutputStream script = nft.getOutputStream()) {
                 script.write(commands.getBytes(UTF_8));
             }
@@ -99,14 +101,16 @@ final class NftTable implements AutoCloseable {
         netlink.put(LIST_TABLE, name);
         netlink.put(LIST_SET, "flows");
         int errno = netlink.send(answer -> {
-            NetlinkAttributes list = new NetlinkAttributes(answer).after(NFGEN_BYTES).get(LIST_ELEMENTS);
+            NetlinkAttributes list =
+                    new NetlinkAttributes(answer).after(NFGEN_BYTES).get(LIST_ELEMENTS);
             for (NetlinkAttributes element : list.all(LIST_ELEMENT)) {
                 NetlinkAttributes key = element.get(ELEMENT_KEY).get(DATA_VALUE);
                 NetlinkAttributes counter = element.get(ELEMENT_EXPR).get(EXPR_DATA);
                 bytes.put(
                         new Flow((int) key.bigEndian(0, 4), (int) key.bigEndian(4, 4)),
                         counter.get(COUNTER_BYTES).bigEndian(0, 8)
-                                + ETHERNET_HEADER_BYTES * counter.get(COUNTER_PACKETS).bigEndian(0, 8));
+                                + ETHERNET_HEADER_BYTES
+                                        * counter.get(COUNTER_PACKETS).bigEndian(0, 8));
             }
         });
         missing = errno != 0;

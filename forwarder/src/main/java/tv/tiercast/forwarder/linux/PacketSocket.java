@@ -33,9 +33,12 @@ public final class PacketSocket implements AutoCloseable {
             ByteBuffer fprog = KernelSocket.struct(16).putShort((short) (program.length / 8));
             socket.setOption(KernelSocket.SOL_SOCKET, SO_ATTACH_FILTER, fprog.putLong(8, Pointer.nativeValue(code)));
         }
-        socket.setOption(SOL_PACKET, PACKET_IGNORE_OUTGOING, KernelSocket.struct(4).putInt(1));
-        socket.setOption(KernelSocket.SOL_SOCKET, SO_RCVBUF, KernelSocket.struct(4).putInt(BUFFER_BYTES));
-        socket.setOption(KernelSocket.SOL_SOCKET, SO_RCVTIMEO, KernelSocket.struct(16).putLong(8, WAIT_US));
+        socket.setOption(
+                SOL_PACKET, PACKET_IGNORE_OUTGOING, KernelSocket.struct(4).putInt(1));
+        socket.setOption(
+                KernelSocket.SOL_SOCKET, SO_RCVBUF, KernelSocket.struct(4).putInt(BUFFER_BYTES));
+        socket.setOption(
+                KernelSocket.SOL_SOCKET, SO_RCVTIMEO, KernelSocket.struct(16).putLong(8, WAIT_US));
         socket.bind(address(ETH_P_ALL));
     }
 
@@ -48,7 +51,8 @@ public final class PacketSocket implements AutoCloseable {
     public long ageUs() {
         ByteBuffer time = KernelSocket.struct(16);
         socket.control(SIOCGSTAMP, time);
-        return ChronoUnit.MICROS.between(Instant.ofEpochSecond(time.getLong(0), time.getLong(8) * 1_000), Instant.now());
+        return ChronoUnit.MICROS.between(
+                Instant.ofEpochSecond(time.getLong(0), time.getLong(8) * 1_000), Instant.now());
     }
 
     /** Sends the IP packet in a direct buffer, from its start to its position. */

@@ -1,15 +1,15 @@
 package tv.tiercast.forwarder.plane;
 
-import java.util.Comparator;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Holdings.Seat;
 import tv.tiercast.forwarder.plane.Tuners.Stage;

@@ -148,10 +148,13 @@ public final class MulticastPlane implements DataPlane {
         audit.run(nowUs);
         List<String> faults = new ArrayList<>(device.faults());
         name(faults, "viewers have no port", tuners.withoutPort());
-        name(faults, "ports do not take their groups", entries.mend().stream()
-                .map(MulticastSwitch.Entry::port)
-                .distinct()
-                .toList());
+        name(
+                faults,
+                "ports do not take their groups",
+                entries.mend().stream()
+                        .map(MulticastSwitch.Entry::port)
+                        .distinct()
+                        .toList());
         name(faults, "groups are joined but silent", audit.silent());
         name(faults, "groups arrive though they were left", audit.unasked());
         List<Concern> next = faults.isEmpty()
@@ -168,7 +171,8 @@ public final class MulticastPlane implements DataPlane {
 
     private static void name(List<String> faults, String what, List<?> culprits) {
         if (!culprits.isEmpty()) {
-            faults.add(what + ": " + culprits.stream().limit(NAMED).map(String::valueOf).collect(joining(", "))
+            faults.add(what + ": "
+                    + culprits.stream().limit(NAMED).map(String::valueOf).collect(joining(", "))
                     + (culprits.size() > NAMED ? " and " + (culprits.size() - NAMED) + " more" : ""));
         }
     }

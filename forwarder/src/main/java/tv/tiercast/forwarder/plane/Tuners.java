@@ -29,6 +29,7 @@ final class Tuners {
         Feed old;
         Feed feed;
         int rank;
+
         @Nullable
         String port;
 

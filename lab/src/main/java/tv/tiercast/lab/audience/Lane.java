@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.history.SiteEventOrBuilder;
 import tv.tiercast.lab.audience.wire.Progress;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Event;
@@ -32,6 +33,7 @@ final class Lane {
 
     private final Loop loop;
     private final Recorder recorder;
+    private final Consumer<SiteEventOrBuilder> witness;
     private final List<Event> events;
     private final Int2ObjectMap<SimSite> sites = new Int2ObjectLinkedOpenHashMap<>();
     private final List<ForwarderWatch> watches;
@@ -52,7 +54,9 @@ final class Lane {
             TicketKey masterKey,
             List<SiteRoute> routes,
             LabClock clock,
-            Recorder recorder) {
+            Recorder recorder,
+            Consumer<SiteEventOrBuilder> witness) {
+        this.witness = witness;
         this.population = population;
         this.recorder = recorder;
         this.events = population.scenario().events();
@@ -151,6 +155,7 @@ final class Lane {
 
     /** Dates the event and writes it down. */
     void record(SiteEvent.Builder event) {
+        witness.accept(event);
         inbox.inOrder(atUs -> recorder.record(event.setAtUs(atUs).build()));
     }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.checker.history.SiteEventOrBuilder;
 import tv.tiercast.lab.audience.wire.Chunk;
 import tv.tiercast.lab.audience.wire.Enter;
 import tv.tiercast.lab.audience.wire.FromShare;
@@ -47,13 +48,22 @@ public final class ShareNode {
 
     /** @param store where to write the history, or null to send it to the runner */
     public ShareNode(Platform platform, ShareSettings settings, @Nullable HistoryStore store) {
+        this(platform, settings, store, event -> {});
+    }
+
+    /** @param witness is shown each event as it happens, on the thread of its site */
+    public ShareNode(
+            Platform platform,
+            ShareSettings settings,
+            @Nullable HistoryStore store,
+            Consumer<SiteEventOrBuilder> witness) {
         this.settings = settings;
         this.loop = platform.newLoop("share");
         this.files = store == null ? null : new ChunkFiles(store, platform.newLoop("history"));
         Population population = new Population(settings.scenario());
         for (List<SiteRoute> routes : LaneSplit.of(settings.routes(), population, settings.loops())) {
             Recorder recorder = new Recorder(settings.name() + "-" + lanes.size(), this::keep);
-            lanes.add(new Lane(platform, population, settings.masterKey(), routes, clock, recorder));
+            lanes.add(new Lane(platform, population, settings.masterKey(), routes, clock, recorder, witness));
         }
         new Redialer(platform.network(), settings.runner(), loop, RUNNER_SILENCE_MS, new Handler());
     }

@@ -302,7 +302,8 @@ final class SimViewer {
     }
 
     private Picture picture(int bandwidthKbps, int lossPpm, boolean dropped) {
-        if (!site.watch.flowing()) {
+        // A real bridge goes on without its forwarder.
+        if (!site.watch.flowing() && site.lane.population.scenario().video() == null) {
             return Picture.FORWARDER_DOWN;
         } else if (heldChannel == 0) {
             return Picture.NOT_ADMITTED;

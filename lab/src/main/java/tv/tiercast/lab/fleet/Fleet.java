@@ -18,6 +18,7 @@ import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.lab.video.VideoNetwork;
 import tv.tiercast.lab.wire.Wiring;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.replication.Member;
@@ -122,14 +123,16 @@ public final class Fleet {
     private void startForwarder(Layout.Host host) {
         Node node = Node.forwarder(host.index());
         Path ownKeys = keys.enrol(Identity.Role.FORWARDER, node.toString(), host.sites(), List.of());
-        launch(
-                node,
-                List.of(
-                        "forwarder",
-                        "--keys=" + ownKeys,
-                        "--listen=" + host.forwarder(),
-                        "--data=" + dataOf(node),
-                        "--threads=" + sizing.lanes()));
+        List<String> arguments = new ArrayList<>(List.of(
+                "forwarder",
+                "--keys=" + ownKeys,
+                "--listen=" + host.forwarder(),
+                "--data=" + dataOf(node),
+                "--threads=" + sizing.lanes()));
+        if (scenario.video() != null) {
+            arguments.addAll(VideoNetwork.forwarderArguments(folder));
+        }
+        launch(node, arguments);
     }
 
     private void startAgent(Layout.Host host, Layout.Agent agent) {

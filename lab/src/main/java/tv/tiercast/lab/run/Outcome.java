@@ -1,31 +1,47 @@
 package tv.tiercast.lab.run;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.Checker;
 import tv.tiercast.checker.Verdict;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.lab.summary.Summary;
+import tv.tiercast.lab.video.PictureReport;
+import tv.tiercast.lab.video.VideoNetwork;
 
-/** A finished run, judged and measured from its history alone. */
-public record Outcome(Verdict verdict, Summary summary) {
+/** A finished run, judged and measured from its history alone, and from its screens' recordings if it had any. */
+public record Outcome(
+        Verdict verdict, Summary summary, @Nullable PictureReport pictures) {
     /** Also writes {@code summary.json} into the folder. */
-    static Outcome of(Path runFolder) {
+    static Outcome of(Path runFolder, @Nullable VideoNetwork video) {
         History history = History.open(HistoryStore.inRunFolder(runFolder));
         Verdict verdict = Checker.check(history);
-        Outcome outcome = new Outcome(verdict, Summary.of(history, verdict.counts()));
         try {
+            Outcome outcome = new Outcome(
+                    verdict,
+                    Summary.of(history, verdict.counts()),
+                    video == null ? null : new PictureReport(video, history));
             Files.writeString(runFolder.resolve("summary.json"), outcome.toJson() + "\n");
+            return outcome;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return outcome;
     }
 
     public String toJson() {
-        return summary.toJson().put("passed", verdict.passed()).toPrettyString();
+        ObjectNode json = summary.toJson();
+        if (pictures != null) {
+            pictures.addTo(json);
+        }
+        return json.put("passed", verdict.passed()).toPrettyString();
+    }
+
+    public String toTable() {
+        return summary.toTable() + (pictures == null ? "" : "\n" + pictures.toText());
     }
 }

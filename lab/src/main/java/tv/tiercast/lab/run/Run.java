@@ -25,6 +25,7 @@ import tv.tiercast.lab.fleet.Child;
 import tv.tiercast.lab.fleet.UsageMeter;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.lab.video.VideoNetwork;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
@@ -40,6 +41,7 @@ public final class Run implements AutoCloseable {
     private final Scenario scenario;
     private final Narrator narrator;
     private final NetworkConfig network;
+    private final @Nullable VideoNetwork video;
     private final Testbed bed;
     private final Loop loop;
     private final AudienceNews audience = new AudienceNews();
@@ -56,6 +58,13 @@ public final class Run implements AutoCloseable {
         this.scenario = plan.scenario();
         this.narrator = narrator;
         this.network = new Population(scenario).network();
+        this.video = scenario.video() == null
+                ? null
+                : new VideoNetwork(scenario, plan.folder().path());
+        if (video != null) {
+            narrator.say("Building a head-end, shaped uplinks and bridges, and encoding test pictures");
+            video.build();
+        }
         this.bed = new Testbed(plan);
         this.loop = bed.platform.newLoop("conductor");
         RunPlan.Spread spread = plan.spread();
@@ -132,7 +141,7 @@ public final class Run implements AutoCloseable {
             bed.children.close();
         }
         narrator.say("Checking the promises");
-        return Outcome.of(plan.folder().path());
+        return Outcome.of(plan.folder().path(), video);
     }
 
     private void seatAudience() {

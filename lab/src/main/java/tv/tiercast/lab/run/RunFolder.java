@@ -13,7 +13,7 @@ import tv.tiercast.runtime.BadInputException;
 /** Where a run keeps its history, logs, keys and the nodes' disks. */
 public record RunFolder(Path path, boolean temporary) {
     private static final String MARK = ".tiercast-run";
-    private static final List<String> RESULTS = List.of("history", "usage.csv", "summary.json");
+    private static final List<String> RESULTS = List.of("history", "usage.csv", "summary.json", "video");
     private static final List<String> STATE = List.of("data", "keys");
 
     /**

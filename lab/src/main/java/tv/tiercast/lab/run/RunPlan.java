@@ -31,6 +31,9 @@ public record RunPlan(
      */
     public record Spread(Machines machines, Path keys, long startAtWallMs) {
         public void check(Scenario scenario) {
+            if (scenario.video() != null) {
+                throw new BadInputException("'data_plane: linux' plays on one machine only");
+            }
             if (machines.controllers().size() != scenario.controllers()) {
                 throw new BadInputException("the scenario has " + scenario.controllers() + " controllers, but "
                         + machines.controllers().size() + " hosts are named for them");

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.lab.link.LinkModel;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -22,6 +23,7 @@ import tv.tiercast.runtime.SiteSet;
  * @param devices each device's share of viewers; they sum to 1
  * @param priorities each priority's share of viewers; they sum to 1
  * @param links the last mile of each of {@code devices}
+ * @param video null unless real video is played over real multicast
  * @param script the events as written, with repeats expanded; {@link #events} gives those that happen
  */
 public record Scenario(
@@ -42,6 +44,7 @@ public record Scenario(
         double turnoverPerHour,
         Reports reports,
         double messagesLost,
+        @Nullable Video video,
         List<Event> script) {
 
     /**
@@ -61,6 +64,8 @@ public record Scenario(
      * @param paced the share of viewers that cannot measure their link, and report only the rate that they receive
      */
     public record Reports(double lost, double duplicated, double late, double lateMaxS, double paced) {}
+
+    public record Video(double keyFrameS) {}
 
     public Scenario {
         devices = Collections.unmodifiableMap(new LinkedHashMap<>(devices));
@@ -148,6 +153,7 @@ public record Scenario(
                 turnoverPerHour,
                 reports,
                 messagesLost,
+                video,
                 newScript);
     }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
@@ -52,6 +53,8 @@ final class ScenarioReader {
                 "turnover_per_hour",
                 "reports",
                 "messages_lost",
+                "data_plane",
+                "key_frame_s",
                 "events");
         int controllers = file.integer("controllers", 3, 1, 64);
         int agentsPerSite = file.integer("agents_per_site", 2, 1, 4);
@@ -85,7 +88,20 @@ final class ScenarioReader {
                 file.number("turnover_per_hour", 1, 0, 3_600),
                 reports(file.map("reports")),
                 file.number("messages_lost", 0.002, 0, 1),
+                video(file),
                 new EventReader(sites.count(), controllers, agentsPerSite, network).read(file.list("events")));
+    }
+
+    private static Scenario.@Nullable Video video(YamlMap file) {
+        String plane = file.text("data_plane", "counters");
+        if (plane.equals("linux")) {
+            return new Scenario.Video(file.number("key_frame_s", 1, 0.2, 10));
+        } else if (!plane.equals("counters")) {
+            throw file.require("data_plane").error("'data_plane' must be counters or linux");
+        } else if (file.has("key_frame_s")) {
+            throw file.require("key_frame_s").error("'key_frame_s' needs 'data_plane: linux'");
+        }
+        return null;
     }
 
     private static NetworkConfig network(YamlMap file, YamlMap channels) {

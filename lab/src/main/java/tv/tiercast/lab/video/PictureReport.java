@@ -1,0 +1,158 @@
+package tv.tiercast.lab.video;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.FaultSpan;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.lab.population.ViewerProfile;
+import tv.tiercast.lab.video.ScreenEvents.Kind;
+import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.runtime.OperationFailedException;
+
+/** What the screens of a run saw, from their decoded frames, and when each cut's last packet crossed the uplink. */
+public final class PictureReport {
+    private static final Map<Kind, String> JUDGED = new EnumMap<>(Map.of(
+            Kind.PLANNED_MOVE, "A move with time or room to spare",
+            Kind.FORCED_MOVE, "A move by a cut",
+            Kind.BYSTANDER, "A viewer that a cut did not move",
+            Kind.RESTART, "An agent or forwarder killed"));
+
+    /** The last frames of the window may not have reached the recordings. */
+    private static final long END_MARGIN_US = 500_000;
+
+    private final Map<Kind, DoubleSummaryStatistics> damageS = new EnumMap<>(Kind.class);
+    private final DoubleSummaryStatistics lastPacketMs = new DoubleSummaryStatistics();
+    private final List<String> strips = new ArrayList<>();
+    private double otherS;
+
+    public PictureReport(VideoNetwork network, History history) throws IOException {
+        Clips clips = new Clips(network.population.scenario(), network.folder);
+        FrameJudge judge = new FrameJudge(clips);
+        long startUs = Long.parseLong(Files.readString(network.folder.resolve(VideoShare.START_FILE)));
+        long fromUs = history.window().getStartUs();
+        long untilUs = history.window().getEndUs() - END_MARGIN_US;
+        if (untilUs + clips.keyFrameUs() >= startUs + judge.frames() * Clips.FRAME_US) {
+            throw new OperationFailedException("the run took so long to start that its clips ended too soon");
+        }
+        Map<Integer, ScreenEvents> sites = replay(network, history);
+        Map<Long, byte[]> shown = network.screens().parallelStream()
+                .collect(Collectors.toMap(Function.identity(), viewer -> judge.judge(network.recordingOf(viewer))));
+        for (long viewer : network.screens()) {
+            int site = ViewerProfile.siteOf(viewer);
+            ScreenDamage damage = new ScreenDamage(
+                    Objects.requireNonNull(
+                            Objects.requireNonNull(sites.get(site)).byScreen.get(viewer)),
+                    Objects.requireNonNull(shown.get(viewer)),
+                    channel -> startUs - clips.aheadUs(channel),
+                    clips.keyFrameUs());
+            history.faults().stream()
+                    .filter(span -> isRestart(span, site))
+                    .forEach(span -> damage.addRestart(span.fromUs()));
+            damage.charge(fromUs, untilUs);
+            damage.charges.forEach(charge -> damageOf(charge.kind()).accept(charge.seconds()));
+            otherS += damage.otherS;
+            ViewerProfile profile = network.population.viewer(site, ViewerProfile.indexOf(viewer));
+            strips.add(String.format(
+                    "  %-6s %-7s %-9s %s",
+                    VideoNetwork.lineOf(viewer),
+                    profile.device(),
+                    profile.priority().name().toLowerCase(Locale.ROOT),
+                    damage.strip(fromUs, untilUs)));
+        }
+        sites.forEach((site, events) -> events.cuts.forEach(cut -> timeCut(network, site, cut)));
+    }
+
+    public void addTo(ObjectNode summary) {
+        ObjectNode damage = summary.putObject("picture_damage_s");
+        JUDGED.keySet().forEach(kind -> put(damage, kind.name().toLowerCase(Locale.ROOT), damageOf(kind)));
+        summary.put("other_picture_damage_s", round(otherS));
+        put(summary, "last_packet_ms", lastPacketMs);
+    }
+
+    public String toText() {
+        List<String> lines = new ArrayList<>();
+        lines.add(
+                "What each screen saw, by half seconds: its tier (1 is the lowest), x for damage, . for none yet or parked");
+        lines.addAll(strips);
+        lines.add(String.format("%n%-40s %5s %8s %8s", "Seconds of damaged picture", "n", "mean", "max"));
+        JUDGED.forEach((kind, title) -> lines.add(row("  " + title, damageOf(kind))));
+        lines.add(String.format(Locale.ROOT, "%-46s %8.3f", "  At other times, in all", otherS));
+        lines.add(row("From a cut to its last packet, in ms", lastPacketMs));
+        return String.join("\n", lines) + "\n";
+    }
+
+    private static Map<Integer, ScreenEvents> replay(VideoNetwork network, History history) {
+        Map<Integer, ScreenEvents> sites = new HashMap<>();
+        for (String part : history.parts()) {
+            history.readPart(
+                    part,
+                    event -> sites.computeIfAbsent(
+                                    event.getSite(),
+                                    site -> new ScreenEvents(network.screens().stream()
+                                            .filter(viewer -> ViewerProfile.siteOf(viewer) == site)
+                                            .toList()))
+                            .onEvent(event));
+        }
+        return sites;
+    }
+
+    private static boolean isRestart(FaultSpan span, int site) {
+        return (span.is(Fault.Kind.KILL, Fault.Target.AGENT) || span.is(Fault.Kind.KILL, Fault.Target.FORWARDER))
+                && span.fault().getSitesList().contains(site);
+    }
+
+    private void timeCut(VideoNetwork network, int site, ScreenEvents.FittedCut cut) {
+        Map<Integer, Long> lastUs = UplinkProbe.lastPacketsUs(network.folder, site, cut.dueUs());
+        long latestUs = cut.dueUs();
+        for (ChannelConfig channel : network.population.scenario().network().getChannelsList()) {
+            for (TierConfig tier : channel.getTiersList()) {
+                if (cut.closed().contains(new ScreenEvents.Tier(channel.getNumber(), tier.getKbps()))) {
+                    latestUs = Math.max(latestUs, lastUs.getOrDefault((int) (tier.getAddress() >>> 16), latestUs));
+                }
+            }
+        }
+        if (!lastUs.isEmpty()) {
+            lastPacketMs.accept((latestUs - cut.dueUs()) / 1e3);
+        }
+    }
+
+    private DoubleSummaryStatistics damageOf(Kind kind) {
+        return damageS.computeIfAbsent(kind, key -> new DoubleSummaryStatistics());
+    }
+
+    private static void put(ObjectNode parent, String key, DoubleSummaryStatistics values) {
+        parent.putObject(key)
+                .put("n", values.getCount())
+                .put("mean", round(values.getAverage()))
+                .put("max", round(Math.max(0, values.getMax())));
+    }
+
+    private static String row(String title, DoubleSummaryStatistics values) {
+        return values.getCount() == 0
+                ? String.format("%-40s %5d", title, 0)
+                : String.format(
+                        Locale.ROOT,
+                        "%-40s %5d %8.3f %8.3f",
+                        title,
+                        values.getCount(),
+                        values.getAverage(),
+                        values.getMax());
+    }
+
+    private static double round(double value) {
+        return Math.round(value * 1e3) / 1e3;
+    }
+}
