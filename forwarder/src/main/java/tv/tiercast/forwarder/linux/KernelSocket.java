@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** A socket of a family that Java lacks. A call that fails throws {@link LastErrorException}. */
+@SuppressWarnings("ByteBufferBackingArray") // those buffers come from struct()
 final class KernelSocket implements AutoCloseable {
     static final int SOL_SOCKET = 1;
 

@@ -1,7 +1,6 @@
 package tv.tiercast.forwarder.linux;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** A classic BPF program over IPv4 packets, so that the kernel copies out only the few that matter. */
 public final class PacketFilter {
@@ -52,7 +51,9 @@ public final class PacketFilter {
     }
 
     byte[] code() {
-        return Arrays.copyOf(code.array(), code.position());
+        byte[] bytes = new byte[code.position()];
+        code.get(0, bytes);
+        return bytes;
     }
 
     private PacketFilter op(int op, int value) {

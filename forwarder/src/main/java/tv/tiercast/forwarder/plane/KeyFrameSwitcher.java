@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Holdings.Seat;
 import tv.tiercast.forwarder.plane.Tuners.Stage;
@@ -30,7 +29,6 @@ final class KeyFrameSwitcher {
     private static final long LEAD_US = 20_000;
 
     private static final Comparator<Tuner> SOONEST_FIRST = Comparator.comparingLong(tuner -> tuner.dueUs);
-    private static final Function<Integer, List<Tuner>> NO_TUNERS = channel -> new ArrayList<>();
 
     private final Tuners tuners;
     private final Upstream upstream;
@@ -127,7 +125,8 @@ final class KeyFrameSwitcher {
         Map<Integer, List<Tuner>> waiting = new LinkedHashMap<>();
         for (Tuner tuner : moving) {
             if (tuner.stage == Stage.WAITING) {
-                waiting.computeIfAbsent(tuner.feed.channel(), NO_TUNERS).add(tuner);
+                waiting.computeIfAbsent(tuner.feed.channel(), channel -> new ArrayList<>())
+                        .add(tuner);
             }
         }
         for (Tuner tuner : moving) {
