@@ -2,9 +2,11 @@ package tv.tiercast.agent.gate;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -22,6 +24,7 @@ public final class Backlog {
     private long version;
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
+    private Budget budget = Budget.getDefaultInstance();
     private long budgetKbps;
     private @Nullable Predecessor predecessor;
 
@@ -58,6 +61,11 @@ public final class Backlog {
         return budgetKbps;
     }
 
+    /** The budget that the controllers will commit once they have this reading of the link. */
+    long budgetKbpsAt(long capacityKbps) {
+        return Budgets.effectiveKbps(Budgets.withLink(budget, OptionalLong.of(capacityKbps)));
+    }
+
     /** The ledger with every waiting step applied. */
     public Ledger newest() {
         Ledger ledger = Ledger.fromSnapshot(baseOr(installed, steps));
@@ -82,8 +90,11 @@ public final class Backlog {
         }
         version = record.getVersion();
         throughSeq = Math.max(throughSeq, record.getThroughSeq());
-        budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps;
+        if (record.hasBudget()) {
+            setBudget(record.getBudget());
+        }
         Step step = new Step(version, record, null, budgetKbps);
+        step.cut = record.hasBudget() && budgetKbps < installed.loadKbps();
         if (record.hasOldestMeasurementMs()) {
             step.deadlineMs = record.hasOwner()
                     ? Step.EXPIRED
@@ -177,7 +188,12 @@ public final class Backlog {
         version = snapshot.getVersion();
         owner = snapshot.getOwner();
         throughSeq = snapshot.getThroughSeq();
-        budgetKbps = Budgets.effectiveKbps(snapshot.getBudget());
+        setBudget(snapshot.getBudget());
+    }
+
+    private void setBudget(Budget next) {
+        budget = next;
+        budgetKbps = Budgets.effectiveKbps(next);
     }
 
     private static SiteSnapshot baseOr(Ledger ledger, List<Step> steps) {

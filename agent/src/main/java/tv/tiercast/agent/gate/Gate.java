@@ -2,7 +2,6 @@ package tv.tiercast.agent.gate;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.Mend;
@@ -10,7 +9,8 @@ import tv.tiercast.protocol.site.Mend;
 /**
  * Decides which of a site's committed steps may take effect. A step that has expired waits for the record that answers
  * a {@link Mend}; one that would raise the load past the link's capacity waits for the refit. Each is then installed
- * together with what mends it, so that only their net effect is ever delivered.
+ * together with what mends it, so that only their net effect is ever delivered. A cut that may be over by now counts as
+ * expired.
  */
 public final class Gate {
     /** After this many answers in a row have expired too, the next is asked for without measurements. */
@@ -26,6 +26,7 @@ public final class Gate {
     private final Backlog backlog;
     private @Nullable Mend mend;
     private long lastMendId;
+    private long ownClockId;
     private int mendsInARow;
 
     public Gate(Backlog backlog) {
@@ -33,6 +34,7 @@ public final class Gate {
     }
 
     public Receipt receive(SiteRecord record, long ownClockId) {
+        this.ownClockId = ownClockId;
         if (record.getVersion() != backlog.version() + 1) {
             return record.getVersion() <= backlog.version() ? Receipt.REPEAT : Receipt.GAP;
         }
@@ -61,6 +63,11 @@ public final class Gate {
         }
     }
 
+    /** The steps after this version have come just after a silence, so the end of a cut may still be behind them. */
+    public void doubtCutsAfter(long version) {
+        expireCuts(backlog.countThrough(version), Long.MAX_VALUE);
+    }
+
     /** The question that the controllers have not answered yet. */
     public @Nullable Mend mend() {
         return mend;
@@ -84,6 +91,7 @@ public final class Gate {
     List<Step> release(long sentVersion, long nowMs, long capacityKbps) {
         List<Step> steps = backlog.steps();
         int from = backlog.countThrough(sentVersion);
+        expireCuts(from, backlog.budgetKbpsAt(capacityKbps));
         int fresh = from; // the steps before this one are fresh, or come with their mend
         int withinLink = from; // and those before this one end on a budget that the link can carry
         long mustReach = 0;
@@ -112,6 +120,15 @@ public final class Gate {
         }
     }
 
+    /** Gives up once mends have failed too often, since a site that is really cut must not wait for ever. */
+    private void expireCuts(int from, long belowKbps) {
+        List<Step> steps = backlog.steps();
+        for (int i = from; i < steps.size() && !blind(); i++) {
+            Step step = steps.get(i);
+            step.deadlineMs = step.cut && step.budgetKbps < belowKbps ? Step.EXPIRED : step.deadlineMs;
+        }
+    }
+
     private boolean overloads(int before, int after, long capacityKbps) {
         long loadKbps = backlog.loadAfter(after);
         return loadKbps > capacityKbps && loadKbps > backlog.loadAfter(before);
@@ -119,31 +136,17 @@ public final class Gate {
 
     /** Returns false, and clears the way, if the waiting steps move nobody in the end. */
     private boolean askForMend() {
-        Mend.Builder question = holdingsOfMoved(backlog.installed(), backlog.newest());
+        Mend.Builder question = MendQuestions.about(backlog, ownClockId);
         boolean needed = question.getViewerCount() > 0;
         for (Step step : backlog.steps()) {
+            step.cut &= needed;
             step.deadlineMs = needed ? Step.EXPIRED : Step.NEVER;
             step.mendedBy = needed || step.version == backlog.version() ? 0 : backlog.version();
         }
         if (needed) {
-            mend = question.setId(++lastMendId)
-                    .setHeldThrough(backlog.version())
-                    .build();
+            mend = question.setId(++lastMendId).build();
             mendsInARow++;
         }
         return needed;
-    }
-
-    private static Mend.Builder holdingsOfMoved(Ledger held, Ledger planned) {
-        Mend.Builder question = Mend.newBuilder();
-        for (int slot = 0; slot < planned.size(); slot++) {
-            int was = held.slotOf(planned.viewer(slot));
-            int channel = was == Ledger.NONE ? 0 : held.channel(was);
-            int kbps = was == Ledger.NONE ? 0 : held.kbps(was);
-            if (channel != planned.channel(slot) || kbps != planned.kbps(slot)) {
-                question.addViewer(planned.viewer(slot)).addChannel(channel).addKbps(kbps);
-            }
-        }
-        return question;
     }
 }

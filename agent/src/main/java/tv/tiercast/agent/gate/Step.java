@@ -18,6 +18,9 @@ final class Step {
     /** The budget in force after this step. */
     final long budgetKbps;
 
+    /** Whether its budget is too small for what viewers held when it arrived. */
+    boolean cut;
+
     /** The last site time at which it may take effect on its own. */
     long deadlineMs = NEVER;
 

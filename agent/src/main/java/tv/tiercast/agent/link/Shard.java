@@ -22,6 +22,11 @@ public final class Shard {
     /** Surveyed further ahead, a viewer seldom has the three reports that a move needs. */
     private static final long HARMLESS_AHEAD_MS = 1_400;
 
+    private static final long SILENCE_MS = 500;
+
+    /** Time to read what has piled up during a silence. */
+    private static final long BACKLOG_MS = 250;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final long FIRST_HEDGE_MS = 50;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
@@ -35,6 +40,7 @@ public final class Shard {
     private @Nullable Route route;
     private long servedMs;
     private long heardMs = NEVER;
+    private long silenceEndedMs;
     private double usualWaitMs;
 
     Shard(int number, long servedMs) {
@@ -74,6 +80,11 @@ public final class Shard {
         return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS;
     }
 
+    /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
+    public boolean mayBeReadingBacklog(long nowMs) {
+        return nowMs - heardMs > SILENCE_MS || nowMs - silenceEndedMs < BACKLOG_MS;
+    }
+
     /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
     public long hedgeAfterMs() {
         return Math.min(LONGEST_FIRST_HEDGE_MS, Math.max(FIRST_HEDGE_MS, (long) (2 * usualWaitMs)));
@@ -104,6 +115,7 @@ public final class Shard {
 
     void heard(ControllerLink from, long nowMs) {
         if (replicas.contains(from)) {
+            silenceEndedMs = nowMs - heardMs > SILENCE_MS ? nowMs : silenceEndedMs;
             heardMs = nowMs;
         }
         if (from.presence(number).getServed()) {

@@ -242,11 +242,16 @@ public final class Site implements Standing {
 
     private void receive(List<SiteRecord> records, long nowMs) {
         long answeredSeq = backlog.throughSeq();
+        long hadVersion = backlog.version();
+        boolean asking = gate.mend() != null;
         for (SiteRecord record : records) {
             if (gate.receive(record, claim.clockId()) == Gate.Receipt.GAP) {
                 courier.catchUp();
                 break;
             }
+        }
+        if (!asking && shard().mayBeReadingBacklog(nowMs)) {
+            gate.doubtCutsAfter(hadVersion);
         }
         if (backlog.throughSeq() > answeredSeq && audience.lastSeq() > answeredSeq) {
             shard().answeredAfter(Math.max(0, nowMs - audience.sentMsAfter(answeredSeq)));

@@ -16,6 +16,9 @@ final class OwnerSession {
     final RequestQueue requests;
     final SiteFeed feed;
 
+    /** The ledger's version when the session began, which is no older than its owner's grant. */
+    final long firstVersion;
+
     private final SiteLog log;
     private final SiteHost host;
     private final long startedAtMs;
@@ -27,6 +30,7 @@ final class OwnerSession {
         this.requests = new RequestQueue(log.ledger().throughSeq());
         this.feed = new SiteFeed(log, contact, host);
         this.startedAtMs = host.nowMs();
+        this.firstVersion = log.ledger().version();
     }
 
     void onMessage(Site.Origin origin, FromSite message, boolean withStates) {

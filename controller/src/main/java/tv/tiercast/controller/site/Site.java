@@ -29,6 +29,7 @@ public final class Site implements SiteView {
     final SiteHost host;
     final HeldDeclarations declarations = new HeldDeclarations();
     final Claims claims;
+    final InstalledTiers installedTiers = new InstalledTiers();
 
     /** Replaced when the site gets a new owner. */
     OwnerSession session;
@@ -211,6 +212,7 @@ public final class Site implements SiteView {
     }
 
     private void changeOwner() {
+        installedTiers.onOwnerReplaced(session.contact.installedVersion(), session.firstVersion);
         session = new OwnerSession(log, host);
         Claims.Claim granted = claims.onOwnerChanged();
         if (granted != null) {

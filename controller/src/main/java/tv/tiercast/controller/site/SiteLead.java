@@ -219,6 +219,7 @@ public final class SiteLead {
         Mend mend = openMend();
         if (mend != null) {
             host.node().counters().count(Counter.MENDS_PLANNED);
+            mend = site.installedTiers.bound(mend, site.ledger(), site.log.history(), Budgets.effectiveKbps(budget));
         }
         Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
         long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;

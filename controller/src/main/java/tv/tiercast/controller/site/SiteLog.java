@@ -129,6 +129,10 @@ public final class SiteLog {
         return tail.newest(ledger.version() - version);
     }
 
+    ViewerHistory history() {
+        return history;
+    }
+
     List<ViewerEvent> story(long viewer) {
         return history.story(viewer);
     }

@@ -1,14 +1,18 @@
 package tv.tiercast.controller.site;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
@@ -135,5 +139,28 @@ final class ViewerHistory {
 
     private static long unsigned(int value) {
         return Integer.toUnsignedLong(value);
+    }
+
+    /**
+     * For each viewer with a move after a version, the lowest rate that it has been assigned from then on, or since its last
+     * request. Where the history no longer says what a viewer had at that version, {@code earlierKbps} does.
+     */
+    Long2IntMap lowestKbpsSince(long version, LongToIntFunction earlierKbps) {
+        Long2IntMap before = new Long2IntOpenHashMap();
+        Long2IntMap lowest = new Long2IntOpenHashMap();
+        rows.forNewest(Integer.MAX_VALUE, (who, what, when, rates) -> {
+            int kbps = (int) RowRing.high(rates);
+            if ((what & REFUSED) != 0) {
+                return;
+            } else if (what >>> VERSION_SHIFT <= version) {
+                before.put(who, kbps);
+            } else if ((what >>> REASON_SHIFT & REASON_MASK) == Reason.REQUESTED_VALUE) {
+                lowest.put(who, kbps);
+            } else {
+                int earlier = lowest.getOrDefault(who, before.getOrDefault(who, earlierKbps.applyAsInt(who)));
+                lowest.put(who, Math.min(earlier, kbps));
+            }
+        });
+        return lowest;
     }
 }

@@ -138,6 +138,9 @@ public final class SitePlanner {
     /** A cut, a mend or a new lineup: everyone is placed anew, and requests wait. */
     private Decision refit(Draft draft, SiteHolds holds, @Nullable Mend mend, boolean cut) {
         if (mend != null) {
+            if (mend.hasUnheardCut()) {
+                holds.forget(mend.getUnheardCut());
+            }
             Upheavals.mend(draft, mend, holds.wasScarce());
         }
         if (draft.hasNewLineup()) {

@@ -12,6 +12,7 @@ public final class Upheavals {
     /**
      * Starts the viewers of records that the agent holds back from what they really hold. Their admissions stand. Without a
      * fresh measurement, a viewer gets no more than it holds and no more than it was last assigned. At a {@code scarce} site it has no right to more than that either, since the room may be owed to another.
+     * When the held records are a cut that has ended, they count for nothing, and each viewer stays where it is.
      */
     public static void mend(Draft draft, Mend mend, boolean scarce) {
         Ledger ledger = draft.ledger;
@@ -28,8 +29,16 @@ public final class Upheavals {
                     ? draft.links.linkOf(mend.getViewer(i), Long.MAX_VALUE, committedKbps)
                     : draft.links.linkOf(mend.getViewer(i), ledger.number(slot), mend.getKbps(i));
             Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i), link);
+            boolean stays = mend.hasUnheardCut() && !arriving;
             if (!seat.isMeasured()) {
-                seat.ceilingKbps = arriving ? committedKbps : Math.min(seat.heldKbps, committedKbps);
+                seat.ceilingKbps = Math.min(
+                        i < mend.getMostKbpsCount() ? mend.getMostKbps(i) : Integer.MAX_VALUE,
+                        arriving ? committedKbps : stays ? seat.heldKbps : Math.min(seat.heldKbps, committedKbps));
+            }
+            if (stays) {
+                seat.cause = seat.heldKbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
+                draft.replace(draft.seatOf(seat.viewer), seat);
+                continue;
             }
             seat.kbps = !scarce && seat.isMeasured() && committedKbps > 0 && seat.heldKbps > 0
                     ? seat.heldKbps

@@ -15,6 +15,7 @@ import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.UplinkHold;
+import tv.tiercast.protocol.site.UnheardCut;
 
 /**
  * All that the planner remembers of time at one site, under one agent. What a successor could not work out again, it saves
@@ -58,12 +59,23 @@ public final class SiteHolds {
 
     /** Starts again from the ledger, at first and after a record that was planned but not committed. */
     public void reload(Ledger ledger) {
-        damper = new UplinkDamper(phase);
-        if (ledger.holds().saved().hasUplink()) {
-            damper.restore(ledger.holds().saved().getUplink(), ledger.budgetKbps());
-        }
+        restoreDamper(ledger.holds().saved(), ledger.budgetKbps());
         restless = false;
         scarce |= ledger.rationed() > 0;
+    }
+
+    /** Has the uplink's hold go on as if the budget had changed straight from what it was before a cut to what it is now. */
+    public void forget(UnheardCut cut) {
+        long budgetKbps = damper.budgetKbps();
+        restoreDamper(cut.getHolds(), cut.getBudgetKbps());
+        damper.observe(budgetKbps, cut.getLoadKbps(), scarce, nowMs);
+    }
+
+    private void restoreDamper(Holds saved, long budgetKbps) {
+        damper = new UplinkDamper(phase);
+        if (saved.hasUplink()) {
+            damper.restore(saved.getUplink(), budgetKbps);
+        }
     }
 
     /**

@@ -1,0 +1,52 @@
+package tv.tiercast.controller.site;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.site.Mend;
+
+/**
+ * Works out how far a mend may be believed. Without a measurement nobody goes above the last assignment that the site
+ * installed, but a new agent may have read its table from an old disk, and then does not know what that was.
+ */
+final class InstalledTiers {
+    private static final int NO_BOUND = Integer.MAX_VALUE;
+
+    /** The newest version that an earlier owner is known to have installed; 0 if this replica heard none. */
+    private long formerVersion;
+
+    /** An owner that never installed its own grant has only repeated what its forwarder's disk said. */
+    void onOwnerReplaced(long installedVersion, long grantedVersion) {
+        if (installedVersion >= grantedVersion) {
+            formerVersion = Math.max(formerVersion, installedVersion);
+        }
+    }
+
+    /** The mend as the planner should see it, for a record that has this budget. */
+    Mend bound(Mend mend, Ledger ledger, ViewerHistory history, long budgetKbps) {
+        boolean trusted = mend.getWitnessed() || (formerVersion > 0 && mend.getTableVersion() >= formerVersion);
+        Mend.Builder bounded = mend.toBuilder().clearMostKbps();
+        if (!trusted || budgetKbps <= mend.getUnheardCut().getCutKbps()) {
+            bounded.clearUnheardCut();
+        }
+        int count = Math.min(mend.getViewerCount(), mend.getChannelCount());
+        Long2IntMap staying = new Long2IntOpenHashMap(count);
+        for (int i = 0; i < count; i++) {
+            int slot = ledger.slotOf(mend.getViewer(i));
+            if (slot == Ledger.NONE || ledger.channel(slot) == mend.getChannel(i)) {
+                staying.put(mend.getViewer(i), NO_BOUND);
+            }
+        }
+        if (!trusted || staying.size() < count) {
+            Long2IntMap lowest = history.lowestKbpsSince(Math.max(formerVersion, mend.getTableVersion()), staying::get);
+            for (int i = 0; i < count; i++) {
+                long viewer = mend.getViewer(i);
+                int slot = ledger.slotOf(viewer);
+                int committedKbps = slot == Ledger.NONE ? 0 : ledger.kbps(slot);
+                bounded.addMostKbps(
+                        trusted && staying.containsKey(viewer) ? NO_BOUND : lowest.getOrDefault(viewer, committedKbps));
+            }
+        }
+        return bounded.build();
+    }
+}

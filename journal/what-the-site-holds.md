@@ -1,0 +1,41 @@
+# When the ledger and the site disagree
+
+Four wrong answers had one shape: the controllers acted on what they had committed, while the site held something else.
+
+## A cut that was over before the site heard of it
+
+A cut was declared and withdrawn while a site was cut off. On its return the site installed both records. The first lowered everyone, and the
+second started the uplink's hold, so viewers stayed low for up to 25 s for a shortage that they had never had.
+
+| Option | Verdict |
+|---|---|
+| The controllers commit nothing for a cut-off site | Refused by the requirements: the refit is committed and answered `pending`. It also misses a site that is cut off but not yet noticed. |
+| The withdrawal's record undoes the cut if the site has not reported it installed | The leader cannot know. The report may be the one message that was lost, and the undoing would then raise viewers without a measurement. |
+| The site holds the cut and sends a mend | Chosen. Only the site knows what it holds, and the mend already existed to say so. |
+
+The gate treats a cut as expired when a later record, or the link monitor's newest reading, allows more. Frames that waited in a socket come one
+by one, so a cut that arrives within 250 ms of the end of a silence is held too. That costs one round trip, and only after an outage. The mend
+carries the uplink's hold as the installed table has it, and the leader goes back to that.
+
+These options were weighed on paper; only the last was built.
+
+## A mend from an old disk
+
+Putting viewers back on what they hold is safe only if the table is the last one installed. A new agent beside an old disk cannot know that. The
+agent therefore says whether it installed the table itself, and each replica remembers the last version that an earlier owner reported. If neither
+vouches for the table, an unmeasured viewer gets the lowest tier that it was assigned since then. That comes from the history kept for `why`. Dropping
+such viewers to their lowest tier would have been simpler, but would lower a premium viewer with room to spare.
+
+## Two histories after a restore
+
+A restored cluster asks for the site's ledger. While the forwarder was down a standby could not see the owner, and offered its own, older ledger.
+The owner then went on installing records that the new cluster numbered differently. An agent now offers only under the forwarder's present epoch,
+which a non-owner gets by fencing, and it fences only with cause to take over. An earlier test required the wrong behaviour: it had a replaced agent
+offer the ledger while the new owner was alive.
+
+## A cut that was confirmed but not saved
+
+[The forwarder goes on from memory](full-forwarder-disk.md) when its disk is full, and it confirmed installs as if they were saved. It now names
+the version that is saved, and a declaration is `pending` until that covers it. We had rejected reserving space because it does nothing for a
+failing disk. It is cheap for a full one, though: the log already zeroed its next file ahead of time, and gave up at the first failure to do so, with
+megabytes of zeros still unused.

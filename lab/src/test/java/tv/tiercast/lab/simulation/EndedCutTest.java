@@ -1,0 +1,63 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.protocol.forwarder.Holding;
+
+/** Site 0 is cut off from second 4 to second 14, and its budget changes meanwhile. */
+class EndedCutTest {
+    private static final String SCENARIO = """
+            duration_s: 30
+            round_trip_ms: 10
+            sites: {count: 2, viewers: 60, spread: 0}
+            links: {phone: fiber, tablet: fiber, tv: fiber}
+            zaps_per_hour: 0
+            turnover_per_hour: 0
+            events:
+              - {at_s: 4, do: cut_off, sites: 0, for_s: 10}
+            """;
+    private static final String CUT = "  - {do: budget, sites: 0, to_share_of_need: 0.1, %s}\n";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"at_s: 7, for_s: 3", "at_s: 7, for_s: 6.9", "at_s: 4.7, for_s: 1, by: link"})
+    void aCutThatEndedUnheardMovesNobody(String when) {
+        assertThat(lowerings(CUT.formatted(when))).isZero();
+    }
+
+    @Test
+    void norDoesItWhenTheAgentsRestartMeanwhile() {
+        assertThat(lowerings(CUT.formatted("at_s: 7, for_s: 3") + """
+                          - {at_s: 8, do: kill, node: agent-of-site-0, for_s: 1}
+                          - {at_s: 8, do: kill, node: standby-of-site-0, for_s: 1}
+                        """)).isZero();
+    }
+
+    @Test
+    void aCutThatStillStandsIsApplied() {
+        assertThat(lowerings(CUT.formatted("at_s: 7"))).isGreaterThan(30);
+    }
+
+    private static int lowerings(String events) {
+        History history = SimulatedRun.of(1, SCENARIO + events).history();
+        long fromUs = history.window().getStartUs() + 4_000_000;
+        Map<Long, Integer> kbps = new HashMap<>();
+        AtomicInteger lowerings = new AtomicInteger();
+        history.parts()
+                .forEach(part -> history.readPart(part, event -> {
+                    for (Holding holding : event.getDelivery().getHoldingsList()) {
+                        Integer before = event.getSite() == 0 ? kbps.put(holding.getViewer(), holding.getKbps()) : null;
+                        if (before != null && holding.getKbps() < before && event.getAtUs() > fromUs) {
+                            lowerings.incrementAndGet();
+                        }
+                    }
+                }));
+        return lowerings.get();
+    }
+}
