@@ -8,6 +8,7 @@ import tv.tiercast.checker.replay.Findings;
 import tv.tiercast.checker.replay.ForwarderClock;
 import tv.tiercast.checker.replay.RunFacts;
 import tv.tiercast.checker.replay.SiteReplay;
+import tv.tiercast.checker.replay.UnreadSpans;
 import tv.tiercast.checker.rules.Rules;
 
 /** The outcome of one part of a history. Sites are independent, so parts need not know of each other. */
@@ -17,18 +18,28 @@ record PartCheck(Findings findings, Traffic traffic) {
         Traffic traffic = new Traffic();
         Int2ObjectOpenHashMap<SiteReplay> sites = new Int2ObjectOpenHashMap<>();
         Int2ObjectOpenHashMap<ForwarderClock> clocks = new Int2ObjectOpenHashMap<>();
-        history.readPart(
-                part,
-                event -> clocks.computeIfAbsent(event.getSite(), id -> new ForwarderClock())
-                        .observe(event));
+        Int2ObjectOpenHashMap<UnreadSpans> unread = new Int2ObjectOpenHashMap<>();
+        history.readPart(part, event -> {
+            clocks.computeIfAbsent(event.getSite(), id -> new ForwarderClock()).observe(event);
+            for (int site : event.getUnread().getSitesList()) {
+                unread.computeIfAbsent(site, id -> new UnreadSpans()).add(event.getUnread());
+            }
+        });
         long[] endUs = {history.window().getEndUs()};
         history.readPart(part, (SiteEvent event) -> {
             endUs[0] = event.getAtUs();
             if (event.hasTally()) {
                 traffic.add(event.getTally());
-            } else {
+            } else if (!event.hasUnread()) {
                 sites.computeIfAbsent(
-                                event.getSite(), id -> new SiteReplay(id, run, clocks.get(id), findings, Rules::of))
+                                event.getSite(),
+                                id -> new SiteReplay(
+                                        id,
+                                        run,
+                                        clocks.get(id),
+                                        unread.getOrDefault(id, new UnreadSpans()),
+                                        findings,
+                                        Rules::of))
                         .accept(event);
             }
         });

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.history.UnreadReports;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
@@ -161,6 +162,33 @@ class RaisingTest {
                 .as("the join could have come first")
                 .isEmpty();
         assertThat(oneLeavesItsChannelAndOneJoins(2_300).broken()).containsExactly("priority");
+    }
+
+    @Test
+    void onlyAViewersOwnDroppedReportsExcuseALateRaise() {
+        assertThat(droppingEachSecond(-0.1, 0.1, 30).waitsUntil(30).broken()).isEmpty();
+        assertThat(droppingEachSecond(-0.1, 0.1, 30).waitsUntil(50).broken())
+                .as("the drops have ended")
+                .containsOnly("priority");
+        assertThat(droppingEachSecond(-0.1, 0.1, 11).waitsUntil(19).broken())
+                .as("one report")
+                .containsOnly("priority");
+        assertThat(droppingEachSecond(0.1, 0.9, 30).waitsUntil(19).broken())
+                .as("others' reports")
+                .containsOnly("priority");
+    }
+
+    /** The viewers report on the whole second. The agent's socket drops datagrams in this part of each. */
+    private static Story droppingEachSecond(double fromS, double untilS, int lastS) {
+        Story story = recovered(AMPLE);
+        for (int second = 11; second <= lastS; second++) {
+            story.site(SiteEvent.newBuilder()
+                    .setUnread(UnreadReports.newBuilder()
+                            .addSites(0)
+                            .setFromUs(Math.round((second + fromS) * 1e6))
+                            .setUntilUs(Math.round((second + untilS) * 1e6))));
+        }
+        return story;
     }
 
     /** Channel 3 starts at 1,500. Its viewer moves to the critical viewer's group, and another joins channel 4, which does too. */

@@ -30,6 +30,11 @@ public record LinkBounds(int leastKbps, int mostKbps, int lossPpm, int missed, b
         return lossPpm > 0 || leastKbps < kbps;
     }
 
+    /** With so many more missed of any three. */
+    LinkBounds missing(int more) {
+        return more == 0 ? this : new LinkBounds(leastKbps, mostKbps, lossPpm, Math.min(3, missed) + more, paced);
+    }
+
     LinkBounds widen(LinkBounds other) {
         return new LinkBounds(
                 Math.min(leastKbps, other.leastKbps),

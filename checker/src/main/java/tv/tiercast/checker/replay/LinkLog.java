@@ -2,6 +2,7 @@ package tv.tiercast.checker.replay;
 
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.checker.history.ReportBounds;
 
 /** The bounds on one viewer's reports over time. Old entries are merged, so memory does not grow with a run. */
 public final class LinkLog {
@@ -10,7 +11,13 @@ public final class LinkLog {
     private record Entry(long sinceUs, LinkBounds bounds) {}
 
     private final List<Entry> entries = new ArrayList<>(1);
+    private final UnreadSpans unread;
+    private int phaseMs;
     private boolean complete;
+
+    LinkLog(UnreadSpans unread) {
+        this.unread = unread;
+    }
 
     /** Bounds on every report that a decision between these times may have used. */
     public LinkBounds between(long fromUs, long untilUs) {
@@ -24,12 +31,13 @@ public final class LinkLog {
                 break;
             }
         }
-        return all == null ? LinkBounds.UNKNOWN : all;
+        return all == null ? LinkBounds.UNKNOWN : all.missing(unread.mostMissed(phaseMs, fromUs, untilUs));
     }
 
-    void add(LinkBounds bounds, long atUs) {
+    void add(ReportBounds bounds, long atUs) {
         complete = true;
-        append(bounds, atUs);
+        phaseMs = bounds.getPhaseMs();
+        append(LinkBounds.of(bounds), atUs);
     }
 
     /** A history without bounds still shows the reports before some moves. They count as trouble from then on. */

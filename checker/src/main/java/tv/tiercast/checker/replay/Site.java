@@ -45,11 +45,11 @@ public final class Site {
     private long readingSinceUs;
     private final List<Cap> pastReadings = new ArrayList<>(0);
 
-    Site(int id, RunFacts run, Findings findings) {
+    Site(int id, RunFacts run, UnreadSpans unread, Findings findings) {
         this.id = id;
         this.run = run;
         this.findings = findings;
-        this.table = new Table();
+        this.table = new Table(unread);
     }
 
     public Table table() {

@@ -13,8 +13,14 @@ public final class SiteReplay {
     private final List<Rule> rules;
     private final Feed feed;
 
-    public SiteReplay(int id, RunFacts run, ForwarderClock clock, Findings findings, Function<Site, List<Rule>> rules) {
-        this.site = new Site(id, run, findings);
+    public SiteReplay(
+            int id,
+            RunFacts run,
+            ForwarderClock clock,
+            UnreadSpans unread,
+            Findings findings,
+            Function<Site, List<Rule>> rules) {
+        this.site = new Site(id, run, unread, findings);
         this.rules = rules.apply(site);
         this.feed = new Feed(site, clock, this.rules);
     }
@@ -36,7 +42,7 @@ public final class SiteReplay {
                                 heard.getNumber(), heard.getChannel(), heard.getKbps(), heard.getReason(), atUs));
             }
             case REPORTS -> viewer(event).noteReports(event.getReports(), atUs);
-            case BOUNDS -> viewer(event).link().add(LinkBounds.of(event.getBounds()), atUs);
+            case BOUNDS -> viewer(event).link().add(event.getBounds(), atUs);
             case ASLEEP -> viewer(event).setAsleep(event.getAsleep(), atUs);
             case DELIVERY -> feed.onDelivery(event.getDelivery());
             case COUNTERS -> feed.onCounters(event.getCounters());

@@ -13,6 +13,11 @@ public final class Table {
     private final Load withHandoffs = new Load();
     private long version;
     private long budgetKbps;
+    private final UnreadSpans unread;
+
+    Table(UnreadSpans unread) {
+        this.unread = unread;
+    }
 
     /** Everyone ever seen at the site, members or not. */
     public List<Viewer> viewers() {
@@ -22,7 +27,7 @@ public final class Table {
     public Viewer viewer(long id) {
         Viewer viewer = byId.get(id);
         if (viewer == null) {
-            viewer = new Viewer(id);
+            viewer = new Viewer(id, unread);
             byId.put(id, viewer);
             viewers.add(viewer);
         }

@@ -16,7 +16,7 @@ public final class Viewer {
     private final List<Request> requests = new ArrayList<>(1);
     private final List<Place> delivered = new ArrayList<>(1);
     private final List<Place> heard = new ArrayList<>(1);
-    private final LinkLog link = new LinkLog();
+    private final LinkLog link;
     private Place place = Place.NOWHERE;
     private Place committed = Place.NOWHERE;
     private Place requested = Place.NOWHERE;
@@ -28,7 +28,8 @@ public final class Viewer {
     private @Nullable RecentReports reports;
     private long reportsUs;
 
-    Viewer(long id) {
+    Viewer(long id, UnreadSpans unread) {
+        this.link = new LinkLog(unread);
         this.id = id;
     }
 

@@ -17,6 +17,7 @@ import tv.tiercast.client.Viewer;
 import tv.tiercast.lab.audience.ShareNode;
 import tv.tiercast.lab.audience.ShareSettings;
 import tv.tiercast.lab.audience.SiteRoute;
+import tv.tiercast.lab.audience.SocketDrops;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.video.VideoNetwork;
 import tv.tiercast.lab.video.VideoShare;
@@ -94,9 +95,8 @@ public final class ViewersCommand implements Callable<Integer> {
             HistoryStore store = out == null ? null : HistoryStore.inRunFolder(out);
             VideoShare video =
                     scenario.video() == null || out == null ? null : new VideoShare(new VideoNetwork(scenario, out));
-            ShareNode share = video == null
-                    ? new ShareNode(platform, settings, store)
-                    : new ShareNode(platform, settings, store, video);
+            ShareNode share = new ShareNode(
+                    platform, settings, store, SocketDrops.ofThisMachine(), video == null ? event -> {} : video);
             CompletableFuture<?> videoFailure = video == null ? new CompletableFuture<>() : video.failure();
             if (CompletableFuture.anyOf(share.finished(), platform.failure(), videoFailure)
                             .join()

@@ -23,6 +23,7 @@ final class AgentPort {
 
     private static final int LONGEST_ECHO_MS = 200;
 
+    final UnreadLog unread;
     private final Lane lane;
     private final KnownAgents agents;
     private final DatagramPort port;
@@ -31,8 +32,9 @@ final class AgentPort {
     private final Int2ObjectOpenHashMap<SimSite> sites = new Int2ObjectOpenHashMap<>();
     private final Map<Address, InetSocketAddress> resolved = new HashMap<>();
 
-    AgentPort(Network network, Loop loop, Lane lane, SiteRoute route) {
+    AgentPort(Network network, Loop loop, Lane lane, SiteRoute route, SocketDrops drops) {
         this.lane = lane;
+        this.unread = new UnreadLog(lane, drops);
         InetSocketAddress agent = resolve(route.agent());
         if (agent.isUnresolved()) {
             throw new BadInputException("the agent's host '" + route.agent().host() + "' is not known");
@@ -45,6 +47,7 @@ final class AgentPort {
 
     void add(SimSite site) {
         sites.put(site.number, site);
+        unread.add(site.number);
     }
 
     KnownAgents agents() {
@@ -90,6 +93,7 @@ final class AgentPort {
 
     private void emitReport(InetSocketAddress to, byte[] data, int length) {
         lane.counts.countReport();
+        unread.onReport(to);
         port.sendBundled(to, data, length);
     }
 

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.SiteEventOrBuilder;
+import tv.tiercast.checker.history.Tally;
 import tv.tiercast.lab.audience.wire.Progress;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Event;
@@ -37,6 +38,7 @@ final class Lane {
     private final List<Event> events;
     private final Int2ObjectMap<SimSite> sites = new Int2ObjectLinkedOpenHashMap<>();
     private final List<ForwarderWatch> watches;
+    private final List<UnreadLog> unreadLogs = new ArrayList<>();
     private final UplinkScript uplinks;
     private volatile Progress progress = Progress.getDefaultInstance();
     private Consumer<Map<Integer, Long>> onReady = needs -> {};
@@ -54,6 +56,7 @@ final class Lane {
             TicketKey masterKey,
             List<SiteRoute> routes,
             LabClock clock,
+            SocketDrops drops,
             Recorder recorder,
             Consumer<SiteEventOrBuilder> witness) {
         this.witness = witness;
@@ -73,7 +76,8 @@ final class Lane {
         this.uplinks = new UplinkScript(loop, inbox);
         Map<Address, ForwarderWatch> byForwarder = new LinkedHashMap<>();
         for (SiteRoute route : routes) {
-            AgentPort port = new AgentPort(platform.network(), loop, this, route);
+            AgentPort port = new AgentPort(platform.network(), loop, this, route, drops);
+            unreadLogs.add(port.unread);
             ForwarderWatch watch = byForwarder.computeIfAbsent(
                     route.forwarder(),
                     address -> new ForwarderWatch(platform.network(), loop, inbox, address, uplinks));
@@ -121,15 +125,20 @@ final class Lane {
         sites.values().forEach(site -> new SiteScript(this, site, events, startUs).schedule());
     }
 
+    /** See {@link UnreadLog#onDrops}. */
+    void onDrops(Map<Integer, Long> byPort, long fromUs, long untilUs) {
+        unreadLogs.forEach(log -> log.onDrops(byPort, fromUs, untilUs));
+    }
+
     /** Closes the history. */
     void finish(boolean keepPlaying) {
         sites.values().forEach(site -> site.viewers().forEach(SimViewer::recordUnsent));
         // A lane that is still behind the window's end reports what it did play.
         Counts played = measured.seconds() == 0 ? counts.since(atStart) : measured;
+        Tally.Builder tally = pacer.addLagTo(played.toTally());
+        unreadLogs.forEach(log -> log.finish(tally));
         record(SiteEvent.newBuilder()
-                .setTally(pacer.addLagTo(played.toTally())
-                        .setFirstWelcomeUs(coldStart.firstWelcomeUs())
-                        .setAllJoinedUs(coldStart.allJoinedUs())));
+                .setTally(tally.setFirstWelcomeUs(coldStart.firstWelcomeUs()).setAllJoinedUs(coldStart.allJoinedUs())));
         recorder.close();
         if (keepPlaying) {
             quietFromUs = Long.MAX_VALUE;

@@ -38,6 +38,8 @@ final class Pacer {
     private long windowStartUs = Long.MAX_VALUE;
     private long windowEndUs = Long.MAX_VALUE;
     private long coldStartLagUs;
+    private long stepLagUs;
+    private volatile long reachedUs;
     private boolean stopped;
 
     Pacer(Loop loop, Inbox inbox) {
@@ -51,6 +53,7 @@ final class Pacer {
     void begin() {
         firstMs = Math.floorDiv(nowUs(), 1_000);
         agenda.startAt(firstMs);
+        reachedUs = dueUs();
         loop.execute(turn);
     }
 
@@ -71,6 +74,16 @@ final class Pacer {
     /** How far it is behind its schedule. */
     long lagUs() {
         return inbox.clockUs() - dueUs();
+    }
+
+    /** The same when the present step began, which costs no look at the clock. */
+    long stepLagUs() {
+        return stepLagUs;
+    }
+
+    /** Any thread may ask. All that was due before this time has been done, and nothing that is due after it. */
+    long reachedUs() {
+        return reachedUs;
     }
 
     /** Whole seconds since the lane began; links are read at this second. */
@@ -117,11 +130,13 @@ final class Pacer {
                 loop.schedule(0, MICROSECONDS, turn);
                 return;
             }
+            stepLagUs = atUs - dueUs();
             int done = step();
             atUs = inbox.clockUs();
             if (done == 0) {
                 nextViewer = 0;
                 agenda.advance();
+                reachedUs = dueUs();
             } else if (dueUs() < windowStartUs) {
                 coldStartLagUs = Math.max(coldStartLagUs, atUs - dueUs());
             } else if (dueUs() < windowEndUs) {

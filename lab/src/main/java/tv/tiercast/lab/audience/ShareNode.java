@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ import tv.tiercast.runtime.Redialer;
 public final class ShareNode {
     private static final int FIRST_PINGS = LabClock.RECENT;
     private static final long RUNNER_SILENCE_MS = 120_000;
+    private static final long DROPS_EVERY_MS = 100;
 
     private final ShareSettings settings;
     private final Loop loop;
@@ -46,16 +48,20 @@ public final class ShareNode {
     private boolean keepPlaying;
     private boolean released;
 
-    /** @param store where to write the history, or null to send it to the runner */
+    /** For a simulated network. */
     public ShareNode(Platform platform, ShareSettings settings, @Nullable HistoryStore store) {
-        this(platform, settings, store, event -> {});
+        this(platform, settings, store, SocketDrops.NONE, event -> {});
     }
 
-    /** @param witness is shown each event as it happens, on the thread of its site */
+    /**
+     * @param store where to write the history, or null to send it to the runner
+     * @param witness is shown each event as it happens, on the thread of its site
+     */
     public ShareNode(
             Platform platform,
             ShareSettings settings,
             @Nullable HistoryStore store,
+            SocketDrops drops,
             Consumer<SiteEventOrBuilder> witness) {
         this.settings = settings;
         this.loop = platform.newLoop("share");
@@ -63,7 +69,11 @@ public final class ShareNode {
         Population population = new Population(settings.scenario());
         for (List<SiteRoute> routes : LaneSplit.of(settings.routes(), population, settings.loops())) {
             Recorder recorder = new Recorder(settings.name() + "-" + lanes.size(), this::keep);
-            lanes.add(new Lane(platform, population, settings.masterKey(), routes, clock, recorder, witness));
+            lanes.add(new Lane(platform, population, settings.masterKey(), routes, clock, drops, recorder, witness));
+        }
+        if (drops.canBeRead()) {
+            long[] reachedUs = new long[lanes.size()];
+            platform.newLoop("drops").every(DROPS_EVERY_MS, MILLISECONDS, () -> lookForDrops(drops, reachedUs));
         }
         new Redialer(platform.network(), settings.runner(), loop, RUNNER_SILENCE_MS, new Handler());
     }
@@ -71,6 +81,21 @@ public final class ShareNode {
     /** Completes when there is nothing more to play, and fails if the runner went away before the end. */
     public CompletableFuture<Void> finished() {
         return finished;
+    }
+
+    /** {@code reachedUs} is how far each lane had come just before the last look. */
+    private void lookForDrops(SocketDrops drops, long[] reachedUs) {
+        long[] fromUs = reachedUs.clone();
+        Arrays.setAll(reachedUs, i -> lanes.get(i).pacer.reachedUs());
+        Map<Integer, Long> byPort = drops.readNew();
+        for (int i = 0; i < lanes.size() && !byPort.isEmpty(); i++) {
+            Lane lane = lanes.get(i);
+            long sinceUs = fromUs[i];
+            long untilUs = lane.pacer.reachedUs();
+            if (sinceUs != 0) {
+                lane.execute(() -> lane.onDrops(byPort, sinceUs, untilUs));
+            }
+        }
     }
 
     private void keep(Chunk chunk) {

@@ -297,7 +297,8 @@ final class SimViewer {
         if (next != bounds) {
             bounds = next;
             // It may wait behind arrivals that record newer bounds, and must not then put older ones back.
-            site.lane.inbox.inOrder(atUs -> site.record(event().setBounds(TrailBounds.describe(bounds, paced))));
+            site.lane.inbox.inOrder(atUs -> site.record(event().setBounds(TrailBounds.describe(bounds, paced)
+                    .setPhaseMs(Math.floorMod(Math.floorDiv(measuredUs, 1_000), Pacer.MS_PER_SECOND)))));
         }
     }
 

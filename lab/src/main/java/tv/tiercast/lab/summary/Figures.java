@@ -33,6 +33,8 @@ final class Figures {
     long droppedSeconds;
     long darkSeconds;
     long reportsSent;
+    long reportsCounted;
+    long datagramsDropped;
     long coldStartLagUs;
     long firstWelcomeUs = Long.MAX_VALUE;
     long allJoinedUs = Long.MIN_VALUE;
@@ -80,6 +82,8 @@ final class Figures {
         droppedSeconds += tally.getDroppedSeconds();
         darkSeconds += tally.getDarkSeconds();
         reportsSent += tally.getReportsSent();
+        reportsCounted += tally.getReportsCounted();
+        datagramsDropped += tally.getDatagramsDropped();
         coldStartLagUs = Math.max(coldStartLagUs, tally.getColdStartLagUs());
         generatorLag.add(tally.getGeneratorLagUs());
         for (int second = 0; second < tally.getWorstLagUsCount(); second++) {

@@ -38,6 +38,9 @@ final class PartReplay {
             tally = event.getTally();
             return;
         }
+        if (event.hasUnread()) {
+            return;
+        }
         SiteReplay site = sites.get(event.getSite());
         if (site == null) {
             site = new SiteReplay(event.getSite(), run, figures);

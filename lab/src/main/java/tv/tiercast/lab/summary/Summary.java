@@ -114,6 +114,11 @@ public final class Summary {
     private void putLoad() {
         json.put("viewers", Math.round(perSecond((double) viewerSeconds())));
         json.put("reports_per_s", Math.round(perSecond((double) figures.reportsSent)));
+        json.put(
+                "unread_report_share",
+                figures.reportsCounted == 0
+                        ? null
+                        : Double.valueOf(Math.min(1, share(figures.datagramsDropped, figures.reportsCounted))));
         json.put("generator_lag_ms_p99", figures.generatorLag.percentileMs(99));
         json.put("generator_lag_ms_max", figures.generatorLag.percentileMs(100));
         json.put("cold_start_s", round(figures.coldStartUs() / 1e6, 2));
