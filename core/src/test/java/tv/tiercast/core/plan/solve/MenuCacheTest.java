@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan.solve;
 
+import tv.tiercast.core.link.LinkState;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -26,8 +28,8 @@ class MenuCacheTest {
             Census census = new Census(3);
             for (int viewer = random.nextInt(3); viewer >= 0; viewer--) {
                 int device = random.nextInt(lineup.deviceCount() + 1) - 1;
-                int ceilingKbps = random.nextInt(10_000);
-                int lossPpm = random.nextInt(3) * 1000;
+                int ceilingKbps = random.nextInt(3) == 0 ? LinkState.NO_CEILING : random.nextInt(20_000);
+                int lossPpm = random.nextBoolean() ? 0 : LinkState.lossPpm(LinkState.of(1, 1 << random.nextInt(21)));
                 int rank = random.nextInt(Priorities.COUNT);
                 int options = device < 0 ? 0 : ladder.options(device, ceilingKbps);
                 Preference shared = cache.preference(ladder, device, ceilingKbps, lossPpm, rank);
@@ -50,7 +52,7 @@ class MenuCacheTest {
         long[] parked = new long[Levels.COUNT];
         preference.addTo(parked, Preference.PARKED, 1);
         return List.of(
-                LongList.of(parked),
+                preference.options(), LongList.of(parked),
                 IntStream.range(0, ladder.size()).mapToObj(preference::penalty).toList());
     }
 
