@@ -179,16 +179,22 @@ class ManifestLadderTest extends NetworkFolder {
     }
 
     @ParameterizedTest
-@CsvSource({"dvav.09.05, h264", "dva1.09.05, h264", "dvh1.05.06, hevc", "dvhe.05.06, hevc", "dav1.10.01, av1"})
-void dolbyVisionCountsAsItsEncoder(String codecString, String encoder) {
-    write("manifest", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=500000,RESOLUTION=1280x720,FRAME-RATE=25,CODECS=\"" + codecString + "\"\na.m3u8");
-    TierConfig tier = read(channel("hls: manifest, scores: {500: {box: 4}}") + "devices: [{name: box, hdr: Dolby Vision, distance_heights: 2, screen_lines: 2160}]").getChannels(0).getTiers(0);
-    assertThat(tier.getCodec()).isEqualTo(encoder);
-    assertThat(tier.getHdr()).isEqualTo("dolby-vision");
-}
+    @CsvSource({"dvav.09.05, h264", "dva1.09.05, h264", "dvh1.05.06, hevc", "dvhe.05.06, hevc", "dav1.10.01, av1"})
+    void dolbyVisionCountsAsItsEncoder(String codecString, String encoder) {
+        write(
+                "manifest",
+                "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=500000,RESOLUTION=1280x720,FRAME-RATE=25,CODECS=\"" + codecString
+                        + "\"\na.m3u8");
+        TierConfig tier = read(channel("hls: manifest, scores: {500: {box: 4}}")
+                        + "devices: [{name: box, hdr: Dolby Vision, distance_heights: 2, screen_lines: 2160}]")
+                .getChannels(0)
+                .getTiers(0);
+        assertThat(tier.getCodec()).isEqualTo(encoder);
+        assertThat(tier.getHdr()).isEqualTo("dolby-vision");
+    }
 
-@Test
-void fieldRateAndWidthCountInTheScore() {
+    @Test
+    void fieldRateAndWidthCountInTheScore() {
         int tv = 2;
         assertThat(Lineup.of(input("interlaced")).ladder("one").score(tv, 1))
                 .isEqualTo(Lineup.of(read(channel("tiers: [{kbps: 8494, height: 1080, fps: 50, codec: h264}]")))

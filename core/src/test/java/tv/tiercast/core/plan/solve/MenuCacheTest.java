@@ -1,7 +1,5 @@
 package tv.tiercast.core.plan.solve;
 
-import tv.tiercast.core.link.LinkState;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -13,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Crowd;
 
 /** What is taken from another channel or site must be what would have been worked out here. */
@@ -52,7 +51,8 @@ class MenuCacheTest {
         long[] parked = new long[Levels.COUNT];
         preference.addTo(parked, Preference.PARKED, 1);
         return List.of(
-                preference.options(), LongList.of(parked),
+                preference.options(),
+                LongList.of(parked),
                 IntStream.range(0, ladder.size()).mapToObj(preference::penalty).toList());
     }
 
