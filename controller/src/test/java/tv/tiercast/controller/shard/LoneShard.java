@@ -2,6 +2,7 @@ package tv.tiercast.controller.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import tv.tiercast.replication.Member;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +43,8 @@ final class LoneShard implements Shard.Watcher {
     final List<ByteString> committed = new ArrayList<>();
     final Shard shard;
 
-    LoneShard() {
+    /** The cluster has these other controllers. */
+    LoneShard(Member... others) {
         NetworkConfig.Builder network = BuiltIn.network(5).toBuilder().clearSites();
         IntStream.range(0, SITES)
                 .forEach(id -> network.addSitesBuilder()
@@ -53,7 +55,7 @@ final class LoneShard implements Shard.Watcher {
                 .toByteString();
         Placement here = new Placement(List.of(0), Replica.NOBODY);
         Fleet fleet = new Fleet(
-                new Directory(1, List.of(), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings), null);
+                new Directory(1, List.of(others), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings), null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node =
                 new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, peerFormats);

@@ -205,6 +205,20 @@ class FreshnessTest {
         assertThat(site.kbps(1)).isEqualTo(400);
     }
 
+    /** The viewer was surveyed while it received nothing, and a lone report then shows no room for any tier. */
+    @Test
+    void aMendDoesNotLowerAViewerByAStateMadeWithoutItsTier() {
+        TestSite emptied = new TestSite(Lineup.builtIn(), 10_000);
+        emptied.tune(1, 1, "tv", Priority.PREMIUM);
+        emptied.report(1, LinkState.of(400, 0, LinkState.THIN));
+        emptied.measurements.accept(
+                0, emptied.nextDigest().toBuilder().setSurveyedVersion(emptied.ledger.version()).build());
+
+        emptied.commit(new Work(List.of(), null, Mend.newBuilder().setId(1).addViewer(1).addChannel(0).addKbps(0).build()));
+
+        assertThat(emptied.kbps(1)).isEqualTo(4500);
+    }
+
     @Test
     void aMendNamesEvenAMoveThatItMakesAgain() {
         site.tune(1, 1, "tv", STANDARD);

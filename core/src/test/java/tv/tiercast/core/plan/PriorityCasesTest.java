@@ -29,12 +29,12 @@ class PriorityCasesTest {
         site.tune(1, 3, "tv", CRITICAL);
         int[] ceilings = {800, 1500, 2500};
         for (int i = 0; i < ceilings.length; i++) {
-            join(site, 2 + i, 3, BASIC, ceilings[i]);
+            site.join(2 + i, 3, BASIC, ceilings[i]);
             site.report(2 + i, LinkState.NONE);
         }
         site.run(1_000);
 
-        join(site, 5, 3, BASIC, 400);
+        site.join(5, 3, BASIC, 400);
         site.run(60_000);
 
         assertThat(List.of(site.kbps(1), site.kbps(5))).containsExactly(9000, 400);
@@ -47,7 +47,7 @@ class PriorityCasesTest {
         site.tune(2, 2, "tv", BASIC);
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 2500);
 
-        assertThat(join(site, 3, 4, PREMIUM, 400).getRefusalsList()).isEmpty();
+        assertThat(site.join(3, 4, PREMIUM, 400).getRefusalsList()).isEmpty();
     }
 
     @Test
@@ -90,8 +90,8 @@ class PriorityCasesTest {
     @ValueSource(booleans = {false, true})
     void roomIsKeptForTenSecondsAfterARefusal(boolean takeover) {
         TestSite site = new TestSite(LINEUP, 800);
-        join(site, 1, 1, BASIC, 400);
-        join(site, 2, 2, BASIC, 400);
+        site.join(1, 1, BASIC, 400);
+        site.join(2, 2, BASIC, 400);
         assertThat(site.tune(4, 4, "tv", PREMIUM).getRefusalsList()).hasSize(1);
         site.leave(1);
         site.run(4_000);
@@ -109,7 +109,7 @@ class PriorityCasesTest {
     void keptRoomDelaysNoResumption() {
         TestSite site = new TestSite(LINEUP, 1600);
         for (int viewer = 1; viewer <= 4; viewer++) {
-            join(site, viewer, viewer, viewer <= 2 ? STANDARD : BASIC, 400);
+            site.join(viewer, viewer, viewer <= 2 ? STANDARD : BASIC, 400);
         }
         site.budget(800);
         assertThat(site.tune(5, 5, "tv", PREMIUM).getRefusalsList()).hasSize(1);
@@ -154,8 +154,8 @@ class PriorityCasesTest {
     @Test
     void aParkedViewerThatIsGivenAHigherPriorityResumes() {
         TestSite site = new TestSite(LINEUP, 800);
-        long key = join(site, 1, 1, BASIC, 400).getChanges(0).getRequestKey();
-        join(site, 2, 2, STANDARD, 400);
+        long key = site.join(1, 1, BASIC, 400).getChanges(0).getRequestKey();
+        site.join(2, 2, STANDARD, 400);
         site.budget(400);
 
         SiteRequest again = site.request(1, 1, "tv", CRITICAL, LinkState.NONE).toBuilder()
@@ -171,16 +171,12 @@ class PriorityCasesTest {
     private static TestSite loweredAndSilent() {
         TestSite site = new TestSite(LINEUP, 1000);
         site.tune(1, 1, "tv", PREMIUM);
-        join(site, 2, 2, CRITICAL, 400);
+        site.join(2, 2, CRITICAL, 400);
         assertThat(site.kbps(1)).isEqualTo(400);
         site.report(1, LinkState.NONE);
         site.run(6_000);
         site.leave(2);
         return site;
-    }
-
-    private static SiteRecord join(TestSite site, long viewer, int channel, Priority priority, int ceilingKbps) {
-        return site.submit(List.of(site.request(viewer, channel, "tv", priority, LinkState.of(ceilingKbps, 0))));
     }
 
     private static Lineup withLadderOf400And4500() {

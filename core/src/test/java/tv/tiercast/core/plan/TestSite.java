@@ -55,6 +55,11 @@ final class TestSite {
         return submit(List.of(request(viewer, channel, device, priority, FAST)));
     }
 
+    /** A TV whose link carries so much. */
+    SiteRecord join(long viewer, int channel, Priority priority, int ceilingKbps) {
+        return submit(List.of(request(viewer, channel, "tv", priority, LinkState.of(ceilingKbps, 0))));
+    }
+
     SiteRecord leave(long viewer) {
         return submit(List.of(leaving(viewer)));
     }

@@ -195,8 +195,9 @@ public final class SiteHolds {
         restless = denied && reviews.isRestless(ledger);
         reviews.reviewed(ledger.version(), wasteLeft, nowMs);
         wave = false;
-        scarce = denied || silent.anyKeepsClaim();
-        if (silent.anyKeepsClaim() || !reservations(ledger).isEmpty()) {
+        boolean roomIsKept = silent.anyKeepsClaim() || !reservations(ledger).isEmpty();
+        scarce = denied || roomIsKept;
+        if (roomIsKept) {
             reviews.noteLinkChanges(); // room will come free by the mere passing of time
         }
     }

@@ -1,0 +1,82 @@
+package tv.tiercast.controller.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.controller.shard.LoneShard.fromSite;
+import static tv.tiercast.controller.shard.LoneShard.request;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.site.Formats;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.replication.Member;
+import tv.tiercast.runtime.Address;
+
+/** A site whose budget binds, so that each of its requests takes a record. */
+class SeveralRecordsTest {
+    private static final Address NOWHERE = Address.parse("127.0.0.1:1");
+
+    private final LoneShard leader = new LoneShard(new Member(1, NOWHERE, NOWHERE, NOWHERE));
+    private int entriesBefore;
+
+    @BeforeEach
+    void lead() {
+        leader.lead();
+        leader.hear(fromSite(0).setDigest(Digest.newBuilder().setSeq(1).setLinkCapacityKbps(1_000)));
+        leader.commitAll();
+        leader.proposed.clear();
+        entriesBefore = leader.committed.size();
+    }
+
+    @Test
+    void theyShareAnEntryAndEveryReplicaAppliesThemAll() {
+        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
+        leader.hear(joins(1, 20));
+        leader.commitAll();
+
+        assertThat(recordsByEntry()).containsExactly(20);
+        LoneShard follower = new LoneShard();
+        leader.committed.forEach(follower::apply);
+        follower.replica.runFor(100);
+        assertThat(follower.counters.get(Counter.REFUSALS_APPLIED)).isEqualTo(18);
+        assertThat(follower.counters.get(Counter.RECORDS_REJECTED)).isZero();
+    }
+
+    @Test
+    void aCutIsPlannedOnTopOfAnEntryOfMany() {
+        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
+        leader.hear(joins(1, 20));
+        leader.replica.runFor(100);
+        leader.hear(fromSite(0).setDigest(Digest.newBuilder().setSeq(2).setLinkCapacityKbps(500)));
+
+        assertThat(leader.proposed).hasSize(21);
+        leader.commitAll();
+        assertThat(recordsByEntry()).containsExactly(20, 1);
+        assertThat(leader.counters.get(Counter.RECORDS_REJECTED)).isZero();
+    }
+
+    /** The last release applies only a site's first record in an entry, and says nothing of formats. */
+    @Test
+    void eachHasItsOwnEntryUntilAllControllersCanReadMore() {
+        leader.peerFormats.heard(1, 0);
+        leader.hear(joins(1, 20));
+        leader.commitAll();
+
+        assertThat(recordsByEntry()).hasSize(20).containsOnly(1);
+    }
+
+    private static FromSite.Builder joins(int first, int last) {
+        FromSite.Builder message = fromSite(0);
+        IntStream.rangeClosed(first, last).forEach(seq -> message.addRequests(request(seq, Math.min(seq, 3))));
+        return message;
+    }
+
+    private List<Integer> recordsByEntry() {
+        List<ByteString> entries = leader.committed.subList(entriesBefore, leader.committed.size());
+        return entries.stream().map(entry -> Formats.steps(entry).size()).toList();
+    }
+}

@@ -1,0 +1,225 @@
+package tv.tiercast.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** The room that is kept for viewers who wait to be raised. Ladders begin 400, 800, 1,500, 2,500 and 4,500 kbit/s. */
+class ClaimsTest {
+    private static final Lineup LINEUP = Lineup.builtIn();
+
+    @Test
+    void theLastPercentGoesToAHigherPriorityBeforeANewcomer() {
+        TestSite site = new TestSite(LINEUP, 121 * 400);
+        for (int viewer = 1; viewer <= 120; viewer++) {
+            site.join(viewer, viewer, CRITICAL, 400);
+        }
+        site.report(1, LinkState.of(800, 0));
+        site.report(2, LinkState.of(800, 0));
+        site.run(20_000);
+        assertThat(site.ledger.loadKbps()).as("1% is left unspent").isEqualTo(120 * 400);
+
+        assertThat(site.join(200, 200, BASIC, 400).getRefusalsList()).hasSize(1);
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactlyInAnyOrder(400, 800);
+    }
+
+    @Test
+    void aNewcomerGetsWhatTheClaimantsCannotUse() {
+        TestSite site = new TestSite(LINEUP, 2700);
+        for (int viewer = 1; viewer <= 3; viewer++) {
+            site.join(viewer, viewer, CRITICAL, 800);
+        }
+        site.report(1, LinkState.of(1500, 0));
+        site.report(2, LinkState.of(1500, 0));
+        site.run(500);
+        site.leave(3);
+
+        assertThat(site.join(4, 4, BASIC, 400).getRefusalsList()).isEmpty();
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactlyInAnyOrder(800, 1500);
+    }
+
+    @Test
+    void requestsThatComeTogetherAreJudgedOneAtATime() {
+        TestSite site = new TestSite(LINEUP, 1200);
+        site.tune(1, 1, "tv", PREMIUM);
+        site.join(2, 2, CRITICAL, 800);
+        site.join(3, 1, BASIC, 400);
+
+        int before = site.records.size();
+        int weak = LinkState.of(400, 0);
+        site.submit(List.of(
+                site.leaving(2), site.request(4, 4, "tv", BASIC, weak), site.request(5, 5, "tv", BASIC, weak)));
+
+        assertThat(site.kbps(1)).isEqualTo(800);
+        assertThat(site.records.subList(before, site.records.size()))
+                .as("a departure, the raise, and two refusals")
+                .extracting(record -> List.of(record.getChangesCount(), record.getRefusalsCount()))
+                .containsExactly(List.of(1, 0), List.of(1, 0), List.of(0, 1), List.of(0, 1));
+    }
+
+    /** Basic's change is free beside standard. But it leaves the group that standard would fall to for critical. */
+    @Test
+    void aChannelChangeIsMeasuredAgainstEveryHigherPriority() {
+        TestSite site = new TestSite(LINEUP, 2400);
+        site.join(1, 1, CRITICAL, 400);
+        site.join(2, 2, STANDARD, 800);
+        site.join(3, 2, BASIC, 400);
+        site.join(4, 4, CRITICAL, 800);
+        site.report(1, LinkState.of(1500, 0));
+        site.leave(4);
+        site.budget(2100);
+
+        site.join(3, 5, BASIC, 400);
+        site.run(15_000);
+        assertThat(site.kbps(1)).isEqualTo(1500);
+    }
+
+    @Test
+    void aWeakViewerDoesNotForceAHigherPriorityDownWhileTheBudgetBinds() {
+        TestSite site = new TestSite(LINEUP, 10_000);
+        int[] ceilings = {800, 1500, 2500, 4500};
+        for (int i = 0; i < ceilings.length; i++) {
+            site.join(i + 1, 1, CRITICAL, ceilings[i]);
+        }
+        site.tune(5, 2, "tv", BASIC);
+
+        SiteRecord record = site.join(6, 1, BASIC, 400);
+
+        assertThat(record.getRefusals(0).getReason()).isEqualTo(Reason.PRIORITY);
+        assertThat(record.getChangesList()).isEmpty();
+    }
+
+    @Test
+    void aPhoneDoesNotClaimADearerGroupThanItsGoalNeeds() {
+        TestSite site = new TestSite(LINEUP, 8300);
+        site.submit(List.of(site.request(1, 1, "phone", PREMIUM, LinkState.of(400, 0))));
+        site.tune(2, 1, "tv", STANDARD);
+        site.tune(3, 2, "tv", BASIC);
+        site.report(1, TestSite.FAST);
+        site.sendDigest();
+
+        SiteRecord record = site.commit(Work.of(List.of(site.request(4, 4, "tv", BASIC, LinkState.of(400, 0)))));
+
+        assertThat(record.getRefusalsList()).isEmpty();
+        assertThat(site.kbps(4)).isEqualTo(400);
+    }
+
+    @Test
+    void aNewLeaderReviewsAtOnce() {
+        TestSite site = new TestSite(LINEUP, 800);
+        site.join(1, 1, CRITICAL, 400);
+        site.join(2, 2, CRITICAL, 400);
+        assertThat(site.tune(3, 4, "tv", PREMIUM).getRefusalsList()).hasSize(1);
+        site.report(1, LinkState.of(800, 0));
+        site.leave(2);
+        site.takeOver(false);
+
+        site.run(500);
+        assertThat(site.kbps(1)).isEqualTo(800);
+    }
+
+    @Test
+    void keptRoomLapsesWhileANewAgentIsNotYetHeard() {
+        TestSite site = new TestSite(LINEUP, 400);
+        site.join(1, 1, BASIC, 400);
+        assertThat(site.tune(2, 2, "tv", PREMIUM).getRefusalsList()).hasSize(1);
+        site.leave(1);
+        site.takeOver(true);
+        site.nowMs += 8_500;
+
+        site.run(2_000);
+        assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
+    }
+
+    @Test
+    void laterRisesDoNotPutOffARaise() {
+        TestSite site = new TestSite(3, LINEUP, 5000);
+        site.tune(1, 1, "tv", PREMIUM);
+        site.budget(400);
+        site.budget(500);
+        site.run(100);
+        site.budget(1000);
+        for (int kbps = 1001; kbps <= 1016; kbps++) {
+            site.run(500);
+            site.budget(kbps);
+        }
+
+        assertThat(site.kbps(1)).isEqualTo(800);
+    }
+
+    @Test
+    void aClaimEndsOnceItsViewerIsMeasuredAtItsGoal() {
+        TestSite site = loweredPremium();
+        site.report(1, LinkState.of(400, 0));
+        site.run(4_000);
+        site.report(1, LinkState.NONE);
+        site.run(1_000);
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).isEmpty();
+    }
+
+    @Test
+    void aLoneReportDoesNotEndAClaim() {
+        TestSite site = loweredPremium();
+        site.report(1, LinkState.of(400, 0, LinkState.THIN));
+        site.run(1_000);
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
+
+    @Test
+    void aViewerWhoseLinkImprovedKeepsItsClaimInSilence() {
+        TestSite site = new TestSite(LINEUP, 1000);
+        site.join(1, 1, PREMIUM, 400);
+        site.join(2, 2, CRITICAL, 400);
+        site.report(1, TestSite.FAST);
+        site.run(1_000);
+        site.report(1, LinkState.NONE);
+        site.run(1_000);
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
+
+    /** Either no digests come, or the leader itself is paused. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutageDoesNotUseUpASilentViewersClaim(boolean paused) {
+        TestSite site = loweredPremium();
+        site.report(1, LinkState.NONE);
+        site.run(1_000);
+        if (paused) {
+            site.nowMs += 20_000;
+        } else {
+            site.reporting = false;
+            site.run(20_000);
+            site.reporting = true;
+        }
+        site.run(1_000);
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
+
+    /** Viewer 1 is on 400, and has room for 800 once viewer 2 leaves. */
+    private static TestSite loweredPremium() {
+        TestSite site = new TestSite(LINEUP, 1000);
+        site.tune(1, 1, "tv", PREMIUM);
+        site.join(2, 2, CRITICAL, 400);
+        assertThat(site.kbps(1)).isEqualTo(400);
+        return site;
+    }
+}
