@@ -2,7 +2,6 @@ package tv.tiercast.controller.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tv.tiercast.replication.Member;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 
@@ -55,7 +55,8 @@ final class LoneShard implements Shard.Watcher {
                 .toByteString();
         Placement here = new Placement(List.of(0), Replica.NOBODY);
         Fleet fleet = new Fleet(
-                new Directory(1, List.of(others), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings), null);
+                new Directory(1, List.of(others), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings),
+                null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node =
                 new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, peerFormats);

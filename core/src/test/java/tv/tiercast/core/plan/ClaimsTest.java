@@ -58,8 +58,8 @@ class ClaimsTest {
 
         int before = site.records.size();
         int weak = LinkState.of(400, 0);
-        site.submit(List.of(
-                site.leaving(2), site.request(4, 4, "tv", BASIC, weak), site.request(5, 5, "tv", BASIC, weak)));
+        site.submit(
+                List.of(site.leaving(2), site.request(4, 4, "tv", BASIC, weak), site.request(5, 5, "tv", BASIC, weak)));
 
         assertThat(site.kbps(1)).isEqualTo(800);
         assertThat(site.records.subList(before, site.records.size()))

@@ -212,9 +212,15 @@ class FreshnessTest {
         emptied.tune(1, 1, "tv", Priority.PREMIUM);
         emptied.report(1, LinkState.of(400, 0, LinkState.THIN));
         emptied.measurements.accept(
-                0, emptied.nextDigest().toBuilder().setSurveyedVersion(emptied.ledger.version()).build());
+                0,
+                emptied.nextDigest().toBuilder()
+                        .setSurveyedVersion(emptied.ledger.version())
+                        .build());
 
-        emptied.commit(new Work(List.of(), null, Mend.newBuilder().setId(1).addViewer(1).addChannel(0).addKbps(0).build()));
+        emptied.commit(new Work(
+                List.of(),
+                null,
+                Mend.newBuilder().setId(1).addViewer(1).addChannel(0).addKbps(0).build()));
 
         assertThat(emptied.kbps(1)).isEqualTo(4500);
     }

@@ -14,9 +14,7 @@ import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** One story for each rule of "Priority". All viewers are TVs; on channel 3 their goal needs 9,000 kbit/s. */

@@ -346,6 +346,12 @@ final class PriorityOracle {
         if (after.ladder(asker).playable(asker.device()) == 0) {
             return;
         }
+        int lowest = Integer.lowestOneBit(after.ladder(asker).playable(asker.device()));
+        require(
+                refusal.getReason() == Reason.UNPLAYABLE
+                        || refusal.getNeededKbps() == SiteState.costKbps(after.ladder(asker), lowest),
+                "something else than its lowest tier is kept",
+                refusal);
         long claimedKbps = claimedAbove(after, asker.rank());
         require(
                 after.loadAdmitting(asker) + claimedKbps + reservedAbove(asker.rank()) > after.budgetKbps(),
