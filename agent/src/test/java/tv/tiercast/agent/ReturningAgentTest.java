@@ -74,6 +74,7 @@ class ReturningAgentTest {
     @Test
     void soIsOneThatWasMadeUnderTheAgentBeforeIt() {
         SimNetwork.Partition cut = rig.cutOff();
+        rig.run(2_000);
         viewer.reporting = false;
         viewer.ask(0);
         rig.run(100);
