@@ -55,3 +55,9 @@ and they looked prompt. So after a sleep no report counts until its viewer has t
 - A slew can hide as much age as a viewer's steady delay, up to a second.
 - A sleep that stops the wall clock too, as a paused virtual machine's may, is not noticed for records already in a socket.
 - The checker dates deliveries by the forwarder's clock, so no seed slews or stops that one.
+
+## Late raises after late reports
+
+When a spell of late reports ends, the agent doubts each viewer's clock, and dates its reports ever earlier until it says Hello. Those Hellos were asked for
+at the 500 a second meant for viewers that are still congested, so a lane of 30,000 stayed unmeasured for up to a minute. We had blamed shedding. Doubted viewers are now
+recalled at the usual 10,000 a second. On `late-reports.yaml` with one agent, one run each, findings of `priority` fell from 2,460 to none.
