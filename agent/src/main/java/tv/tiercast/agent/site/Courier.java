@@ -86,7 +86,13 @@ final class Courier {
         }
         ControllerLink relay = attempt % 2 == 1 ? shard.relay(attempt / 2) : null;
         FromSite.Builder message = header(nowMs).setAttach(attach).setRelay(relay != null || way.relay());
-        (relay != null ? relay : way.link()).send(message.build());
+        ControllerLink first = relay != null ? relay : way.link();
+        first.send(message.build());
+        if (!claim.owned() && attach.getStandby() && attach.getFailedEpoch() == 0) {
+            // Each replica times the owner's silence against these claims, so that a new leader need not start again.
+            FromSite copy = message.setRelay(false).build();
+            shard.replicas().stream().filter(other -> !other.equals(first)).forEach(other -> other.send(copy));
+        }
         return true;
     }
 

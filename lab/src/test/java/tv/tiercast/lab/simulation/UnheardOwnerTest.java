@@ -1,0 +1,63 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.World;
+
+/** The controllers stop hearing a site's owner, which still hears them. Then their leader is paused. */
+class UnheardOwnerTest {
+    private static final String SCENARIO = """
+            duration_s: 25
+            sites: {count: 2, viewers: 5, spread: 0}
+            """;
+    private static final long UNHEARD_FROM_MS = 12_000;
+
+    private Machine leader;
+    private long takenOverMs = Long.MAX_VALUE;
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 4_980})
+    void theNewLeaderDoesNotStartTheWaitAgain(long pauseAfterMs) {
+        Simulation simulation = new Simulation(Plot.of(1, SCENARIO), HistoryStore.inMemory());
+        World world = simulation.world();
+        world.network().tapFrames((from, to, frame) -> {
+            long sinceMs = world.nowMs() - UNHEARD_FROM_MS;
+            if (from.name().startsWith("controller") && to.name().startsWith("agent")) {
+                watch(from, frame, sinceMs);
+            } else if (leader != null && sinceMs >= pauseAfterMs && from.name().startsWith("forwarder")) {
+                leader.pause();
+                leader = null;
+            }
+            return sinceMs >= 0 && from.name().equals("agent-0") && to.name().startsWith("controller") ? null : frame;
+        });
+        assertThat(simulation.run().problems()).isEmpty();
+        assertThat(takenOverMs).isBetween(2_500L, 5_500L);
+    }
+
+    private void watch(Machine controller, byte[] bytes, long sinceMs) {
+        ControllerFrame frame;
+        try {
+            frame = ControllerFrame.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+        if (sinceMs < 0
+                && frame.getPresence().getShardsList().stream()
+                        .anyMatch(shard -> shard.getShard() == 0
+                                && shard.hasLeader()
+                                && shard.getLeader() == frame.getPresence().getController())) {
+            leader = controller;
+        }
+        if (frame.getMessagesList().stream()
+                .flatMap(message -> message.getRecordsList().stream())
+                .anyMatch(record -> record.getOwner().getEpoch() == 2)) {
+            takenOverMs = Math.min(takenOverMs, sinceMs);
+        }
+    }
+}
