@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.protocol.vitals.NodeVitals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -54,7 +55,7 @@ class OddNumbersTest {
             case 0 ->
                 message.setDigest(Digest.newBuilder()
                         .setSeq(1000 + round)
-                        .setFull(true)
+                        .setFull(true).addVitals(NodeVitals.getDefaultInstance())
                         .setOldestMeasurementMs(message.getNowMs())
                         .setSurveyedVersion(version)
                         .setLinkCapacityKbps(9000)

@@ -149,4 +149,14 @@ class SiteProtocolTest {
         cluster.run(100);
         assertThat(cluster.ledger(0, 0).owner().getClockId()).isEqualTo(78);
     }
+
+    @Test
+    void anAgentOfTheFirstReleaseIsRefusedAndToldWhy() {
+        agent.vitals = null;
+        cluster.run(500);
+        agent.request(21, 1);
+        cluster.run(10_000);
+        assertThat(agent.received).anyMatch(message -> message.getError().contains("0.1.0"));
+        assertThat(cluster.ledger(0, 0).size()).isEqualTo(20);
+    }
 }

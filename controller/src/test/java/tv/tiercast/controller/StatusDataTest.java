@@ -32,8 +32,8 @@ class StatusDataTest {
     void anAgentsOwnRefusalsJoinTheStoryOnceInAnyOrderAndItsVitalsAreKept() {
         TestAgent agent = cluster.audience(0, 1);
         cluster.run(100);
-        Digest.Builder digest =
-                Digest.newBuilder().addVitals(NodeVitals.newBuilder().setRole("forwarder"));
+        agent.vitals = NodeVitals.newBuilder().setRole("forwarder").build();
+        Digest.Builder digest = Digest.newBuilder().addVitals(agent.vitals);
         digest.addLocalRefusalsBuilder()
                 .setNumber(1)
                 .setAtMs(agent.header().getNowMs())

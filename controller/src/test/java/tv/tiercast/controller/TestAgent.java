@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.protocol.vitals.NodeVitals;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -41,6 +42,7 @@ final class TestAgent implements LinkHandler {
     Ledger ledger;
     ShardPresence presence = ShardPresence.getDefaultInstance();
     boolean installs = true;
+    NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean relays;
     boolean standby;
     boolean tableUnread;
@@ -109,6 +111,9 @@ final class TestAgent implements LinkHandler {
                 .setOldestMeasurementMs(nowMs())
                 .addAllViewer(linkStates.keySet())
                 .addAllLink(linkStates.values());
+        if (vitals != null) {
+            digest.addVitals(vitals);
+        }
         if (capacityKbps != null) {
             digest.setLinkCapacityKbps(capacityKbps);
         }

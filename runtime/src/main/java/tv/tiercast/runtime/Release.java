@@ -11,6 +11,10 @@ public final class Release {
     /** As in the build's {@code pom.xml}. */
     public static final String VERSION = read();
 
+    /** Why links from the first release are refused. */
+    public static final String TOO_OLD =
+            "nodes of 0.1.0 cannot work with this release; upgrade every node to 0.2.0 first, or stop them all and start this one";
+
     private Release() {}
 
     private static String read() {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.runtime.Release;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -56,6 +57,13 @@ abstract class BatchedLink<T> implements LinkHandler {
     /** The agent carries revocations between the controllers and its forwarder. */
     final void onRevocations(List<String> heard) {
         requireNonNull(guard).revoke(heard);
+    }
+
+    /** Treats the link as closed. The peer closes it once it has been silent for long, so it is not dialled again at once. */
+    final void refuseOldPeer() {
+        Link refused = requireNonNull(link);
+        LOG.error("Refusing {}: {}", refused.peer().name(), Release.TOO_OLD);
+        onClose(refused);
     }
 
     final void close() {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.protocol.site.ToSite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -61,6 +62,13 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void read(byte[] bytes) throws InvalidProtocolBufferException {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
+        for (ToSite message : frame.getMessagesList()) {
+            // Keys come before any record on a link, and only 0.1.0 leaves their overrides out.
+            if (message.hasKeys() && !message.getKeys().hasOverrides()) {
+                refuseOldPeer();
+                return;
+            }
+        }
         onRevocations(frame.getRevocationsList());
         if (frame.hasPresence()) {
             id = frame.getPresence().getController();

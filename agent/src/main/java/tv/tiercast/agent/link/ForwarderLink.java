@@ -32,6 +32,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
     }
 
     private final Listener listener;
+    private boolean rosterSeen;
     private boolean clockKnown;
     private long offsetUs;
     private long offsetAtUs;
@@ -81,11 +82,20 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
             offsetUs = boundUs;
             offsetAtUs = nowUs;
         }
-        events.getEventsList().forEach(listener::onForwarderEvent);
+        for (ForwarderEvent event : events.getEventsList()) {
+            rosterSeen |= event.hasRoster();
+            // Only 0.1.0 sends no roster ahead of a table.
+            if (event.hasTable() && !rosterSeen) {
+                refuseOldPeer();
+                return;
+            }
+            listener.onForwarderEvent(event);
+        }
     }
 
     @Override
     void onLink(boolean up) {
+        rosterSeen = false;
         clockKnown = false;
         listener.onForwarderLink(up);
     }

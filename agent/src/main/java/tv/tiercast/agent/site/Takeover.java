@@ -39,7 +39,7 @@ final class Takeover implements Whereabouts {
     private final Claim claim;
     private final LaneServices lane;
     private final Hearing hearing = new Hearing();
-    // Null while the forwarder is out of reach, or is of a version that keeps no roster.
+    // Null while the forwarder is out of reach.
     private @Nullable AgentRoster roster;
     private @Nullable Colleagues colleagues;
     private @Nullable Attendance attendance;

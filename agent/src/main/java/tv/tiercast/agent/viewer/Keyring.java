@@ -57,10 +57,7 @@ public final class Keyring {
     /** Only the leader can take them back to an earlier version, as after a restore; another replica may just be late. */
     public void onKeys(SiteKeys sent, boolean fromLeader) {
         if (fromLeader || sent.getVersion() >= version) {
-            set(
-                    sent.hasOverrides() || overrides.viewers().isEmpty()
-                            ? sent
-                            : sent.toBuilder().setOverrides(overrides.columns()).build());
+            set(sent);
         }
         doubted = false;
     }

@@ -33,7 +33,7 @@ final class Routes {
         RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
         MembershipCalls members = new MembershipCalls(backend, audit);
         Replanner replanner = new Replanner(backend, fleet);
-        ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit, status);
+        ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit);
         return List.of(
                 new Route<>(Endpoints.READY, (none, who) -> status.health()),
                 new Route<>(Endpoints.LIVE, (none, who) -> status.health()),

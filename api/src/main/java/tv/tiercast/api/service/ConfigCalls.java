@@ -31,10 +31,8 @@ public final class ConfigCalls {
     private final Fleet fleet;
     private final Replanner replanner;
     private final AuditLog audit;
-    private final StatusCalls status;
 
-    public ConfigCalls(Backend backend, Fleet fleet, Replanner replanner, AuditLog audit, StatusCalls status) {
-        this.status = status;
+    public ConfigCalls(Backend backend, Fleet fleet, Replanner replanner, AuditLog audit) {
         this.backend = backend;
         this.fleet = fleet;
         this.replanner = replanner;
@@ -94,7 +92,6 @@ public final class ConfigCalls {
         if (changes.isEmpty()) {
             return describe(before.getConfig(), before);
         }
-        OldNodes.requireAbleToRun(next, before.getConfig(), status.status());
         String action = change.hasRollBackTo() ? "config rollback to " + change.getRollBackTo() : "config apply";
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
         Settings after = audit.change(who, action, detail, settings -> {

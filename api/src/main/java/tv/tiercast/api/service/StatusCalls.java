@@ -135,7 +135,6 @@ public final class StatusCalls {
         }
         Status facts = status.build();
         return status.addAllAlarms(Alarms.of(facts, view, vitals))
-                .addAllAlarms(OldNodes.alarms(backend.index().config(), facts))
                 .build();
     }
 

@@ -77,9 +77,8 @@ public final class StatusCommand extends ClientCommand {
                         + Screen.mbps(totals.getBudgetKbps()) + " Mbit/s committed" + part);
     }
 
-    /** 0.1.0 gives no share. */
     private static String share(int percent) {
-        return percent == 0 || percent == 100 ? "" : ", slow: " + percent + "% share";
+        return percent == 100 ? "" : ", slow: " + percent + "% share";
     }
 
     private static String version(String reported) {

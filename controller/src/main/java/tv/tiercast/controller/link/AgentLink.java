@@ -1,5 +1,8 @@
 package tv.tiercast.controller.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.ToSite;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +19,8 @@ public final class AgentLink {
 
     /** An agent this far behind is dropped; it dials again and catches up from snapshots. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    private static final long REFUSED_FOR_MS = 3_000;
 
     private final Link link;
     private final Counters counters;
@@ -73,6 +78,14 @@ public final class AgentLink {
             counters.count(Counter.AGENTS_DROPPED);
             link.close();
         }
+    }
+
+    /** Tells the agent why nothing more will be said. The link closes a little later, or it would dial again at once. */
+    void refuse(int site, String cause) {
+        LOG.error("Refusing {}: {}", link.peer().name(), cause);
+        ToSite.Builder error = ToSite.newBuilder().setSite(site).setError(cause);
+        link.send(ControllerFrame.newBuilder().addMessages(error).build().toByteArray());
+        link.loop().schedule(REFUSED_FOR_MS, MILLISECONDS, link::close);
     }
 
     void onClosed() {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.runtime.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -29,6 +30,7 @@ final class LinkLane implements LinkHandler {
     private final Loop loop;
     private final NodeContext node;
     private final LinkGuard guard;
+    private final OldAgents oldAgents;
     private final Map<Integer, ? extends HostedShard> shards;
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
     private final Outbox outbox = new Outbox();
@@ -37,10 +39,11 @@ final class LinkLane implements LinkHandler {
     private long announcedDirectory;
     private long announcedConfig;
 
-    LinkLane(Loop loop, NodeContext node, LinkGuard guard, Map<Integer, ? extends HostedShard> shards) {
+    LinkLane(Loop loop, NodeContext node, LinkGuard guard, OldAgents oldAgents, Map<Integer, ? extends HostedShard> shards) {
         this.loop = loop;
         this.node = node;
         this.guard = guard;
+        this.oldAgents = oldAgents;
         this.shards = shards;
         loop.every(PRESENCE_MS, MILLISECONDS, this::tick);
     }
@@ -88,7 +91,12 @@ final class LinkLane implements LinkHandler {
         try {
             AgentFrame parsed = AgentFrame.parseFrom(frame);
             guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
-            route(agent, parsed.getMessagesList());
+            if (oldAgents.sent(parsed.getMessagesList())) {
+                onClose(link);
+                agent.refuse(parsed.getMessages(0).getSite(), Release.TOO_OLD);
+            } else {
+                route(agent, parsed.getMessagesList());
+            }
         } catch (InvalidProtocolBufferException e) {
             agent.drop("it sent a malformed frame: " + e.getMessage());
         }

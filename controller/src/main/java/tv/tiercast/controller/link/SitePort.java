@@ -23,8 +23,9 @@ public final class SitePort implements LinkHandler {
     /** Starts the lanes; {@code shards} is read from all of them. */
     public SitePort(Platform platform, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
         this.network = platform.network();
+        OldAgents oldAgents = new OldAgents();
         for (int i = 0; i < Math.max(1, Math.min(MAX_LANES, platform.cores() / 2)); i++) {
-            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, network.guard(), shards));
+            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, network.guard(), oldAgents, shards));
         }
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.synthetic;
 
+import tv.tiercast.runtime.Release;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
@@ -193,6 +194,9 @@ final class SyntheticSite {
                 .setSeq(++digestSeq)
                 .setSurveyedVersion(version)
                 .setOldestMeasurementMs(siteNowMs() - MEASUREMENT_AGE_MS);
+        if (digest.getFull()) {
+            digest.addVitalsBuilder().setRole("agent").setVersion(Release.VERSION);
+        }
         wantsFull = false;
         capacityKbps.ifPresent(digest::setLinkCapacityKbps);
         lane.toReplicas(header().setDigest(digest));

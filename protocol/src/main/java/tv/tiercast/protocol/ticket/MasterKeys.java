@@ -1,5 +1,6 @@
 package tv.tiercast.protocol.ticket;
 
+import tv.tiercast.protocol.site.ViewerOverrides;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,7 +52,7 @@ public final class MasterKeys {
 
     /** What a controller sends to the agent of {@code site}. */
     public static SiteKeys forSite(List<TicketKey> masters, long version, int site) {
-        SiteKeys.Builder keys = SiteKeys.newBuilder().setVersion(version);
+        SiteKeys.Builder keys = SiteKeys.newBuilder().setVersion(version).setOverrides(ViewerOverrides.getDefaultInstance());
         masters.forEach(master -> keys.addKeys(SiteKey.derive(master, site).toMessage()));
         return keys.build();
     }

@@ -31,6 +31,7 @@ final class Inbox implements LinkHandler {
     private final Prober prober;
     private final FailureDetector detector = new FailureDetector(this::publishPeers);
     private final Map<Link, Hello> callers = new LinkedHashMap<>();
+    private final Probation probation = new Probation(this::admit);
     private final AtomicBoolean urgencyDue = new AtomicBoolean();
     private long tickedNanos;
     private long stalledNanos;
@@ -79,7 +80,7 @@ final class Inbox implements LinkHandler {
 
     @Override
     public void onFrame(Link link, byte[] frame) {
-        if (link.peer().role() != Identity.Role.CONTROLLER) {
+        if (link.peer().role() != Identity.Role.CONTROLLER || probation.onFrame(link, frame)) {
             return;
         }
         try {
@@ -96,6 +97,7 @@ final class Inbox implements LinkHandler {
 
     @Override
     public void onClose(Link link) {
+        probation.onClose(link);
         Hello caller = callers.remove(link);
         if (caller != null && caller.getLane() == Mesh.PULSE_LANE) {
             detector.onPulseClosed(caller.getFrom());
@@ -119,11 +121,19 @@ final class Inbox implements LinkHandler {
 
     private void greet(Link link, Hello caller) {
         String refusal = refusal(caller);
-        if (!refusal.isEmpty()) {
-            link.send(Notice.newBuilder().setRefusal(refusal).build().toByteArray());
-            link.close();
-            return;
+        if (refusal.isEmpty()) {
+            probation.onHello(link, caller);
+        } else {
+            refuse(link, refusal);
         }
+    }
+
+    static void refuse(Link link, String refusal) {
+        link.send(Notice.newBuilder().setRefusal(refusal).build().toByteArray());
+        link.close();
+    }
+
+    private void admit(Link link, Hello caller) {
         if (caller.getCluster() != 0) {
             dropOlderLinks(caller);
             handler.onReconnected(caller.getFrom());

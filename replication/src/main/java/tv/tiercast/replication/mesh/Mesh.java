@@ -1,5 +1,6 @@
 package tv.tiercast.replication.mesh;
 
+import tv.tiercast.runtime.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class Mesh {
         this.routes = routes;
         self = Hello.newBuilder()
                 .setProtocol(PROTOCOL)
+                .setRelease(Release.VERSION)
                 .setFrom(id)
                 .setIncarnation(platform.randomLong())
                 .build();

@@ -1,0 +1,28 @@
+package tv.tiercast.controller.link;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.List;
+import tv.tiercast.protocol.site.FromSite;
+
+/**
+ * Tells agents of 0.1.0, which alone send a full digest without vitals. Their clock ids are kept, so that nothing gets
+ * through when they dial again. Any thread may call it.
+ */
+final class OldAgents {
+    private static final int MOST_KEPT = 10_000;
+
+    private final Cache<Long, Boolean> clockIds = CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
+
+    boolean sent(List<FromSite> messages) {
+        boolean anyKnown = clockIds.size() > 0;
+        for (FromSite message : messages) {
+            if ((message.getDigest().getFull() && message.getDigest().getVitalsCount() == 0)
+                    || (anyKnown && clockIds.getIfPresent(message.getClockId()) != null)) {
+                messages.forEach(each -> clockIds.put(each.getClockId(), true));
+                return true;
+            }
+        }
+        return false;
+    }
+}
