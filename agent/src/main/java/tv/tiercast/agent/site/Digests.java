@@ -37,6 +37,7 @@ final class Digests {
     private final NodeVitals.Builder vitals =
             NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION);
     private @Nullable Attendance standby;
+    private long standbyReadyMs;
     private long sentKbps;
     private long seq;
     private long oldestMeasurementMs;
@@ -76,7 +77,10 @@ final class Digests {
         counters = newest;
     }
 
+    /** Called once in each period. */
     void setVitals(@Nullable Attendance ready, List<Concern> concerns) {
+        boolean same = standby != null && ready != null && standby.getLaneId() == ready.getLaneId();
+        standbyReadyMs = same ? standbyReadyMs + PERIOD_MS : 0;
         standby = ready;
         vitals.setStandby(ready == null ? "" : ready.getViewerAddress())
                 .clearConcerns()
@@ -101,6 +105,7 @@ final class Digests {
     /** A new owner has no measurements, so until the next survey its digests say so without looking at anyone. */
     void restart(long nowMs) {
         inStep.clear();
+        standby = null;
         seq = 0;
         surveyed = false;
         surveyDue = false;
@@ -168,7 +173,7 @@ final class Digests {
             digest.addVitals(counters.getVitals());
         }
         if (standby != null) {
-            digest.addVitalsBuilder().setRole("standby").setVersion(standby.getVersion());
+            digest.addVitalsBuilder().setRole("standby").setVersion(standby.getVersion()).setReadyS(standbyReadyMs / 1_000);
         }
     }
 }

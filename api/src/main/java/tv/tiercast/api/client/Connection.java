@@ -91,6 +91,9 @@ final class Connection {
     }
 
     private RuntimeException refusal(int status, String cause) {
+        if (status == 404 && cause.startsWith("there is no call")) {
+            return new Unavailable(this + " runs an earlier release: " + cause);
+        }
         return switch (status) {
             case 400, 404, 413 -> new BadInputException(cause);
             case 429, 503 -> new Unavailable(this + ": " + cause);

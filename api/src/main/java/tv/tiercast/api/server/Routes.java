@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import tv.tiercast.api.service.RestartSafety;
 import java.util.List;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
@@ -32,6 +33,7 @@ final class Routes {
         PriorityCalls priorities = new PriorityCalls(backend, audit);
         RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
         MembershipCalls members = new MembershipCalls(backend, audit);
+        RestartSafety restarts = new RestartSafety(backend, fleet);
         Replanner replanner = new Replanner(backend, fleet);
         ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit);
         return List.of(
@@ -39,6 +41,7 @@ final class Routes {
                 new Route<>(Endpoints.LIVE, (none, who) -> status.health()),
                 new Route<>(Endpoints.STATUS, (none, who) -> status.status()),
                 new Route<>(Endpoints.LEADERS, (none, who) -> status.leaders()),
+                new Route<>(Endpoints.SAFE_TO_RESTART, (request, who) -> restarts.judge(request)),
                 new Route<>(Endpoints.SITES, (request, who) -> fleet.sites(request)),
                 new Route<>(Endpoints.SITE, (request, who) -> sites.site(request)),
                 new Route<>(Endpoints.LEDGER, (request, who) -> sites.ledger(request)),

@@ -1,5 +1,7 @@
 package tv.tiercast.api.wire;
 
+import tv.tiercast.api.model.RestartVerdict;
+import tv.tiercast.api.model.RestartRequest;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.BudgetAnswer;
@@ -74,6 +76,14 @@ public final class Endpoints {
             Empty.getDefaultInstance(),
             Leaders.getDefaultInstance(),
             "Each shard's leader, from this controller's memory");
+
+    public static final Endpoint<RestartRequest, RestartVerdict> SAFE_TO_RESTART = new Endpoint<>(
+            "GET",
+            "/v1/safe-to-restart/{role}/{which}",
+            Kind.READ,
+            RestartRequest.getDefaultInstance(),
+            RestartVerdict.getDefaultInstance(),
+            "Whether a controller, or an agent or the forwarder of some sites, can be restarted now");
 
     public static final Endpoint<SitesRequest, SiteList> SITES = new Endpoint<>(
             "GET",

@@ -11,7 +11,7 @@ import tv.tiercast.api.wire.Endpoints;
 @Command(
         name = "cluster",
         description = {
-            "Adds, drains, removes and replaces controllers while the cluster serves.",
+            "Adds, drains, removes and replaces controllers while the cluster serves, and says what is safe to restart.",
             "",
             "The cluster carries a change on by itself, so these commands are safe to interrupt and to repeat."
         },
@@ -20,7 +20,8 @@ import tv.tiercast.api.wire.Endpoints;
             ClusterCommand.Drain.class,
             ClusterCommand.Remove.class,
             ClusterCommand.Gone.class,
-            ClusterCommand.Replace.class
+            ClusterCommand.Replace.class,
+            SafeToRestartCommand.class
         })
 public final class ClusterCommand {
     private static final String ID = "The controller's number.";

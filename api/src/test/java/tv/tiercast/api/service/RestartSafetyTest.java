@@ -1,0 +1,54 @@
+package tv.tiercast.api.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.replication.ClusterStatus;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Placement;
+import tv.tiercast.replication.Replica;
+
+class RestartSafetyTest {
+    private static final Placement FIRST = new Placement(List.of(0, 1, 2), Replica.NOBODY);
+    private static final Placement SECOND = new Placement(List.of(1, 2, 3), Replica.NOBODY);
+    private static final Map<Integer, List<Integer>> SERVING = Map.of();
+
+    @Test
+    void aControllerNeedsEveryOtherReplicaOfItsOwnShardsToHaveCaughtUp() {
+        Map<Integer, Map<Integer, List<Integer>>> thirdDown = Map.of(0, SERVING, 1, SERVING, 2, SERVING);
+        assertThat(obstacles(0, SECOND, thirdDown)).isEmpty();
+        assertThat(obstacles(3, SECOND, thirdDown)).isEmpty();
+        assertThat(obstacles(1, SECOND, thirdDown)).containsExactly("controller 3 is unreachable (shards 1)");
+        assertThat(obstacles(0, SECOND, Map.of(0, SERVING, 1, Map.of(-1, List.of()), 2, SERVING)))
+                .containsExactly("controller 1 is not serving yet (the directory)");
+        assertThat(obstacles(3, new Placement(List.of(0, 1, 2, 3), 2), thirdDown)).containsExactly("a move is under way (shards 1)");
+        assertThat(obstacles(0, new Placement(List.of(0), Replica.NOBODY), thirdDown)).containsExactly("there is no majority without it (shards 1)");
+    }
+
+    @Test
+    void anAgentNeedsASettledStandbyAndAForwarderRoomOnItsDisk() {
+        NodeVitals.Builder standby = NodeVitals.newBuilder().setRole("standby");
+        assertThat(RestartSafety.ofAgent(SiteState.getDefaultInstance())).startsWith("no standby");
+        assertThat(RestartSafety.ofAgent(with(standby.setReadyS(3)))).contains("less than 15 s");
+        assertThat(RestartSafety.ofAgent(with(standby.setReadyS(15)))).isNull();
+
+        NodeVitals.Builder forwarder = NodeVitals.newBuilder().setRole("forwarder");
+        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskFreeBytes(0)))).contains("disk is full");
+        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskFreeBytes(1L << 30)))).isNull();
+    }
+
+    private static SiteState with(NodeVitals.Builder vitals) {
+        return SiteState.newBuilder().addVitals(vitals).build();
+    }
+
+    private static List<String> obstacles(int id, Placement second, Map<Integer, Map<Integer, List<Integer>>> stopped) {
+        Directory directory = new Directory(1, List.of(), List.of(), List.of(), Map.of(), FIRST, List.of(FIRST, second), 1, ByteString.EMPTY);
+        ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, 0, true, 0, 0, List.of());
+        return RestartSafety.ofController(id, directory, new ClusterStatus(List.copyOf(stopped.keySet()), keepers, List.of(), stopped, Map.of(), 0, 0));
+    }
+}
