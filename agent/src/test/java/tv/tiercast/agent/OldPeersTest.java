@@ -25,7 +25,9 @@ class OldPeersTest {
         restartBeside(rig.forwarder, bytes -> {
             FromForwarder frame = FromForwarder.parseFrom(bytes);
             FromForwarder.Builder old = frame.toBuilder().clearEvents();
-            frame.getEventsList().stream().filter(event -> event.getBodyCase() != ForwarderEvent.BodyCase.ROSTER).forEach(old::addEvents);
+            frame.getEventsList().stream()
+                    .filter(event -> event.getBodyCase() != ForwarderEvent.BodyCase.ROSTER)
+                    .forEach(old::addEvents);
             return old.build().toByteArray();
         });
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.FORWARDER_DOWN);

@@ -126,6 +126,7 @@ class PriorityChangeTest {
                         .with(1, priority)
                         .columns())
                 .build();
+        rig.controllers.overrides = keys.getOverrides();
         rig.controllers.toOwner(ToSite.newBuilder().setKeys(keys));
         rig.run(100);
     }

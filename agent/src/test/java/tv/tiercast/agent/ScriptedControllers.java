@@ -33,6 +33,7 @@ import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
+import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
@@ -64,6 +65,7 @@ final class ScriptedControllers {
     long term = 1;
     int replicas = 3;
     boolean snapshotsOnly;
+    ViewerOverrides overrides = ViewerOverrides.getDefaultInstance();
     boolean withholding;
     boolean deafToStrangers;
     String replaced = "";
@@ -187,7 +189,11 @@ final class ScriptedControllers {
                             .setClockId(message.getClockId())
                             .setViewerAddress(attach.getViewerAddress())));
         }
-        send(link, since(message.getHaveVersion()).setKeys(MasterKeys.forSite(masters, masters.size(), SITE)));
+        send(
+                link,
+                since(message.getHaveVersion())
+                        .setKeys(MasterKeys.forSite(masters, masters.size(), SITE).toBuilder()
+                                .setOverrides(overrides)));
     }
 
     private void settle(SiteRequest request) {

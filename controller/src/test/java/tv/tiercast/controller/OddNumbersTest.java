@@ -1,6 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.protocol.vitals.NodeVitals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -15,6 +14,7 @@ import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Java reads protobuf's large unsigned numbers as negative. Whatever an agent sends, it harms only its own site. */
 class OddNumbersTest {
@@ -55,7 +55,8 @@ class OddNumbersTest {
             case 0 ->
                 message.setDigest(Digest.newBuilder()
                         .setSeq(1000 + round)
-                        .setFull(true).addVitals(NodeVitals.getDefaultInstance())
+                        .setFull(true)
+                        .addVitals(NodeVitals.getDefaultInstance())
                         .setOldestMeasurementMs(message.getNowMs())
                         .setSurveyedVersion(version)
                         .setLinkCapacityKbps(9000)

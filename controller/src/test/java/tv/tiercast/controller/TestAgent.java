@@ -1,6 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.protocol.vitals.NodeVitals;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -21,6 +20,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;

@@ -14,7 +14,9 @@ class EarlierReleasesTest {
     @ValueSource(booleans = {true, false})
     void onlyTheFirstReleaseIsRefused(boolean first) {
         TestCluster cluster = TestCluster.started(1, 3, 1);
-        cluster.world.network().tapFrames((from, to, frame) -> from.equals(cluster.machine(2)) ? aged(frame, first) : frame);
+        cluster.world
+                .network()
+                .tapFrames((from, to, frame) -> from.equals(cluster.machine(2)) ? aged(frame, first) : frame);
         cluster.machine(2).restart();
         cluster.run(3_000);
         cluster.awaitProgress();

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.runtime.Release;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -18,6 +17,7 @@ import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.Release;
 
 /** A link that is kept open to a node of one role, and that sends its messages in batches, or else a heartbeat. */
 abstract class BatchedLink<T> implements LinkHandler {

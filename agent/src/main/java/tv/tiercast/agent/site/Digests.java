@@ -173,7 +173,10 @@ final class Digests {
             digest.addVitals(counters.getVitals());
         }
         if (standby != null) {
-            digest.addVitalsBuilder().setRole("standby").setVersion(standby.getVersion()).setReadyS(standbyReadyMs / 1_000);
+            digest.addVitalsBuilder()
+                    .setRole("standby")
+                    .setVersion(standby.getVersion())
+                    .setReadyS(standbyReadyMs / 1_000);
         }
     }
 }

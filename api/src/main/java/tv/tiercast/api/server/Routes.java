@@ -1,6 +1,5 @@
 package tv.tiercast.api.server;
 
-import tv.tiercast.api.service.RestartSafety;
 import java.util.List;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
@@ -10,6 +9,7 @@ import tv.tiercast.api.service.Fleet;
 import tv.tiercast.api.service.MembershipCalls;
 import tv.tiercast.api.service.PriorityCalls;
 import tv.tiercast.api.service.Replanner;
+import tv.tiercast.api.service.RestartSafety;
 import tv.tiercast.api.service.RevocationCalls;
 import tv.tiercast.api.service.SiteCalls;
 import tv.tiercast.api.service.StatusCalls;

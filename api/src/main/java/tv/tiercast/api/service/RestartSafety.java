@@ -40,7 +40,10 @@ public final class RestartSafety {
         return switch (request.getRole()) {
             case "controller" ->
                 verdict(
-                        ofController(member(request.getWhich()), backend.directory(), backend.cluster().status()),
+                        ofController(
+                                member(request.getWhich()),
+                                backend.directory(),
+                                backend.cluster().status()),
                         "Its shards fail over to the other controllers.");
             case "agent" ->
                 verdict(
@@ -50,7 +53,9 @@ public final class RestartSafety {
                 verdict(
                         ofSites(request.getWhich(), RestartSafety::ofForwarder),
                         "Viewers have no picture until it is back with its saved table.");
-            default -> throw new BadInputException("the role is controller, agent or forwarder, not '" + request.getRole() + "'");
+            default ->
+                throw new BadInputException(
+                        "the role is controller, agent or forwarder, not '" + request.getRole() + "'");
         };
     }
 
@@ -60,7 +65,9 @@ public final class RestartSafety {
         for (int shard = Cluster.NO_SHARD; shard < directory.shardCount(); shard++) {
             String obstacle = ofReplica(id, shard, directory, status);
             if (obstacle != null) {
-                shardsByObstacle.computeIfAbsent(obstacle, unused -> new ArrayList<>()).add(shard);
+                shardsByObstacle
+                        .computeIfAbsent(obstacle, unused -> new ArrayList<>())
+                        .add(shard);
             }
         }
         List<String> obstacles = new ArrayList<>();
@@ -108,12 +115,15 @@ public final class RestartSafety {
     }
 
     private List<String> ofSites(String which, Function<SiteState, @Nullable String> ofNode) {
-        Map<Integer, SiteState> states = fleet.view().states().stream().collect(toMap(SiteState::getSite, site -> site));
+        Map<Integer, SiteState> states =
+                fleet.view().states().stream().collect(toMap(SiteState::getSite, site -> site));
         Map<String, List<Integer>> sitesByObstacle = new LinkedHashMap<>();
         for (SiteConfig site : backend.index().sites(which)) {
             String obstacle = ofSite(states.get(site.getId()), ofNode);
             if (obstacle != null) {
-                sitesByObstacle.computeIfAbsent(obstacle, unused -> new ArrayList<>()).add(site.getId());
+                sitesByObstacle
+                        .computeIfAbsent(obstacle, unused -> new ArrayList<>())
+                        .add(site.getId());
             }
         }
         List<String> obstacles = new ArrayList<>();
@@ -147,10 +157,17 @@ public final class RestartSafety {
     }
 
     private static @Nullable NodeVitals vitals(SiteState site, String role) {
-        return site.getVitalsList().stream().filter(node -> node.getRole().equals(role)).findFirst().orElse(null);
+        return site.getVitalsList().stream()
+                .filter(node -> node.getRole().equals(role))
+                .findFirst()
+                .orElse(null);
     }
 
     private static RestartVerdict verdict(List<String> obstacles, String cost) {
-        return RestartVerdict.newBuilder().setSafe(obstacles.isEmpty()).addAllObstacles(obstacles).setCost(cost).build();
+        return RestartVerdict.newBuilder()
+                .setSafe(obstacles.isEmpty())
+                .addAllObstacles(obstacles)
+                .setCost(cost)
+                .build();
     }
 }

@@ -134,8 +134,7 @@ public final class StatusCalls {
             }
         }
         Status facts = status.build();
-        return status.addAllAlarms(Alarms.of(facts, view, vitals))
-                .build();
+        return status.addAllAlarms(Alarms.of(facts, view, vitals)).build();
     }
 
     private static List<SiteNodes> siteNodes(List<SiteState> sites, String role) {

@@ -1,7 +1,5 @@
 package tv.tiercast.api.wire;
 
-import tv.tiercast.api.model.RestartVerdict;
-import tv.tiercast.api.model.RestartRequest;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.BudgetAnswer;
@@ -23,6 +21,8 @@ import tv.tiercast.api.model.PriorityOutcome;
 import tv.tiercast.api.model.PriorityOverride;
 import tv.tiercast.api.model.PriorityOverrideList;
 import tv.tiercast.api.model.ReadingsRequest;
+import tv.tiercast.api.model.RestartRequest;
+import tv.tiercast.api.model.RestartVerdict;
 import tv.tiercast.api.model.RevocationList;
 import tv.tiercast.api.model.SignedRevocation;
 import tv.tiercast.api.model.Site;

@@ -26,8 +26,10 @@ class RestartSafetyTest {
         assertThat(obstacles(1, SECOND, thirdDown)).containsExactly("controller 3 is unreachable (shards 1)");
         assertThat(obstacles(0, SECOND, Map.of(0, SERVING, 1, Map.of(-1, List.of()), 2, SERVING)))
                 .containsExactly("controller 1 is not serving yet (the directory)");
-        assertThat(obstacles(3, new Placement(List.of(0, 1, 2, 3), 2), thirdDown)).containsExactly("a move is under way (shards 1)");
-        assertThat(obstacles(0, new Placement(List.of(0), Replica.NOBODY), thirdDown)).containsExactly("there is no majority without it (shards 1)");
+        assertThat(obstacles(3, new Placement(List.of(0, 1, 2, 3), 2), thirdDown))
+                .containsExactly("a move is under way (shards 1)");
+        assertThat(obstacles(0, new Placement(List.of(0), Replica.NOBODY), thirdDown))
+                .containsExactly("there is no majority without it (shards 1)");
     }
 
     @Test
@@ -38,8 +40,10 @@ class RestartSafetyTest {
         assertThat(RestartSafety.ofAgent(with(standby.setReadyS(15)))).isNull();
 
         NodeVitals.Builder forwarder = NodeVitals.newBuilder().setRole("forwarder");
-        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskFreeBytes(0)))).contains("disk is full");
-        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskFreeBytes(1L << 30)))).isNull();
+        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskFreeBytes(0))))
+                .contains("disk is full");
+        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskFreeBytes(1L << 30))))
+                .isNull();
     }
 
     private static SiteState with(NodeVitals.Builder vitals) {
@@ -47,8 +51,12 @@ class RestartSafetyTest {
     }
 
     private static List<String> obstacles(int id, Placement second, Map<Integer, Map<Integer, List<Integer>>> stopped) {
-        Directory directory = new Directory(1, List.of(), List.of(), List.of(), Map.of(), FIRST, List.of(FIRST, second), 1, ByteString.EMPTY);
+        Directory directory = new Directory(
+                1, List.of(), List.of(), List.of(), Map.of(), FIRST, List.of(FIRST, second), 1, ByteString.EMPTY);
         ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, 0, true, 0, 0, List.of());
-        return RestartSafety.ofController(id, directory, new ClusterStatus(List.copyOf(stopped.keySet()), keepers, List.of(), stopped, Map.of(), 0, 0));
+        return RestartSafety.ofController(
+                id,
+                directory,
+                new ClusterStatus(List.copyOf(stopped.keySet()), keepers, List.of(), stopped, Map.of(), 0, 0));
     }
 }

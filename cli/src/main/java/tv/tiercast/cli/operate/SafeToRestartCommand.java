@@ -1,9 +1,9 @@
 package tv.tiercast.cli.operate;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +39,8 @@ final class SafeToRestartCommand extends ClientCommand {
     @Override
     int run(OperatorClient client) {
         Instant deadline = Instant.now().plusSeconds(patience == null ? 0 : Durations.seconds(patience));
-        RestartRequest request = RestartRequest.newBuilder().setRole(role).setWhich(which).build();
+        RestartRequest request =
+                RestartRequest.newBuilder().setRole(role).setWhich(which).build();
         while (true) {
             boolean last = !Instant.now().isBefore(deadline);
             try {

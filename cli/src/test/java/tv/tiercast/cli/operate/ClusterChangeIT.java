@@ -40,8 +40,12 @@ class ClusterChangeIT {
     }
 
     private static void replaceOneThatIsLost(LocalCluster cluster, Crowd crowd) throws Exception {
-        cluster.tiercast.run("cluster", "safe-to-restart", "controller", 2, "--wait", "1m").says("Safe to restart");
-        cluster.tiercast.run("cluster", "safe-to-restart", "forwarder", "all", "--wait", "1m").says("no picture");
+        cluster.tiercast
+                .run("cluster", "safe-to-restart", "controller", 2, "--wait", "1m")
+                .says("Safe to restart");
+        cluster.tiercast
+                .run("cluster", "safe-to-restart", "forwarder", "all", "--wait", "1m")
+                .says("no picture");
         cluster.tiercast.start("cluster", "gone", 1).ends(1).says("controller 1 is running");
         // With one lost, a restart of another stops the shards until the operator gives the first up.
         cluster.kill(1, 2);
@@ -49,7 +53,10 @@ class ClusterChangeIT {
         cluster.profile().without(3).save(cluster.profileFile());
         cluster.awaitStatus(
                 status -> !status.getServing() && status.getAwaitedList().equals(List.of(1)));
-        cluster.tiercast.start("cluster", "safe-to-restart", "controller", 3).ends(1).says("controller 1 is unreachable");
+        cluster.tiercast
+                .start("cluster", "safe-to-restart", "controller", 3)
+                .ends(1)
+                .says("controller 1 is unreachable");
         Distribution.Command replace = cluster.tiercast.start(
                 "cluster", "replace", cluster.freeAddresses(), "--gone", 1, "--keys", cluster.keys);
         replace.says("Waiting for controller 4 to start");

@@ -1,15 +1,16 @@
 package tv.tiercast.controller.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.ToSite;
+
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
+import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 

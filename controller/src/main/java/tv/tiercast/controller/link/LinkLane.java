@@ -1,6 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.runtime.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -21,6 +20,7 @@ import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Release;
 
 /** The agents' links on one loop. It checks who may speak for which site, and sorts messages by shard. */
 final class LinkLane implements LinkHandler {
@@ -39,7 +39,12 @@ final class LinkLane implements LinkHandler {
     private long announcedDirectory;
     private long announcedConfig;
 
-    LinkLane(Loop loop, NodeContext node, LinkGuard guard, OldAgents oldAgents, Map<Integer, ? extends HostedShard> shards) {
+    LinkLane(
+            Loop loop,
+            NodeContext node,
+            LinkGuard guard,
+            OldAgents oldAgents,
+            Map<Integer, ? extends HostedShard> shards) {
         this.loop = loop;
         this.node = node;
         this.guard = guard;

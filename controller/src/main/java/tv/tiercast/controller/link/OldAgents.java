@@ -12,7 +12,8 @@ import tv.tiercast.protocol.site.FromSite;
 final class OldAgents {
     private static final int MOST_KEPT = 10_000;
 
-    private final Cache<Long, Boolean> clockIds = CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
+    private final Cache<Long, Boolean> clockIds =
+            CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
 
     boolean sent(List<FromSite> messages) {
         boolean anyKnown = clockIds.size() > 0;

@@ -112,7 +112,8 @@ public final class SiteLead {
         Step step = nextStep(requests, wallMs, commitMs);
         while (step != null) {
             steps++;
-            settled = (int) Math.min(requests.size(), Math.max(settled, step.record().getThroughSeq() - firstSeq));
+            settled = (int)
+                    Math.min(requests.size(), Math.max(settled, step.record().getThroughSeq() - firstSeq));
             boolean more = entry.test(step)
                     && settled < requests.size()
                     && steps < REQUESTS_PER_ENTRY

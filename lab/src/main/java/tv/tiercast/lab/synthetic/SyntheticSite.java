@@ -1,6 +1,5 @@
 package tv.tiercast.lab.synthetic;
 
-import tv.tiercast.runtime.Release;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
@@ -16,6 +15,7 @@ import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.Release;
 
 /** An agent's half of the site protocol for one site, with no viewers or forwarder behind it. */
 final class SyntheticSite {

@@ -1,6 +1,5 @@
 package tv.tiercast.protocol.ticket;
 
-import tv.tiercast.protocol.site.ViewerOverrides;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.keys.SecretFiles;
@@ -52,7 +52,8 @@ public final class MasterKeys {
 
     /** What a controller sends to the agent of {@code site}. */
     public static SiteKeys forSite(List<TicketKey> masters, long version, int site) {
-        SiteKeys.Builder keys = SiteKeys.newBuilder().setVersion(version).setOverrides(ViewerOverrides.getDefaultInstance());
+        SiteKeys.Builder keys =
+                SiteKeys.newBuilder().setVersion(version).setOverrides(ViewerOverrides.getDefaultInstance());
         masters.forEach(master -> keys.addKeys(SiteKey.derive(master, site).toMessage()));
         return keys.build();
     }

@@ -1,6 +1,5 @@
 package tv.tiercast.replication.mesh;
 
-import tv.tiercast.runtime.Release;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Release;
 
 /**
  * A controller's links to all others. A lane is a loop with its own link to each peer: one for the

@@ -1,6 +1,7 @@
 package tv.tiercast.replication.mesh;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
