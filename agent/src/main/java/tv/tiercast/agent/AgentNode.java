@@ -2,6 +2,7 @@ package tv.tiercast.agent;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -16,6 +17,11 @@ public final class AgentNode {
         for (LaneSettings lane : settings.lanes()) {
             lanes.add(new Lane(platform, platform.newLoop("lane-" + lanes.size()), pulses, lane, settings));
         }
+    }
+
+    /** Gives the sites to their standbys. Completes, within a few seconds, when the agent may stop. */
+    public CompletableFuture<Void> handOver() {
+        return CompletableFuture.allOf(lanes.stream().map(Lane::handOver).toArray(CompletableFuture<?>[]::new));
     }
 
     /** For transports besides UDP. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
@@ -22,6 +23,7 @@ import tv.tiercast.agent.viewer.Reception;
 import tv.tiercast.agent.viewer.ViewerLane;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -79,6 +81,21 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     public @Nullable Reception reception(int number) {
         Site site = sites.get(number);
         return site == null ? null : site.reception();
+    }
+
+    @Override
+    public boolean serves(int number) {
+        Site site = sites.get(number);
+        long nowMs = clock.nowMs();
+        // An agent that hears nobody cannot know that it has been replaced.
+        return site != null
+                && !(site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs))
+                && (site.whereabouts().toUs() != null || site.whereabouts().standsIn(nowMs));
+    }
+
+    /** Completes when the lane may stop. */
+    CompletableFuture<Void> handOver() {
+        return Handover.begin(loop, clock, pulse, sites.values());
     }
 
     @Override

@@ -23,6 +23,7 @@ public final class Pulse implements LinkHandler {
     private final byte[] frame;
     private final Redialer redialer;
     private volatile boolean laneRan;
+    private volatile boolean stopped;
     private int pulsesSinceLaneRan;
 
     public Pulse(Network network, Address forwarder, Loop loop, long laneId) {
@@ -36,11 +37,16 @@ public final class Pulse implements LinkHandler {
         laneRan = true;
     }
 
+    /** For good, so that a standby takes the lane's sites. */
+    public void stop() {
+        stopped = true;
+    }
+
     private void beat() {
         pulsesSinceLaneRan = laneRan ? 0 : pulsesSinceLaneRan + 1;
         laneRan = false;
         Link link = redialer.link();
-        if (link != null && pulsesSinceLaneRan < PULSES_FOR_A_STUCK_LANE) {
+        if (link != null && !stopped && pulsesSinceLaneRan < PULSES_FOR_A_STUCK_LANE) {
             link.send(frame);
         }
     }

@@ -16,6 +16,9 @@ public interface Entrance {
     /** The site time at which this machine last woke from a sleep; 0 if it never has. */
     long sleptUntilMs();
 
+    /** Whether this agent is the one that the site's viewers should talk to. */
+    boolean serves(int site);
+
     /** Null if the lane does not have the site. */
     @Nullable
     Reception reception(int site);

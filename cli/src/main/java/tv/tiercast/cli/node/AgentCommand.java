@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +37,7 @@ import tv.tiercast.runtime.real.RealPlatform;
         })
 public final class AgentCommand implements Runnable {
     private static final int WARM_UP_TAKEOVERS = 300;
+    private static final int LONGEST_STOP_S = 7;
 
     @ParentCommand
     private Main main;
@@ -96,14 +99,25 @@ public final class AgentCommand implements Runnable {
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
         WarmStart.begin(() -> TakeoverWarmUp.run(WARM_UP_TAKEOVERS), AgentNode.class);
+        CompletableFuture<Object> failed = new CompletableFuture<>();
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             AgentNode agent = new AgentNode(main.adapt(platform), file.settings());
             WebSettings web = file.web();
             if (web != null) {
                 agent.entrances().forEach(lane -> WebGateway.start(platform, lane, web));
             }
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(agent, failed)));
             spec.commandLine().getOut().println("agent ready: viewers at " + agent.viewerAddresses());
             platform.awaitFailure();
+        } finally {
+            failed.complete(true);
+        }
+    }
+
+    /** A stuck lane must not keep the process from ending. */
+    private static void handOver(AgentNode agent, CompletableFuture<Object> failed) {
+        if (!failed.isDone()) {
+            CompletableFuture.anyOf(agent.handOver(), failed).completeOnTimeout(true, LONGEST_STOP_S, TimeUnit.SECONDS).join();
         }
     }
 
