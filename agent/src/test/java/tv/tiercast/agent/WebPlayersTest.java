@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -118,9 +119,52 @@ class WebPlayersTest {
         site.await(cluster -> LinkState.isFresh(cluster.measurements.link(2)));
         ticket = site.ticket(3);
         settled("/v1/tune", TUNE);
-        assertThat(call("/v1/cmcd", "e=t,mtp=(50000;v),sta=p,ts=1799147359414,v=2\n").status)
+        assertThat(call("/v1/cmcd?sent=1799147359500", "e=t,mtp=(50000;v),sta=p,ts=1799147359414,v=2\n").status)
                 .isEqualTo(200);
         site.await(cluster -> LinkState.isFresh(cluster.measurements.link(3)));
+    }
+
+    @Test
+    void aPlayerIsToldWhenItsCmcdMeasuresNothing() {
+        settled("/v1/tune", TUNE);
+        Map.of(
+                "e=t,sta=p,v=2", "no 'mtp'",
+                "e=t,mtp=(900),sta=p,ts=" + (System.currentTimeMillis() - 60_000), "ms ago",
+                "e=t,mtp=(500),sta=s", "starting")
+            .forEach((event, why) -> {
+                Reply reply = call("/v1/cmcd", event);
+                assertThat(reply.status).isEqualTo(200);
+                assertThat(reply.body.path("unmeasured").asText()).contains(why);
+            });
+    }
+
+    @Test
+    void aBatchOfEventsIsTakenAndALargerBodyIsRefusedInWords() {
+        String event = "e=rr,mtp=(50000),sta=p,url=\"" + "x".repeat(600) + "\"\n";
+        assertThat(call("/v1/cmcd", event.repeat(100)).status).isEqualTo(200);
+        expect(413, "65536", call("/v1/cmcd", event.repeat(1000)));
+        expect(413, "4096", call("/v1/report", " ".repeat(5000)));
+    }
+
+    @Test
+    void anApplicationsOwnHeaderYieldsToTheTicketInTheUrl() {
+        String genuine = ticket;
+        ticket = "the-applications-own";
+        assertThat(call("/v1/assignment?ticket=" + genuine, null).status).isEqualTo(200);
+        assertThat(call("/v1/assignment", null).status).isEqualTo(401);
+    }
+
+    @Test
+    void onlyTheOwnerIsReadyAndAProxysPlayerIsNeverRedirected() {
+        String ready = "/v1/ready/" + ScriptedControllers.SITE;
+        assertThat(call(ready, null).status).isEqualTo(200);
+        assertThat(call("/v1/ready/99999", null).status).isEqualTo(503);
+
+        Address next = site.startAgent(WebSettings.PLAIN);
+        expect(503, "moving", send("/v1/assignment?after=999", null, "Tiercast-Proxy", "yes").join());
+        assertThat(call(ready, null).status).isEqualTo(503);
+        origin = "http://" + next;
+        assertThat(call(ready, null).status).isEqualTo(200);
     }
 
     @Test

@@ -5,13 +5,19 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.Report;
 
 /** What a web player wants, whether it came by HTTP, WebSocket or CMCD. With neither part it is a sign of life. */
-record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn) {
+record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cmcd.@Nullable Unmeasured unmeasured) {
     static final Call PING = new Call(null, null);
     /** At a standby: the player waits there to hear of a takeover. */
-    static final Call CHECK_IN = new Call(null, null, true);
+    static final Call CHECK_IN = new Call(null, null, true, null);
 
     Call(@Nullable Wish wish, @Nullable Reading reading) {
-        this(wish, reading, false);
+        this(wish, reading, false, null);
+    }
+
+    static Call of(Cmcd.Finding finding) {
+        return finding instanceof Throughput measured
+                ? new Call(null, new Reading(measured::reportOn, 0, measured.ageMs()))
+                : new Call(null, null, false, (Cmcd.Unmeasured) finding);
     }
 
     /**

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Reads a player's throughput from Common Media Client Data (CTA-5004), version 1 or 2. A value of the wrong type is
- * ignored: the player cannot mend it, and its call is still a sign of life.
+ * Reads a player's throughput from Common Media Client Data (CTA-5004), version 1 or 2. A value of the wrong type counts
+ * as absent. A call that measures nothing is still a sign of life.
  */
 final class Cmcd {
     static final String QUERY = "CMCD";
@@ -23,6 +23,14 @@ final class Cmcd {
     /** Paused, ended, failed or quit. Such a player loads nothing, and only repeats its last estimate. */
     private static final Set<String> IDLE_STATES = Set.of("a", "e", "f", "q");
 
+    /** Starting or preloading. Such a player's estimate is still its built-in guess. */
+    private static final Set<String> EARLY_STATES = Set.of("s", "d");
+
+    /** The link filter would not use an older report. */
+    private static final long MAX_AGE_MS = 4_000;
+
+    private static final long MAX_LEAD_MS = 1_000;
+
     /** A key, alone or with a value. A quoted string, alone or in a list, may hold commas and escaped quotes. */
     private static final Pattern PAIR = Pattern.compile(
             "\\G[\\s,]*+([^=,\"\\s]++)(?:=((?:\"(?:[^\"\\\\]++|\\\\.)*+\"|[^,\"]++)*+))?\\s*+(?:,[\\s,]*+|$)");
@@ -31,42 +39,72 @@ final class Cmcd {
     private static final Pattern ITEM = Pattern.compile("(\\d{1,15})(?:;([a-z]++))?");
 
     private static final long UNKNOWN = -1;
+    private static final Unmeasured NO_THROUGHPUT =
+            new Unmeasured("it has no 'mtp' for video; examples/cmcd has a set-up for each player");
 
     private Cmcd() {}
 
+    /** A measurement, or why there is none. */
+    sealed interface Finding permits Throughput, Unmeasured {}
+
+    record Unmeasured(String why) implements Finding {}
+
     /**
-     * The newest throughput in a call, if it has one.
+     * The newest throughput in a call.
      *
      * @param parts the values of the CMCD headers and of the decoded query argument, which make one record
      * @param events the body of an event report: a record on each line, the oldest first
+     * @param sentWallMs when the call was sent: on the player's clock if it says, and else on ours
      */
-    static @Nullable Throughput read(List<String> parts, String events) {
-        Throughput newest = throughput(record(parts), 0);
-        List<Map<String, String>> records = events.lines()
-                .filter(line -> !line.isBlank())
-                .map(line -> record(List.of(line)))
+    static Finding read(List<String> parts, String events, long sentWallMs) {
+        List<Map<String, String>> records = Stream.concat(Stream.of(parts), events.lines().map(List::of))
+                .map(Cmcd::record)
+                .filter(record -> !record.isEmpty())
                 .toList();
-        // The player's clock is not ours, but it tells how long an event waited for the rest of its batch.
-        long sentMs =
-                records.stream().mapToLong(event -> number(event, "ts")).max().orElse(UNKNOWN);
-        for (Map<String, String> event : records) {
-            Throughput measured = throughput(event, sentMs - number(event, "ts"));
-            newest = measured != null ? measured : newest;
+        // A player's clock may be a little ahead of ours.
+        long newestMs = Math.max(sentWallMs, records.stream().mapToLong(Cmcd::madeMs).max().orElse(UNKNOWN));
+        Finding best = NO_THROUGHPUT;
+        for (Map<String, String> record : records) {
+            Finding found = judge(record, madeMs(record) == UNKNOWN ? 0 : newestMs - madeMs(record));
+            best = found instanceof Throughput || !(best instanceof Throughput || found.equals(NO_THROUGHPUT)) ? found : best;
         }
-        return newest;
+        return best instanceof Throughput && newestMs > sentWallMs + MAX_LEAD_MS
+                ? misdated(newestMs - sentWallMs, "ahead")
+                : best;
     }
 
-    private static @Nullable Throughput throughput(Map<String, String> record, long ageMs) {
-        String object = record.getOrDefault("ot", "");
+    private static Finding judge(Map<String, String> record, long ageMs) {
+        String state = record.getOrDefault("sta", "");
         long kbps = number(record, "mtp");
-        if (kbps <= 0
-                || kbps > Integer.MAX_VALUE
-                || IGNORED_OBJECTS.contains(object)
-                || IDLE_STATES.contains(record.getOrDefault("sta", ""))) {
-            return null;
+        boolean stalled = isSet(record, "bs") || state.equals("r");
+        if (IGNORED_OBJECTS.contains(record.getOrDefault("ot", ""))) {
+            return new Unmeasured("it is not about video");
         }
-        boolean stalled = record.containsKey("bs") && !"?0".equals(record.get("bs"));
-        return new Throughput((int) kbps, number(record, "bl"), stalled || "r".equals(record.get("sta")), ageMs);
+        if (IDLE_STATES.contains(state)) {
+            return new Unmeasured("the player is not playing");
+        }
+        if (EARLY_STATES.contains(state) || (isSet(record, "su") && (kbps <= 0 || !(stalled || state.equals("p"))))) {
+            return new Unmeasured("the player is starting, and has only a guess");
+        }
+        if (kbps <= 0 || kbps > Integer.MAX_VALUE) {
+            return NO_THROUGHPUT;
+        }
+        return ageMs >= MAX_AGE_MS ? misdated(ageMs, "ago") : new Throughput((int) kbps, number(record, "bl"), stalled, ageMs);
+    }
+
+    private static Unmeasured misdated(long offMs, String way) {
+        return new Unmeasured(
+                "its 'ts' is " + offMs + " ms " + way + "; send events at once, and add &sent=UNIX_MS if the player's clock may be wrong");
+    }
+
+    /** The event for a response bears the time of its request. */
+    private static long madeMs(Map<String, String> record) {
+        long stampMs = number(record, "ts");
+        return stampMs == UNKNOWN ? UNKNOWN : stampMs + Math.max(0, number(record, "ttlb"));
+    }
+
+    private static boolean isSet(Map<String, String> record, String flag) {
+        return record.containsKey(flag) && !"?0".equals(record.get(flag));
     }
 
     /** A plain number, or of a list the one for video, or else the one that names no object. */

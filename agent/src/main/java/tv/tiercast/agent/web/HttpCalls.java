@@ -3,6 +3,7 @@ package tv.tiercast.agent.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,6 +25,7 @@ import tv.tiercast.protocol.ticket.Ticket;
 final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final String BEARER = "Bearer ";
     private static final String CMCD_PATH = "/v1/cmcd";
+    private static final String READY_PATH = "/v1/ready/";
 
     private final WebDoor door;
     private final String scheme;
@@ -61,7 +63,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         context.fireChannelInactive();
     }
 
-    private HttpExchange start(ChannelHandlerContext context, FullHttpRequest request) {
+    /** Null for a request that is no viewer's. */
+    private @Nullable HttpExchange start(ChannelHandlerContext context, FullHttpRequest request) {
         String uri = request.uri();
         String path;
         Map<String, List<String>> query;
@@ -72,6 +75,10 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         } catch (IllegalArgumentException e) {
             throw Rejection.badRequest("the URL has a malformed percent escape");
         }
+        if (path.startsWith(READY_PATH)) {
+            answerReadiness(context, Ints.tryParse(path.substring(READY_PATH.length())));
+            return null;
+        }
         Call call = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/")
                 ? cmcd(request, query)
                 : route(path, request);
@@ -81,11 +88,21 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         return new HttpExchange(
                 door,
                 ticket,
+                request.headers().contains(WebDoor.PROXY_HEADER),
                 call,
                 after,
                 context.channel(),
                 agent -> scheme + "://" + agent + withTicket(uri, query, ticket),
                 response -> respond(context, response));
+    }
+
+    private void answerReadiness(ChannelHandlerContext context, @Nullable Integer site) {
+        if (site == null) {
+            throw Rejection.badRequest("ask for " + READY_PATH + "SITE, with the site's number");
+        }
+        door.askReadiness(site, ready -> context.writeAndFlush(Responses.json(
+                ready ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                PlayerJson.object().put("site", site).put("ready", ready))));
     }
 
     /** Browsers and most libraries drop {@code Authorization} when a redirect leads to another origin. */
@@ -103,8 +120,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
             default ->
                 throw new Rejection(
                         HttpResponseStatus.NOT_FOUND,
-                        "no such path; there are /v1/tune, /v1/report, /v1/leave, /v1/assignment, /v1/check_in, /v1/cmcd"
-                                + " and /v1/socket");
+                        "no such path; there are /v1/tune, /v1/report, /v1/leave, /v1/assignment, /v1/check_in, /v1/cmcd,"
+                                + " /v1/ready/SITE and /v1/socket");
         };
     }
 
@@ -112,14 +129,20 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         if (!request.method().equals(HttpMethod.POST)) {
             throw new Rejection(HttpResponseStatus.METHOD_NOT_ALLOWED, "use POST");
         }
+        if (request.content().readableBytes() > WebGateway.MAX_MESSAGE_BYTES) {
+            throw WebGateway.tooLarge();
+        }
         return PlayerJson.parse(request.content().toString(UTF_8));
     }
 
     private static Call cmcd(FullHttpRequest request, Map<String, List<String>> query) {
         List<String> parts = new ArrayList<>(query.getOrDefault(Cmcd.QUERY, List.of()));
         Cmcd.HEADERS.forEach(name -> parts.addAll(request.headers().getAll(name)));
-        Throughput measured = Cmcd.read(parts, request.content().toString(UTF_8));
-        return measured == null ? Call.PING : new Call(null, new Call.Reading(measured::reportOn, 0, measured.ageMs()));
+        Long sentWallMs = query.containsKey("sent") ? Longs.tryParse(query.get("sent").get(0)) : Long.valueOf(System.currentTimeMillis());
+        if (sentWallMs == null || sentWallMs < 0) {
+            throw Rejection.badRequest("'sent' must be the player's Unix time in milliseconds");
+        }
+        return Call.of(Cmcd.read(parts, request.content().toString(UTF_8), sentWallMs));
     }
 
     private static long after(Map<String, List<String>> query) {
@@ -134,12 +157,19 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         return number;
     }
 
+    /** An application may put a header of its own on every request, so one that holds no ticket yields to the URL. */
     private static Ticket ticket(FullHttpRequest request, Map<String, List<String>> query) {
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            return PlayerJson.ticket(header.substring(BEARER.length()));
-        }
         List<String> given = query.get("ticket");
+        if (header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            try {
+                return PlayerJson.ticket(header.substring(BEARER.length()));
+            } catch (Rejection notATicket) {
+                if (given == null) {
+                    throw notATicket;
+                }
+            }
+        }
         if (given == null) {
             throw new Rejection(HttpResponseStatus.UNAUTHORIZED, "send 'Authorization: Bearer TICKET', or ?ticket=");
         }

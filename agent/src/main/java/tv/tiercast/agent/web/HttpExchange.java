@@ -48,13 +48,14 @@ final class HttpExchange implements WebDoor.Visitor {
     HttpExchange(
             WebDoor door,
             Ticket ticket,
+            boolean proxied,
             Call call,
             long afterNumber,
             Channel channel,
             UnaryOperator<String> urlAt,
             Consumer<FullHttpResponse> respond) {
         this.door = door;
-        this.visit = new WebDoor.Visit(ticket, this, channel);
+        this.visit = new WebDoor.Visit(ticket, this, channel, proxied);
         this.call = call;
         this.afterNumber = afterNumber;
         this.urlAt = urlAt;
@@ -147,6 +148,11 @@ final class HttpExchange implements WebDoor.Visitor {
             case REFUSED -> HttpResponseStatus.CONFLICT;
             default -> HttpResponseStatus.ACCEPTED;
         };
+        Cmcd.Unmeasured unmeasured = call.unmeasured();
+        if (unmeasured != null) {
+            // Not by its status: dash.js sends an event that got any error again with each later one, for ever.
+            body.put("unmeasured", unmeasured.why());
+        }
         finish(Responses.json(status, body));
     }
 

@@ -44,7 +44,7 @@ final class Responses {
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
                 .set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "Authorization, Content-Type, " + String.join(", ", Cmcd.HEADERS))
+                        "*, Authorization, Content-Type, " + String.join(", ", Cmcd.HEADERS))
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 7_200);
         return response;
     }

@@ -7,6 +7,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
@@ -20,6 +21,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     private final WebDoor door;
     private final Channel channel;
     private WebDoor.@Nullable Visit visit;
+    private boolean proxied;
     private boolean welcomeOwed;
     private boolean welcomed;
     private Welcome welcome = Welcome.getDefaultInstance();
@@ -44,6 +46,14 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         } catch (Rejection rejection) {
             onRejected(rejection);
         }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof HandshakeComplete handshake) {
+            proxied = handshake.requestHeaders().contains(WebDoor.PROXY_HEADER);
+        }
+        context.fireUserEventTriggered(event);
     }
 
     @Override
@@ -95,11 +105,11 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         send("welcome", PlayerJson.of(welcome));
     }
 
-    /** A slip in one message is reported and forgiven, unless the sender is a stranger or a flood. */
+    /** A slip in one message is reported and forgiven, unless the sender is a stranger or a flood, or cannot be served here. */
     @Override
     public void onRejected(Rejection rejection) {
         send("error", PlayerJson.of(rejection).put("status", rejection.status().code()));
-        if (!welcomed || rejection.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
+        if (!welcomed || rejection.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS) || rejection.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
             channel.close();
         }
     }
@@ -109,7 +119,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         message.remove("type");
         if (type.equals("hello") || type.equals("check_in")) {
             WebDoor.Visit next =
-                    new WebDoor.Visit(PlayerJson.ticket(PlayerJson.text(message, "ticket")), this, channel);
+                    new WebDoor.Visit(PlayerJson.ticket(PlayerJson.text(message, "ticket")), this, channel, proxied);
             if (visit != null && !sameViewer(visit, next)) {
                 throw Rejection.badRequest("a socket serves one viewer");
             }

@@ -9,7 +9,7 @@ import tv.tiercast.protocol.viewer.Report;
  * @param bufferMs negative if unknown
  * @param stalled the buffer has run dry since the last report
  */
-record Throughput(int kbps, long bufferMs, boolean stalled, long ageMs) {
+record Throughput(int kbps, long bufferMs, boolean stalled, long ageMs) implements Cmcd.Finding {
     /** A throughput within these shares of the tier's rate is what a paced stream shows on any link that carries it. */
     private static final double LEAST_PACED_SHARE = 0.8;
 

@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.netty.channel.Channel;
+import java.util.function.Consumer;
 import tv.tiercast.agent.viewer.Credential;
 import tv.tiercast.agent.viewer.Endpoint;
 import tv.tiercast.agent.viewer.Entrance;
@@ -28,6 +29,8 @@ import tv.tiercast.protocol.viewer.ToViewer;
  */
 final class WebDoor {
     static final int MAX_VISITS_PER_VIEWER = 8;
+    /** Set by a proxy that follows each site's owner. Its players have one address, and must hear of no other. */
+    static final String PROXY_HEADER = "Tiercast-Proxy";
 
     /** Hears what becomes of one connection's calls. */
     interface Visitor {
@@ -47,7 +50,17 @@ final class WebDoor {
     }
 
     /** One connection's stay, during which it hears all that is sent to its viewer, on the channel's loop. */
-    record Visit(Ticket ticket, Visitor visitor, Channel channel) {}
+    record Visit(Ticket ticket, Visitor visitor, Channel channel, boolean proxied) {
+        private void hear(ToViewer message) {
+            if (!proxied) {
+                visitor.onMessage(message);
+            } else if (message.hasRedirect()) {
+                visitor.onRejected(new Rejection(SERVICE_UNAVAILABLE, "the site is moving to another agent; ask again"));
+            } else {
+                visitor.onMessage(message.toBuilder().clearStandby().build());
+            }
+        }
+    }
 
     private final Entrance lane;
     private final WebConnections connections;
@@ -69,6 +82,11 @@ final class WebDoor {
                 visit.channel.eventLoop().execute(() -> visit.visitor.onRejected(rejection));
             }
         });
+    }
+
+    /** Answers, on the lane's loop, whether this agent is the one for a site's players. */
+    void askReadiness(int site, Consumer<Boolean> answer) {
+        lane.loop().execute(() -> answer.accept(lane.serves(site)));
     }
 
     void end(Visit visit) {
@@ -167,7 +185,7 @@ final class WebDoor {
         @Override
         public void send(ToViewer message) {
             for (Visit visit : door.visits.get(this)) {
-                visit.channel.eventLoop().execute(() -> visit.visitor.onMessage(message));
+                visit.channel.eventLoop().execute(() -> visit.hear(message));
             }
         }
 

@@ -7,7 +7,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -30,6 +32,7 @@ import tv.tiercast.runtime.real.Transport;
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows from a close
 public final class WebGateway extends ChannelInitializer<Channel> {
     static final int MAX_MESSAGE_BYTES = 4_096;
+    static final int MAX_CMCD_BYTES = 65_536;
 
     private static final Logger LOG = LoggerFactory.getLogger(WebGateway.class);
     private static final int SILENCE_S = 90;
@@ -73,13 +76,31 @@ public final class WebGateway extends ChannelInitializer<Channel> {
                 .addLast(
                         new HttpServerCodec(),
                         new HttpServerKeepAliveHandler(),
-                        new HttpObjectAggregator(MAX_MESSAGE_BYTES),
+                        new Bodies(),
                         new WebSocketServerProtocolHandler(SOCKET),
                         new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
                         new ReadTimeoutHandler(SILENCE_S), // counts whole messages, so a trickle does not pass
                         new HttpCalls(door, tls == null ? "http" : "https"),
                         new SocketCalls(door, channel),
                         new Closer());
+    }
+
+    static Rejection tooLarge() {
+        return new Rejection(
+                HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                "a body may have " + MAX_MESSAGE_BYTES + " bytes, and a batch of CMCD events " + MAX_CMCD_BYTES);
+    }
+
+    /** Refuses a large body in a way that a page can read: it would take anything else for an outage, and send it again. */
+    private static final class Bodies extends HttpObjectAggregator {
+        Bodies() {
+            super(MAX_CMCD_BYTES);
+        }
+
+        @Override
+        protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+            context.writeAndFlush(Responses.of(tooLarge()));
+        }
     }
 
     /** Closes a connection that has failed, or that does not read what it is sent. */

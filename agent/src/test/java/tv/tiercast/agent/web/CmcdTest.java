@@ -11,6 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.viewer.Report;
 
 class CmcdTest {
+    private static final long NOW_MS = 1_799_147_359_500L;
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -23,30 +25,27 @@ class CmcdTest {
                 "bl=(21300),br=(4500),bs,d=2000,mtp=(25400),nor=(\"s,2.m4s\";r=\"0-99\" \"b\"),ot=av,sta=p,v=2"
             })
     void readsTheThroughput(String headers) {
-        assertThat(read(headers).kbps()).isEqualTo(25_400);
+        assertThat(((Throughput) read(headers)).kbps()).isEqualTo(25_400);
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "",
-                "br=3200",
-                "mtp=0",
-                "mtp=300,ot=a",
-                "mtp=300|ot=a",
-                "mtp=300,ot=tt",
-                "MTP=300",
-                "mtp=300,ot=m",
-                "mtp=(300),sta=a"
-            })
-    void measuresNothingWithoutAThroughputOfVideo(String headers) {
-        assertThat(read(headers)).isNull();
+    @ValueSource(strings = {"mtp=300,ot=a", "mtp=300|ot=a", "mtp=300,ot=tt", "mtp=300,ot=m", "mtp=(300),sta=a", "mtp=(500),sta=s", "mtp=(500),sta=d", "mtp=500,ot=v,su", "bl=(0;v 0;a),e=rr,ot=v,sta=r,su"})
+    void aSmallObjectOrAPlayerThatIsIdleOrStartingMeasuresNothing(String headers) {
+        assertThat(read(headers)).isInstanceOfSatisfying(Cmcd.Unmeasured.class, none -> assertThat(none.why()).doesNotContain("mtp"));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"mtp", "mtp=-5", "mtp=1.5", "mtp=99999999999", "mtp=\"300\"", "mtp=(600;a),v=2"})
-    void ignoresAThroughputOfTheWrongType(String headers) {
-        assertThat(read(headers)).isNull();
+    @ValueSource(strings = {"", "br=3200", "mtp=0", "MTP=300", "e=t,sta=p", "mtp", "mtp=-5", "mtp=1.5", "mtp=99999999999", "mtp=\"300\"", "mtp=(600;a),v=2"})
+    void aPlayerWithoutAThroughputIsToldSo(String headers) {
+        assertThat(read(headers)).asString().contains("no 'mtp'");
+    }
+
+    @Test
+    void anEventIsAsOldAsItsDateSays() {
+        String event = "e=rr,mtp=(900),sta=p,ts=" + (NOW_MS - 6_000);
+        assertThat(Cmcd.read(List.of(), event, NOW_MS)).asString().contains("6000 ms ago");
+        assertThat(Cmcd.read(List.of(), event, NOW_MS - 60_000)).asString().contains("ahead");
+        assertThat(Cmcd.read(List.of(), event + ",ttlb=5800", NOW_MS)).isEqualTo(new Throughput(900, -1, false, 200));
     }
 
     @ParameterizedTest
@@ -63,7 +62,7 @@ class CmcdTest {
                 cen="x",e=ce,ts=1799147359500,v=2
                 """;
 
-        assertThat(Cmcd.read(List.of(), batch)).isEqualTo(new Throughput(25_400, 800, false, 2_500));
+        assertThat(Cmcd.read(List.of(), batch, NOW_MS)).isEqualTo(new Throughput(25_400, 800, false, 2_500));
     }
 
     /** The viewer is on a tier of 4,500 kbit/s. */
@@ -81,13 +80,13 @@ class CmcdTest {
             mtp=9000,bl=2000    | false
             """)
     void aThroughputThatPacingExplainsIsNotTheLinksLimit(String header, boolean paced) {
-        Report report = Cmcd.read(List.of(header), "").reportOn(4_500);
+        Report report = ((Throughput) read(header)).reportOn(4_500);
 
         assertThat(report.hasReceivedKbps()).isEqualTo(paced);
         assertThat(report.hasBandwidthKbps()).isNotEqualTo(paced);
     }
 
-    private static Throughput read(String headers) {
-        return Cmcd.read(List.of(headers.split("\\|", -1)), "");
+    private static Cmcd.Finding read(String headers) {
+        return Cmcd.read(List.of(headers.split("\\|", -1)), "", NOW_MS);
     }
 }
