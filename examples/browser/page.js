@@ -1,8 +1,10 @@
 "use strict";
+/* global TiercastViewer */
 
 const field = id => document.getElementById(id);
 let viewer = null;
 let connectedAs = "";
+let picture = "";
 
 function log(text) {
   const line = document.createElement("li");
@@ -23,11 +25,15 @@ function describe(assignment) {
 const player = {
   measure: () => (field("bandwidth").value === "" ? {} : { bandwidth_kbps: Number(field("bandwidth").value) }),
   onAssignment(assignment) {
-    field("screen").textContent = describe(assignment);
-    log(`${describe(assignment)} (${assignment.reason})`);
+    field("screen").textContent = picture = describe(assignment);
+    log(`${picture} (${assignment.reason})`);
   },
   onAnswer: answer => log(answer.reason ? `${answer.outcome}: ${answer.reason}` : answer.outcome),
   onProblem: log,
+  onContact(state) {
+    if (state === "closed") [viewer, connectedAs, picture] = [null, "", ""];
+    field("screen").textContent = state === "lost" ? "Out of touch with the agent" : picture || "Not watching";
+  },
 };
 
 field("form").onsubmit = event => {
@@ -35,7 +41,12 @@ field("form").onsubmit = event => {
   const [agent, ticket] = [field("agent").value.trim(), field("ticket").value.trim()];
   if (connectedAs !== `${agent} ${ticket}`) {
     viewer?.close();
-    viewer = new TiercastViewer(agent, ticket, player);
+    try {
+      viewer = new TiercastViewer(agent, ticket, player);
+    } catch (error) {
+      log(`cannot use the address ${agent}: ${error.message}`);
+      return;
+    }
     connectedAs = `${agent} ${ticket}`;
   }
   viewer.tune(Number(field("channel").value), field("device").value);

@@ -1,19 +1,23 @@
 "use strict";
+/* exported TiercastViewer */
 
 /**
  * One viewer over a WebSocket; see docs/players.md. It reconnects by itself, follows redirects, keeps a second socket
  * to the standby agent to hear of a takeover, and repeats an open request under the same id.
- * `player` has measure(), onAssignment(a), onAnswer(a) and onProblem(text).
+ * `player` has measure(), onAssignment(a), onAnswer(a), onProblem(text) and perhaps onContact(state), where the state
+ * is "connected", "lost" (the last assignment may be out of date) or "closed" (for good).
  */
 class TiercastViewer {
   #url; #ticket; #player; #socket; #clock; #request; #timer; #standbyHost; #standbySocket;
   #heldNumber = 0;
   #ticks = 0;
+  #unwelcomedS = 0;
   #wallAheadMs = Date.now() - performance.now();
 
-  /** `standby` is optional, and matters only if `agent` has already failed. */
+  /** `standby` is optional, and matters only if `agent` has already failed. Throws if `agent` is no address. */
   constructor(agent, ticket, player, standby) {
-    this.#url = new URL("/v1/socket", agent.includes("://") ? agent : `ws://${agent}`);
+    const base = agent.includes("://") ? agent.replace(/^http/, "ws") : `ws://${agent}`;
+    this.#url = new URL(`${base.replace(/\/$/, "")}/v1/socket`);
     this.#ticket = ticket;
     this.#player = player;
     this.#standbyHost = standby;
@@ -32,16 +36,25 @@ class TiercastViewer {
 
   close() {
     clearInterval(this.#timer);
-    this.#socket.close();
-    this.#standbySocket?.close();
+    this.#drop(this.#socket);
+    this.#drop(this.#standbySocket);
+    this.#player.onContact?.("closed");
   }
 
   #connect() {
+    this.#drop(this.#socket);
     this.#clock = null;
+    this.#unwelcomedS = 0;
     this.#socket = new WebSocket(this.#url);
     this.#socket.onopen = () => this.#hello();
     this.#socket.onerror = () => this.#player.onProblem(`cannot reach ${this.#url.host}`);
+    this.#socket.onclose = () => this.#player.onContact?.("lost");
     this.#socket.onmessage = event => this.#receive(JSON.parse(event.data));
+  }
+
+  #drop(socket) {
+    if (socket) socket.onopen = socket.onerror = socket.onclose = socket.onmessage = null;
+    socket?.close();
   }
 
   #checkIn() {
@@ -83,18 +96,24 @@ class TiercastViewer {
       this.#send({ type: "report", ...this.#measurement() });
       this.#sendRequest();
       if (this.#ticks % 120 === 0) this.#hello(); // clocks drift
+    } else if (++this.#unwelcomedS >= 5) {
+      this.#player.onProblem(`no answer from ${this.#url.host}`);
+      this.#player.onContact?.("lost");
+      this.#connect();
     }
   }
 
   #receive(message) {
     if (message.type === "welcome") {
       this.#clock = { id: message.clock, offsetMs: message.now_ms - performance.now() };
+      this.#unwelcomedS = 0;
+      this.#player.onContact?.("connected");
       this.#sendRequest();
     } else if (message.type === "assignment" && message.number > this.#heldNumber) {
       this.#heldNumber = message.number;
       this.#player.onAssignment(message);
     } else if (message.type === "answer" && message.id === this.#request?.id && message.outcome !== "pending") {
-      const { id, ...asked } = this.#request;
+      const asked = { ...this.#request, id: undefined };
       this.#request = null;
       if (message.reason === "agent_changed") this.#ask(asked);
       else this.#player.onAnswer(message);
@@ -104,11 +123,10 @@ class TiercastViewer {
     } else if (message.type === "redirect") {
       if (message.agent === this.#standbyHost) this.#standByAt(this.#url.host); // it may come back as the standby
       this.#url.host = message.agent;
-      this.#socket.close();
       this.#connect();
     } else if (message.type === "error") {
       if (message.status === 400) this.#request = null;
-      if (message.status === 401) this.close();
+      if (message.status === 401 || message.status === 404) this.close();
       if (message.status === 409) this.#hello();
       this.#player.onProblem(message.error);
     }

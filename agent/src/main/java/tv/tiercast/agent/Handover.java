@@ -45,7 +45,10 @@ final class Handover {
 
     private void look() {
         long nowMs = clock.nowMs();
-        if (sites.stream().anyMatch(site -> site.whereabouts().toUs() != null && site.whereabouts().standby() != null && site.obstacle(nowMs) == null)) {
+        if (sites.stream()
+                .anyMatch(site -> site.whereabouts().toUs() != null
+                        && site.whereabouts().standby() != null
+                        && site.obstacle(nowMs) == null)) {
             stopMs = Math.min(giveUpMs, nowMs + REDIRECT_FOR_MS);
         }
         if (nowMs >= stopMs) {

@@ -128,14 +128,17 @@ class WebPlayersTest {
     void aPlayerIsToldWhenItsCmcdMeasuresNothing() {
         settled("/v1/tune", TUNE);
         Map.of(
-                "e=t,sta=p,v=2", "no 'mtp'",
-                "e=t,mtp=(900),sta=p,ts=" + (System.currentTimeMillis() - 60_000), "ms ago",
-                "e=t,mtp=(500),sta=s", "starting")
-            .forEach((event, why) -> {
-                Reply reply = call("/v1/cmcd", event);
-                assertThat(reply.status).isEqualTo(200);
-                assertThat(reply.body.path("unmeasured").asText()).contains(why);
-            });
+                        "e=t,sta=p,v=2",
+                        "no 'mtp'",
+                        "e=t,mtp=(900),sta=p,ts=" + (System.currentTimeMillis() - 60_000),
+                        "ms ago",
+                        "e=t,mtp=(500),sta=s",
+                        "starting")
+                .forEach((event, why) -> {
+                    Reply reply = call("/v1/cmcd", event);
+                    assertThat(reply.status).isEqualTo(200);
+                    assertThat(reply.body.path("unmeasured").asText()).contains(why);
+                });
     }
 
     @Test
@@ -161,7 +164,10 @@ class WebPlayersTest {
         assertThat(call("/v1/ready/99999", null).status).isEqualTo(503);
 
         Address next = site.startAgent(WebSettings.PLAIN);
-        expect(503, "moving", send("/v1/assignment?after=999", null, "Tiercast-Proxy", "yes").join());
+        expect(
+                503,
+                "moving",
+                send("/v1/assignment?after=999", null, "Tiercast-Proxy", "yes").join());
         assertThat(call(ready, null).status).isEqualTo(503);
         origin = "http://" + next;
         assertThat(call(ready, null).status).isEqualTo(200);

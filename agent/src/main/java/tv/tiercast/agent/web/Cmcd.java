@@ -57,16 +57,20 @@ final class Cmcd {
      * @param sentWallMs when the call was sent: on the player's clock if it says, and else on ours
      */
     static Finding read(List<String> parts, String events, long sentWallMs) {
-        List<Map<String, String>> records = Stream.concat(Stream.of(parts), events.lines().map(List::of))
+        List<Map<String, String>> records = Stream.concat(
+                        Stream.of(parts), events.lines().map(List::of))
                 .map(Cmcd::record)
                 .filter(record -> !record.isEmpty())
                 .toList();
         // A player's clock may be a little ahead of ours.
-        long newestMs = Math.max(sentWallMs, records.stream().mapToLong(Cmcd::madeMs).max().orElse(UNKNOWN));
+        long newestMs = Math.max(
+                sentWallMs, records.stream().mapToLong(Cmcd::madeMs).max().orElse(UNKNOWN));
         Finding best = NO_THROUGHPUT;
         for (Map<String, String> record : records) {
             Finding found = judge(record, madeMs(record) == UNKNOWN ? 0 : newestMs - madeMs(record));
-            best = found instanceof Throughput || !(best instanceof Throughput || found.equals(NO_THROUGHPUT)) ? found : best;
+            best = found instanceof Throughput || !(best instanceof Throughput || found.equals(NO_THROUGHPUT))
+                    ? found
+                    : best;
         }
         return best instanceof Throughput && newestMs > sentWallMs + MAX_LEAD_MS
                 ? misdated(newestMs - sentWallMs, "ahead")
@@ -89,12 +93,14 @@ final class Cmcd {
         if (kbps <= 0 || kbps > Integer.MAX_VALUE) {
             return NO_THROUGHPUT;
         }
-        return ageMs >= MAX_AGE_MS ? misdated(ageMs, "ago") : new Throughput((int) kbps, number(record, "bl"), stalled, ageMs);
+        return ageMs >= MAX_AGE_MS
+                ? misdated(ageMs, "ago")
+                : new Throughput((int) kbps, number(record, "bl"), stalled, ageMs);
     }
 
     private static Unmeasured misdated(long offMs, String way) {
-        return new Unmeasured(
-                "its 'ts' is " + offMs + " ms " + way + "; send events at once, and add &sent=UNIX_MS if the player's clock may be wrong");
+        return new Unmeasured("its 'ts' is " + offMs + " ms " + way
+                + "; send events at once, and add &sent=UNIX_MS if the player's clock may be wrong");
     }
 
     /** The event for a response bears the time of its request. */

@@ -100,9 +100,11 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         if (site == null) {
             throw Rejection.badRequest("ask for " + READY_PATH + "SITE, with the site's number");
         }
-        door.askReadiness(site, ready -> context.writeAndFlush(Responses.json(
-                ready ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
-                PlayerJson.object().put("site", site).put("ready", ready))));
+        door.askReadiness(
+                site,
+                ready -> context.writeAndFlush(Responses.json(
+                        ready ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        PlayerJson.object().put("site", site).put("ready", ready))));
     }
 
     /** Browsers and most libraries drop {@code Authorization} when a redirect leads to another origin. */
@@ -138,7 +140,9 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static Call cmcd(FullHttpRequest request, Map<String, List<String>> query) {
         List<String> parts = new ArrayList<>(query.getOrDefault(Cmcd.QUERY, List.of()));
         Cmcd.HEADERS.forEach(name -> parts.addAll(request.headers().getAll(name)));
-        Long sentWallMs = query.containsKey("sent") ? Longs.tryParse(query.get("sent").get(0)) : Long.valueOf(System.currentTimeMillis());
+        Long sentWallMs = query.containsKey("sent")
+                ? Longs.tryParse(query.get("sent").get(0))
+                : Long.valueOf(System.currentTimeMillis());
         if (sentWallMs == null || sentWallMs < 0) {
             throw Rejection.badRequest("'sent' must be the player's Unix time in milliseconds");
         }

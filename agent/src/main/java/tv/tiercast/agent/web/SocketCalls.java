@@ -109,7 +109,9 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     @Override
     public void onRejected(Rejection rejection) {
         send("error", PlayerJson.of(rejection).put("status", rejection.status().code()));
-        if (!welcomed || rejection.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS) || rejection.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+        if (!welcomed
+                || rejection.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+                || rejection.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
             channel.close();
         }
     }

@@ -55,7 +55,8 @@ final class WebDoor {
             if (!proxied) {
                 visitor.onMessage(message);
             } else if (message.hasRedirect()) {
-                visitor.onRejected(new Rejection(SERVICE_UNAVAILABLE, "the site is moving to another agent; ask again"));
+                visitor.onRejected(
+                        new Rejection(SERVICE_UNAVAILABLE, "the site is moving to another agent; ask again"));
             } else {
                 visitor.onMessage(message.toBuilder().clearStandby().build());
             }

@@ -29,13 +29,39 @@ class CmcdTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"mtp=300,ot=a", "mtp=300|ot=a", "mtp=300,ot=tt", "mtp=300,ot=m", "mtp=(300),sta=a", "mtp=(500),sta=s", "mtp=(500),sta=d", "mtp=500,ot=v,su", "bl=(0;v 0;a),e=rr,ot=v,sta=r,su"})
+    @ValueSource(
+            strings = {
+                "mtp=300,ot=a",
+                "mtp=300|ot=a",
+                "mtp=300,ot=tt",
+                "mtp=300,ot=m",
+                "mtp=(300),sta=a",
+                "mtp=(500),sta=s",
+                "mtp=(500),sta=d",
+                "mtp=500,ot=v,su",
+                "bl=(0;v 0;a),e=rr,ot=v,sta=r,su"
+            })
     void aSmallObjectOrAPlayerThatIsIdleOrStartingMeasuresNothing(String headers) {
-        assertThat(read(headers)).isInstanceOfSatisfying(Cmcd.Unmeasured.class, none -> assertThat(none.why()).doesNotContain("mtp"));
+        assertThat(read(headers))
+                .isInstanceOfSatisfying(
+                        Cmcd.Unmeasured.class, none -> assertThat(none.why()).doesNotContain("mtp"));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "br=3200", "mtp=0", "MTP=300", "e=t,sta=p", "mtp", "mtp=-5", "mtp=1.5", "mtp=99999999999", "mtp=\"300\"", "mtp=(600;a),v=2"})
+    @ValueSource(
+            strings = {
+                "",
+                "br=3200",
+                "mtp=0",
+                "MTP=300",
+                "e=t,sta=p",
+                "mtp",
+                "mtp=-5",
+                "mtp=1.5",
+                "mtp=99999999999",
+                "mtp=\"300\"",
+                "mtp=(600;a),v=2"
+            })
     void aPlayerWithoutAThroughputIsToldSo(String headers) {
         assertThat(read(headers)).asString().contains("no 'mtp'");
     }

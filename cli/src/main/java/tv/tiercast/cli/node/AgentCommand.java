@@ -117,7 +117,9 @@ public final class AgentCommand implements Runnable {
     /** A stuck lane must not keep the process from ending. */
     private static void handOver(AgentNode agent, CompletableFuture<Object> failed) {
         if (!failed.isDone()) {
-            CompletableFuture.anyOf(agent.handOver(), failed).completeOnTimeout(true, LONGEST_STOP_S, TimeUnit.SECONDS).join();
+            CompletableFuture.anyOf(agent.handOver(), failed)
+                    .completeOnTimeout(true, LONGEST_STOP_S, TimeUnit.SECONDS)
+                    .join();
         }
     }
 

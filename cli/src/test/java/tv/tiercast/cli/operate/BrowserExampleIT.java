@@ -1,5 +1,7 @@
 package tv.tiercast.cli.operate;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,12 @@ class BrowserExampleIT {
             browser.click("#watch");
             browser.shows("#screen", "Channel 1 at \\d+ kbit/s");
 
+            try (ServerSocket mute = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                recoversFrom(browser, "#agent", "127.0.0.1:" + mute.getLocalPort(), "no answer from");
+            }
+            recoversFrom(browser, "#agent", "127.0.0.1:port", "cannot use the address");
+            recoversFrom(browser, "#ticket", "tc1.wrong", "ticket");
+
             type(browser, "#channel", "99");
             browser.click("#watch");
             browser.shows("#log", "refused: unknown_channel");
@@ -44,7 +52,21 @@ class BrowserExampleIT {
             browser.shows("#screen", "back shortly");
             browser.click("#leave");
             browser.shows("#screen", "Not watching");
+            cluster.killBothAgents();
+            browser.shows("#screen", "Out of touch");
         }
+    }
+
+    private static void recoversFrom(Browser browser, String field, String wrong, String complaint)
+            throws InterruptedException {
+        String right = browser.find(field).getDomProperty("value");
+        type(browser, field, wrong);
+        browser.click("#watch");
+        browser.shows("#log", complaint);
+        browser.shows("#screen", "Not watching|Out of touch");
+        type(browser, field, right);
+        browser.click("#watch");
+        browser.shows("#screen", "Channel 1 at");
     }
 
     private static void type(Browser browser, String field, String value) {

@@ -171,6 +171,16 @@ final class LocalCluster implements AutoCloseable {
         killAgent();
     }
 
+    /** Asks it to stop, and returns at once. */
+    Distribution.Command stopAgent() {
+        agentProcess.process().destroy();
+        return agentProcess;
+    }
+
+    Address freeAddress() {
+        return ports.take();
+    }
+
     void killAgent() {
         agentProcess.process().destroyForcibly().onExit().join();
     }
