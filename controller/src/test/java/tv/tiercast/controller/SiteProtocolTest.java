@@ -152,11 +152,16 @@ class SiteProtocolTest {
 
     @Test
     void anAgentOfTheFirstReleaseIsRefusedAndToldWhy() {
-        agent.vitals = null;
         cluster.run(500);
+        TestAgent old = new TestAgent(cluster.world, 1, SiteSet.ALL);
+        old.vitals = null;
+        agent.vitals = null;
+        cluster.run(2_000);
+        old.request(1, 1);
         agent.request(21, 1);
         cluster.run(10_000);
-        assertThat(agent.received).anyMatch(message -> message.getError().contains("0.1.0"));
-        assertThat(cluster.ledger(0, 0).size()).isEqualTo(20);
+        assertThat(old.received).anyMatch(message -> message.getError().contains("0.1.0"));
+        assertThat(cluster.ledger(0, 1).size()).isZero();
+        assertThat(agent.ledger.size()).as("later digests need no vitals").isEqualTo(21);
     }
 }

@@ -31,6 +31,8 @@ public final class AgentLink {
     /** Ticks of the link's loop since the last frame. */
     int silentTicks;
 
+    boolean sentDigest;
+
     public AgentLink(Link link, Counters counters) {
         this.link = link;
         this.counters = counters;

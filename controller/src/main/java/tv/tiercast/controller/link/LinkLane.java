@@ -96,7 +96,7 @@ final class LinkLane implements LinkHandler {
         try {
             AgentFrame parsed = AgentFrame.parseFrom(frame);
             guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
-            if (oldAgents.sent(parsed.getMessagesList())) {
+            if (oldAgents.sent(agent, parsed.getMessagesList())) {
                 onClose(link);
                 agent.refuse(parsed.getMessages(0).getSite(), Release.TOO_OLD);
             } else {

@@ -6,7 +6,7 @@ import java.util.List;
 import tv.tiercast.protocol.site.FromSite;
 
 /**
- * Tells agents of 0.1.0, which alone send a full digest without vitals. Their clock ids are kept, so that nothing gets
+ * Tells agents of 0.1.0, whose first digest on a link has no vitals. Their clock ids are kept, so that nothing gets
  * through when they dial again. Any thread may call it.
  */
 final class OldAgents {
@@ -15,14 +15,15 @@ final class OldAgents {
     private final Cache<Long, Boolean> clockIds =
             CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
 
-    boolean sent(List<FromSite> messages) {
-        boolean anyKnown = clockIds.size() > 0;
-        for (FromSite message : messages) {
+    boolean sent(AgentLink link, List<FromSite> messages) {
+        for (int i = 0; i < messages.size() && !link.sentDigest; i++) {
+            FromSite message = messages.get(i);
             if ((message.getDigest().getFull() && message.getDigest().getVitalsCount() == 0)
-                    || (anyKnown && clockIds.getIfPresent(message.getClockId()) != null)) {
+                    || clockIds.getIfPresent(message.getClockId()) != null) {
                 messages.forEach(each -> clockIds.put(each.getClockId(), true));
                 return true;
             }
+            link.sentDigest = message.hasDigest();
         }
         return false;
     }
