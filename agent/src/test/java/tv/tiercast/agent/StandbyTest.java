@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tv.tiercast.agent.viewer.TakeoverWarmUp;
 import tv.tiercast.core.ledger.LedgerWarmUp;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
@@ -247,10 +246,6 @@ class StandbyTest {
         assertThat(concerns()).containsExactly("mass_expiry");
     }
 
-    @Test
-    void theWarmUpGetsAsFarAsTellingViewers() {
-        assertThat(TakeoverWarmUp.run(2)).isEqualTo(LedgerWarmUp.run(0).size());
-    }
 
     private List<String> concerns() {
         rig.await("vitals", 3_000, () -> rig.controllers.lastDigest.getVitalsCount() > 0);

@@ -97,6 +97,12 @@ final class Fanout implements Holdings {
         return deliver(changed, nowUs);
     }
 
+    /** Applies a fallback's records, and leaves the ledger that it has had so far as it is. */
+    LongList applyToCopy(List<SiteRecord> records, long nowUs) {
+        ledger = new Ledger(ledger);
+        return apply(records, nowUs);
+    }
+
     LongList setCapacity(OptionalLong kbps, long nowUs) {
         traffic.advance(nowUs);
         capacityKbps = kbps;

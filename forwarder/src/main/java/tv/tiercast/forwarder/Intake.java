@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.core.ledger.FallbackOverlay;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,22 +25,27 @@ final class Intake {
     /** An install's fate. */
     sealed interface Outcome {}
 
-    /** {@code table} is the install's snapshot, if it has one. */
-    record Accepted(@Nullable Ledger table, List<SiteRecord> records) implements Outcome {}
+    /**
+     * @param table what the records follow, if that is not what is being delivered
+     * @param fallback what stands after the install
+     */
+    record Accepted(@Nullable Ledger table, List<SiteRecord> records, @Nullable FallbackOverlay fallback) implements Outcome {}
 
     record Refused(Rejected rejected) implements Outcome {}
 
     private final List<SiteRecord> unsaved = new ArrayList<>();
     private Ledger base;
     private @Nullable Ledger ahead;
+    private @Nullable FallbackOverlay fallback;
     private long epoch;
     private ByteString note;
 
-    /** {@code saved} is shared with the {@link Fanout}, which applies records to it once they are saved. */
-    Intake(Ledger saved, long epoch, ByteString note) {
-        this.base = saved;
-        this.epoch = epoch;
-        this.note = note;
+    /** The ledger is shared with the {@link Fanout}, which applies records to it once they are saved. */
+    Intake(SavedTable saved) {
+        this.base = saved.ledger();
+        this.fallback = saved.fallback();
+        this.epoch = saved.epoch();
+        this.note = saved.note();
     }
 
     Outcome offer(Install install, long nowUs, long wallMs) {
@@ -64,7 +71,7 @@ final class Intake {
             return refuse(Rejected.Cause.WRONG_VERSION, "the snapshot is older than the table");
         }
         try {
-            return accept(install);
+            return install.hasFallback() ? offerFallback(install) : offerRecords(install);
         } catch (RejectedRecordException e) {
             Rejected.Cause cause = switch (e.kind()) {
                 case WRONG_VERSION -> Rejected.Cause.WRONG_VERSION;
@@ -83,14 +90,20 @@ final class Intake {
         }
     }
 
+    /** A fallback that was accepted could not be saved, so the one before it stands, if any. */
+    Rejected withdraw(Accepted lost, @Nullable FallbackOverlay before) {
+        fallback = Objects.equals(fallback, lost.fallback()) ? before : fallback;
+        return refuse(Rejected.Cause.UNSAVED, "the disk has failed").rejected();
+    }
+
     /** One install that stands for all that has been accepted. */
     Install checkpoint() {
-        return Install.newBuilder()
+        Install.Builder install = Install.newBuilder()
                 .setEpoch(epoch)
                 .setNote(note)
                 .setSnapshot(base.snapshot())
-                .addAllRecords(unsaved)
-                .build();
+                .addAllRecords(unsaved);
+        return (fallback == null ? install : install.setFallback(fallback.message())).build();
     }
 
     boolean allowsEpoch(long named, long wallMs) {
@@ -117,8 +130,31 @@ final class Intake {
                 && CountLimit.allows(install.getSnapshot().getVersion(), version(), wallMs);
     }
 
-    private Accepted accept(Install install) {
+    private Outcome offerFallback(Install install) {
+        if (install.getRecordsCount() > 0 || install.hasSnapshot() != install.getRestores()) {
+            return refuse(Rejected.Cause.MALFORMED, "a fallback comes alone, or with the snapshot that it restores");
+        }
         Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
+        if (table == null && (!unsaved.isEmpty() || (fallback != null && !fallback.isExtendedBy(install.getFallback())))) {
+            return refuse(Rejected.Cause.WRONG_VERSION, "the fallback was not planned on what is delivered");
+        }
+        return accept(install, table, new FallbackOverlay(table == null ? base : table, install.getFallback()));
+    }
+
+    private Outcome offerRecords(Install install) {
+        Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
+        if (fallback == null || (table == null && install.getRecordsCount() == 0)) {
+            return accept(install, table, fallback);
+        }
+        Ledger start = table == null ? base : table;
+        Ledger next = new Ledger(start);
+        next.applyAll(install.getRecordsList());
+        return (table != null && install.getRestores()) || fallback.isEndedBy(next)
+                ? accept(install, start, null)
+                : refuse(Rejected.Cause.FALLEN_BACK, "the records do not end fallback " + fallback.number());
+    }
+
+    private Accepted accept(Install install, @Nullable Ledger table, @Nullable FallbackOverlay standing) {
         List<SiteRecord> records = install.getRecordsList();
         if (table != null) {
             table.check(records);
@@ -129,11 +165,12 @@ final class Intake {
             checkAfterUnsaved(records);
         }
         unsaved.addAll(records);
+        fallback = standing;
         epoch = install.getEpoch();
         if (install.hasNote()) {
             note = install.getNote();
         }
-        return new Accepted(table, records);
+        return new Accepted(table, records, standing);
     }
 
     /**

@@ -157,7 +157,12 @@ final class Lane {
             entries.add(TableLog.entry(
                     site.id(), wholeInLog.add(site.id()) ? site.intake().checkpoint() : install));
             Runnable durability = durability(site);
+            TableLog writtenTo = log;
             return () -> {
+                if (writtenTo.failure() != null && install.hasFallback() && !install.getRestores()) {
+                    site.onUnsaved(link, accepted);
+                    return;
+                }
                 durability.run();
                 site.onSaved(link, install, accepted, acceptedUs, clockUs.getAsLong());
             };

@@ -65,6 +65,13 @@ final class Readouts {
         return decisions;
     }
 
+    static Decision fallback(SiteRecord record) {
+        return Decision.newBuilder()
+                .setFallback(record)
+                .setBudgetKbps(Budgets.effectiveKbps(record.getBudget()))
+                .build();
+    }
+
     static Counters.Builder counters(Fanout fanout, long nowUs, boolean byGroup) {
         Traffic traffic = fanout.traffic();
         Counters.Builder counters = Counters.newBuilder()

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.core.ledger.FallbackOverlay;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -27,6 +28,7 @@ final class Site {
 
     private final int id;
     private final Intake intake;
+    private final DeliveredTable delivered;
     private final Fanout fanout;
     private final Outbox outbox;
     private final SiteAgents colleagues;
@@ -36,8 +38,9 @@ final class Site {
 
     Site(SavedTable saved, DataPlane plane, Outbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
-        this.intake = new Intake(saved.ledger(), saved.epoch(), saved.note());
-        this.fanout = new Fanout(saved.ledger(), plane, nowUs);
+        this.intake = new Intake(saved);
+        this.delivered = new DeliveredTable(saved, plane, nowUs);
+        this.fanout = delivered.fanout();
         this.outbox = outbox;
         this.savedVersion = saved.ledger().version();
         this.colleagues = new SiteAgents(id, outbox, pulses);
@@ -62,28 +65,28 @@ final class Site {
 
     /** Delivers and confirms an install that is now on the disk, or that the disk has failed to take. */
     void onSaved(Link from, Install sent, Intake.Accepted install, long acceptedUs, long nowUs) {
-        Ledger table = install.table();
-        long versionBefore = fanout.ledger().version();
+        long numberBefore = fanout.ledger().version();
         List<Decision> decisions = watchers.stream().anyMatch(watcher -> watcher.wants.getDecisions())
-                ? Readouts.decisions(table == null ? fanout.ledger() : table, table != null, install.records())
+                ? delivered.decisions(sent, install)
                 : List.of();
-        LongList changed;
-        if (table == null) {
-            changed = install.records().isEmpty() ? new LongArrayList() : fanout.apply(install.records(), nowUs);
-        } else {
-            install.records().forEach(table::apply);
-            changed = fanout.replace(table, nowUs);
-        }
-        intake.onApplied(fanout.ledger(), install.records().size());
+        LongList changed = delivered.deliver(sent, install, nowUs);
+        long version = delivered.committed().version();
+        intake.onApplied(delivered.committed(), install.records().size());
         outbox.add(
                 from,
-                toAgent()
-                        .setInstalled(Installed.newBuilder()
-                                .setVersion(fanout.ledger().version())));
-        colleagues.onSaved(from, sent, fanout.ledger().version());
-        if (!changed.isEmpty() || fanout.ledger().version() != versionBefore) {
+                toAgent().setInstalled(Installed.newBuilder().setVersion(version).setFallbackNumber(delivered.fallbackNumber())));
+        if (sent.hasFallback()) {
+            outbox.flush(); // viewers are waiting to be told
+        }
+        colleagues.onSaved(from, sent, version);
+        if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {
             announce(changed, decisions, nowUs, nowUs - acceptedUs);
         }
+    }
+
+    /** Refuses a fallback that was accepted, because the disk has not taken it. */
+    void onUnsaved(Link from, Intake.Accepted install) {
+        outbox.add(from, event().setRejected(intake.withdraw(install, delivered.fallback())));
     }
 
     void open(Link agent, Open open, long epoch, ByteString note) {
@@ -93,7 +96,7 @@ final class Site {
         if (!agents.contains(agent)) {
             agents.add(agent);
         }
-        Ledger table = fanout.ledger();
+        Ledger table = delivered.committed();
         SiteSnapshot snapshot = table.version() > 0 && table.version() == open.getHaveVersion()
                 ? SiteSnapshot.newBuilder()
                         .setSite(id)
@@ -101,14 +104,13 @@ final class Site {
                         .setOwner(table.owner())
                         .build()
                 : table.snapshot();
-        outbox.add(
-                agent,
-                toAgent()
-                        .setTable(Table.newBuilder()
+        Table.Builder answer = Table.newBuilder()
                                 .setEpoch(epoch)
                                 .setNote(note)
                                 .setSnapshot(snapshot)
-                                .setCapacity(Readouts.capacity(fanout))));
+                                .setCapacity(Readouts.capacity(fanout)).setTakesFallbacks(true);
+        FallbackOverlay fallback = delivered.fallback();
+        outbox.add(agent, toAgent().setTable(fallback == null ? answer : answer.setFallback(fallback.message())));
     }
 
     void watch(Link link, Watch wants, long nowUs) {
@@ -117,7 +119,7 @@ final class Site {
         if (wants.getRoster()) {
             colleagues.showRoster(link);
         }
-        outbox.add(link, event().setDelivery(Readouts.whole(fanout, nowUs)));
+        outbox.add(link, event().setDelivery(delivered.describe(Readouts.whole(fanout, nowUs))));
     }
 
     void forget(Link closed) {
@@ -162,7 +164,7 @@ final class Site {
 
     private void announce(LongList changed, List<Decision> decisions, long nowUs, long savingUs) {
         if (!watchers.isEmpty()) {
-            Delivery net = Readouts.changes(fanout, changed, nowUs, savingUs);
+            Delivery net = delivered.describe(Readouts.changes(fanout, changed, nowUs, savingUs));
             for (Watcher watcher : watchers) {
                 Delivery shown = watcher.wants.getDecisions()
                         ? net.toBuilder().addAllDecisions(decisions).build()
@@ -173,7 +175,7 @@ final class Site {
     }
 
     private ForwarderEvent.Builder toAgent() {
-        return savedVersion < fanout.ledger().version() ? event().setSavedVersion(savedVersion) : event();
+        return savedVersion < delivered.committed().version() ? event().setSavedVersion(savedVersion) : event();
     }
 
     private ForwarderEvent.Builder event() {

@@ -73,6 +73,9 @@ final class SiteAgents {
             if (!install.hasSnapshot()) {
                 applied.addAllRecords(install.getRecordsList());
             }
+            if (install.hasFallback()) {
+                applied.setFallback(install.getFallback());
+            }
             if (install.hasNote()) {
                 applied.setNote(install.getNote());
             }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.gate;
 
+import tv.tiercast.core.ledger.FallbackOverlay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,6 +22,7 @@ public final class Backlog {
 
     private final List<Step> steps = new ArrayList<>();
     private Ledger installed;
+    private @Nullable FallbackOverlay fallback;
     private long version;
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
@@ -39,9 +41,23 @@ public final class Backlog {
         installed = new Ledger(site);
     }
 
-    /** What viewers hold. */
+    /** The forwarder's committed table. */
     public Ledger installed() {
         return installed;
+    }
+
+    /** The fallback that stands over that table, if any. */
+    public @Nullable FallbackOverlay fallback() {
+        return fallback;
+    }
+
+    /** What viewers hold. */
+    public Ledger delivered() {
+        return fallback == null ? installed : fallback.delivered();
+    }
+
+    void lay(FallbackOverlay confirmed) {
+        fallback = confirmed;
     }
 
     /** The newest version received without a gap. The next three getters describe it too. */
@@ -68,8 +84,15 @@ public final class Backlog {
 
     /** The ledger with every waiting step applied. */
     public Ledger newest() {
-        Ledger ledger = Ledger.fromSnapshot(baseOr(installed, steps));
-        Step.recordsAfterLastSnapshot(steps).forEach(ledger::apply);
+        return after(steps.size());
+    }
+
+    /** The ledger once the first {@code count} steps are installed. */
+    Ledger after(int count) {
+        List<Step> head = steps.subList(0, count);
+        SiteSnapshot snapshot = Step.lastSnapshot(head);
+        Ledger ledger = snapshot == null ? new Ledger(installed) : Ledger.fromSnapshot(snapshot);
+        Step.recordsAfterLastSnapshot(head).forEach(ledger::apply);
         return ledger;
     }
 
@@ -126,6 +149,7 @@ public final class Backlog {
         List<Step> head = steps.subList(0, countThrough(through));
         List<Step> done = List.copyOf(head);
         head.clear();
+        fallback = null;
         SiteSnapshot snapshot = Step.lastSnapshot(done);
         if (snapshot != null) {
             installed = Ledger.fromSnapshot(snapshot);
@@ -137,6 +161,7 @@ public final class Backlog {
     /** Takes a forwarder's table that is newer than {@link #installed}. */
     void adopt(SiteSnapshot table) {
         installed = Ledger.fromSnapshot(table);
+        fallback = null;
         steps.removeIf(step -> step.version <= table.getVersion());
         if (steps.isEmpty()) {
             describe(table);
@@ -169,6 +194,9 @@ public final class Backlog {
 
     /** The load once the first {@code count} steps are installed. */
     long loadAfter(int count) {
+        if (count == 0) {
+            return delivered().loadKbps();
+        }
         List<Step> head = steps.subList(0, count);
         SiteSnapshot snapshot = Step.lastSnapshot(head);
         Ledger base = snapshot == null ? installed : Ledger.fromSnapshot(snapshot);
@@ -194,10 +222,5 @@ public final class Backlog {
     private void setBudget(Budget next) {
         budget = next;
         budgetKbps = Budgets.effectiveKbps(next);
-    }
-
-    private static SiteSnapshot baseOr(Ledger ledger, List<Step> steps) {
-        SiteSnapshot snapshot = Step.lastSnapshot(steps);
-        return snapshot == null ? ledger.snapshot() : snapshot;
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.gate;
 
+import tv.tiercast.core.ledger.FallbackOverlay;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -10,7 +11,7 @@ import tv.tiercast.protocol.site.Mend;
  * Decides which of a site's committed steps may take effect. A step that has expired waits for the record that answers
  * a {@link Mend}; one that would raise the load past the link's capacity waits for the refit. Each is then installed
  * together with what mends it, so that only their net effect is ever delivered. A cut that may be over by now counts as
- * expired.
+ * expired. While a fallback stands, every step waits for the answer that takes it into the ledger.
  */
 public final class Gate {
     /** After this many answers in a row have expired too, the next is asked for without measurements. */
@@ -91,7 +92,12 @@ public final class Gate {
     List<Step> release(long sentVersion, long nowMs, long capacityKbps) {
         List<Step> steps = backlog.steps();
         int from = backlog.countThrough(sentVersion);
-        expireCuts(from, backlog.budgetKbpsAt(capacityKbps));
+        FallbackOverlay fallback = backlog.fallback();
+        if (fallback == null) {
+            expireCuts(from, backlog.budgetKbpsAt(capacityKbps));
+        } else if (from > 0 || mend != null) {
+            return List.of();
+        }
         int fresh = from; // the steps before this one are fresh, or come with their mend
         int withinLink = from; // and those before this one end on a budget that the link can carry
         long mustReach = 0;
@@ -105,12 +111,12 @@ public final class Gate {
             }
         }
         int to = fresh > withinLink && overloads(withinLink, fresh, capacityKbps) ? withinLink : fresh;
-        if (to > from) {
+        if (to > from && (fallback == null || fallback.isEndedBy(backlog.after(to)))) {
             mendsInARow = next == steps.size() ? 0 : mendsInARow;
             return List.copyOf(steps.subList(from, to));
         }
-        boolean needsMend = next < steps.size() && from == 0 && mend == null;
-        return needsMend && !askForMend() ? release(sentVersion, nowMs, capacityKbps) : List.of();
+        boolean needsMend = (next < steps.size() || fallback != null) && from == 0 && mend == null;
+        return needsMend && !askForMend(capacityKbps) ? release(sentVersion, nowMs, capacityKbps) : List.of();
     }
 
     /** The forwarder found that steps which we had let through expired before it could apply them. */
@@ -135,9 +141,9 @@ public final class Gate {
     }
 
     /** Returns false, and clears the way, if the waiting steps move nobody in the end. */
-    private boolean askForMend() {
-        Mend.Builder question = MendQuestions.about(backlog, ownClockId);
-        boolean needed = question.getViewerCount() > 0;
+    private boolean askForMend(long capacityKbps) {
+        Mend.Builder question = MendQuestions.about(backlog, ownClockId, capacityKbps);
+        boolean needed = question.getViewerCount() > 0 || backlog.fallback() != null;
         for (Step step : backlog.steps()) {
             step.cut &= needed;
             step.deadlineMs = needed ? Step.EXPIRED : Step.NEVER;

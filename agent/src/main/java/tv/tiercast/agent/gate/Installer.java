@@ -1,5 +1,9 @@
 package tv.tiercast.agent.gate;
 
+import tv.tiercast.protocol.forwarder.Installed;
+import tv.tiercast.protocol.ledger.Fallback;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,13 +29,19 @@ public final class Installer {
     private static final long RETRY_MS = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** Telling a fallback's viewers goes before asking the controllers to take it in. */
+    private static final long TELLING_MS = 20;
+
     /** Refusals that a fresh look at the table sorts out. */
     private static final Set<Rejected.Cause> PASSING =
-            Set.of(Rejected.Cause.EXPIRED, Rejected.Cause.WRONG_VERSION, Rejected.Cause.OLD_EPOCH, Rejected.Cause.BUSY);
+            Set.of(Rejected.Cause.EXPIRED, Rejected.Cause.WRONG_VERSION, Rejected.Cause.OLD_EPOCH, Rejected.Cause.BUSY, Rejected.Cause.FALLEN_BACK, Rejected.Cause.UNSAVED);
 
     /** The way to the forwarder. */
     public interface Forwarder {
         void send(ForwarderCall call);
+
+        /** Sends at once what has been queued. */
+        void flush(long nowMs);
 
         /** A time on the forwarder's clock that is no later than this site time. */
         long timeUs(long siteMs);
@@ -58,6 +68,10 @@ public final class Installer {
     private int tablesAwaited;
     private long retryAtMs = NEVER;
     private long sentVersion;
+    private boolean takesFallbacks;
+    private @Nullable FallbackOverlay sentFallback;
+    private long fallbackRefusedUntilMs = Long.MIN_VALUE;
+    private long tellingUntilMs = Long.MIN_VALUE;
     private Versions heldBack = new Versions(0, 0);
 
     public Installer(int site, Backlog backlog, Gate gate, Forwarder forwarder, Listener listener) {
@@ -73,14 +87,43 @@ public final class Installer {
         return linked && tablesAwaited == 0 && retryAtMs == NEVER;
     }
 
+    /** False for a while after the forwarder has refused one that was rightly planned. */
+    public boolean takesFallbacks(long nowMs) {
+        return linked && takesFallbacks && nowMs >= fallbackRefusedUntilMs;
+    }
+
+    /** Whether the forwarder has confirmed all that we sent, so that a fallback can be planned on what it delivers. */
+    public boolean isSettled() {
+        return inStep() && sentFallback == null && sentVersion == backlog.installed().version();
+    }
+
+    public boolean awaitsFallback() {
+        return sentFallback != null;
+    }
+
+    /** Sends a fallback's next record. Call it only while {@link #isSettled}. */
+    public void fallBack(SiteRecord record, long epoch, long leaseEndMs, long nowMs) {
+        FallbackOverlay standing = backlog.fallback();
+        Fallback fallback = (standing == null ? Fallback.newBuilder() : standing.message().toBuilder())
+                .setTableVersion(backlog.installed().version())
+                .addRecords(record)
+                .build();
+        send(Install.newBuilder().setEpoch(epoch).setFallback(fallback).setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
+        forwarder.flush(nowMs);
+        sentFallback = new FallbackOverlay(backlog.installed(), fallback); // while the forwarder syncs
+        tellingUntilMs = nowMs + TELLING_MS;
+    }
+
     public void onLink(boolean up, long epoch) {
         linked = up;
+        takesFallbacks = false;
         tablesAwaited = 0;
         readTable(epoch);
     }
 
     /** With an epoch, it fences any predecessor first, so that the table cannot change behind our back. */
     public void readTable(long epoch) {
+        sentFallback = null; // the table will show what became of it
         if (!linked) {
             return;
         }
@@ -109,17 +152,24 @@ public final class Installer {
         savedNote = table.getNote();
         SiteSnapshot held = table.getSnapshot();
         Ledger installed = backlog.installed();
-        if (held.getVersion() < installed.version() && epoch != 0) {
+        takesFallbacks = table.getTakesFallbacks();
+        FallbackOverlay fallback = backlog.fallback();
+        boolean lostFallback = held.getVersion() == installed.version()
+                && fallback != null
+                && table.getFallback().getRecordsCount() < fallback.message().getRecordsCount();
+        if ((held.getVersion() < installed.version() || lostFallback) && epoch != 0) {
             LOG.warn(
                     "Site {}: the forwarder is back at version {}; restoring {}",
                     site,
                     held.getVersion(),
                     installed.version());
             savedNote = note;
-            send(Install.newBuilder()
+            Install.Builder restore = Install.newBuilder()
                     .setEpoch(epoch)
+                    .setRestores(true)
                     .setSnapshot(installed.snapshot())
-                    .setNote(note));
+                    .setNote(note);
+            send(fallback == null ? restore : restore.setFallback(fallback.message()));
         } else if (held.getVersion() > installed.version()) {
             gate.forgetMend();
             if (backlog.stepAt(held.getVersion()) != null) {
@@ -130,6 +180,7 @@ public final class Installer {
             }
         }
         sentVersion = backlog.installed().version();
+        follow(table.getFallback());
     }
 
     /**
@@ -138,6 +189,9 @@ public final class Installer {
      * @param epoch ours; 0 if we do not own the site
      */
     public void onApplied(Applied applied, long epoch) {
+        if (inStep() && applied.hasFallback() && applied.getVersion() == backlog.installed().version()) {
+            follow(applied.getFallback());
+        }
         // A table that is on its way will hold it.
         if (!inStep() || applied.getVersion() <= backlog.installed().version()) {
             return;
@@ -145,7 +199,7 @@ public final class Installer {
         if (epoch == 0 && backlog.steps().isEmpty()) {
             applied.getRecordsList().forEach(record -> gate.receive(record, 0));
         }
-        if (epoch == 0 && backlog.version() == applied.getVersion()) {
+        if (epoch == 0 && backlog.version() == applied.getVersion() && !applied.hasFallback()) {
             sentVersion = applied.getVersion();
             confirm(sentVersion);
         } else {
@@ -161,8 +215,13 @@ public final class Installer {
         }
     }
 
-    public void onInstalled(long version) {
-        if (version <= sentVersion && backlog.stepAt(version) != null) {
+    public void onInstalled(Installed installed) {
+        long version = installed.getVersion();
+        if (sentFallback != null && sentFallback.number() == installed.getFallbackNumber()) {
+            FallbackOverlay confirmed = sentFallback;
+            sentFallback = null;
+            lay(confirmed);
+        } else if (version <= sentVersion && backlog.stepAt(version) != null) {
             confirm(version);
         }
     }
@@ -174,6 +233,10 @@ public final class Installer {
         }
         if (!inStep()) {
             return;
+        }
+        if (sentFallback != null && cause != Rejected.Cause.WRONG_VERSION) {
+            sentFallback = null;
+            fallbackRefusedUntilMs = nowMs + RETRY_MS;
         }
         if (cause == Rejected.Cause.EXPIRED) {
             gate.expire(sentVersion);
@@ -191,8 +254,9 @@ public final class Installer {
      *
      * @param epoch ours; 0 if we do not own the site
      * @param note what the next agent should find
+     * @param fallingBack whether a fallback waits for the forwarder, so that no step may go
      */
-    public void advance(long epoch, ByteString note, long capacityKbps, boolean cutOff, long nowMs) {
+    public void advance(long epoch, ByteString note, long capacityKbps, boolean cutOff, boolean fallingBack, long nowMs) {
         backlog.fold(sentVersion);
         if (nowMs >= retryAtMs) {
             readTable(epoch);
@@ -204,7 +268,7 @@ public final class Installer {
             send(Install.newBuilder().setEpoch(epoch).setNote(note));
             savedNote = note;
         }
-        if (backlog.version() <= sentVersion) {
+        if (fallingBack || (backlog.fallback() == null ? backlog.version() <= sentVersion : nowMs < tellingUntilMs)) {
             return;
         }
         Versions waiting = new Versions(sentVersion, backlog.version());
@@ -233,6 +297,21 @@ public final class Installer {
             install.setDeadlineUs(forwarder.deadlineUs(deadlineMs));
         }
         return install;
+    }
+
+    /** Takes a fallback that the forwarder delivers, if it is news. */
+    private void follow(Fallback fallback) {
+        FallbackOverlay known = backlog.fallback();
+        if (fallback.getTableVersion() == backlog.installed().version()
+                && fallback.getRecordsCount() > (known == null ? 0 : known.message().getRecordsCount())) {
+            lay(new FallbackOverlay(backlog.installed(), fallback));
+        }
+    }
+
+    private void lay(FallbackOverlay fallback) {
+        gate.forgetMend();
+        backlog.lay(fallback);
+        listener.onInstalled(fallback.message().getRecordsList(), false);
     }
 
     private void confirm(long version) {

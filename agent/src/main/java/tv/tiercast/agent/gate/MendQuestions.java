@@ -1,5 +1,7 @@
 package tv.tiercast.agent.gate;
 
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.site.Mend;
 
@@ -7,13 +9,27 @@ import tv.tiercast.protocol.site.Mend;
 final class MendQuestions {
     private MendQuestions() {}
 
-    static Mend.Builder about(Backlog backlog, long ownClockId) {
+    static Mend.Builder about(Backlog backlog, long ownClockId, long capacityKbps) {
         Ledger held = backlog.installed();
         Mend.Builder question = Mend.newBuilder()
                 .setHeldThrough(backlog.version())
                 .setTableVersion(held.version())
                 .setWitnessed(held.owner().getClockId() == ownClockId);
-        listMoved(held, backlog.newest(), question);
+        listMoved(backlog, question);
+        FallbackOverlay fallback = backlog.fallback();
+        if (fallback != null) {
+            question.setFallen(true).setAboveVersion(fallback.number());
+            // A link that has returned is told of afterwards, so that damping sees the dip.
+            Budget fitted = fallback.delivered().budget();
+            long linkKbps = Math.min(capacityKbps, fitted.hasLinkKbps() ? fitted.getLinkKbps() : Long.MAX_VALUE);
+            if (linkKbps != Long.MAX_VALUE) {
+                question.setLinkKbps(linkKbps);
+            }
+        }
+        if (!question.getWitnessed() && Step.lastSnapshot(backlog.steps()) != null) {
+            // The forwarder's disk is old or empty, and may have lost a fallback that viewers heard of.
+            question.setAboveVersion(backlog.version() + FallbackOverlay.MAX_RECORDS);
+        }
         backlog.steps().stream()
                 .filter(step -> step.cut)
                 .mapToLong(step -> step.budgetKbps)
@@ -26,12 +42,14 @@ final class MendQuestions {
         return question;
     }
 
-    private static void listMoved(Ledger held, Ledger planned, Mend.Builder question) {
+    private static void listMoved(Backlog backlog, Mend.Builder question) {
+        Ledger held = backlog.delivered();
+        Ledger planned = backlog.newest();
         for (int slot = 0; slot < planned.size(); slot++) {
             int was = held.slotOf(planned.viewer(slot));
             int channel = was == Ledger.NONE ? 0 : held.channel(was);
             int kbps = was == Ledger.NONE ? 0 : held.kbps(was);
-            if (channel != planned.channel(slot) || kbps != planned.kbps(slot)) {
+            if (channel != planned.channel(slot) || kbps != planned.kbps(slot) || held.number(was) > question.getTableVersion()) {
                 question.addViewer(planned.viewer(slot)).addChannel(channel).addKbps(kbps);
             }
         }

@@ -23,6 +23,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private final Controllers controllers;
     private final Int2ObjectMap<ShardPresence> shards = new Int2ObjectOpenHashMap<>();
     int id = UNKNOWN;
+    boolean takesFallbacks = true;
     long topologyVersion = UNKNOWN;
     long configVersion = UNKNOWN;
     private long connections;
@@ -72,6 +73,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         onRevocations(frame.getRevocationsList());
         if (frame.hasPresence()) {
             id = frame.getPresence().getController();
+            takesFallbacks = frame.getPresence().getTakesFallbacks();
             shards.clear();
             frame.getPresence().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
         }

@@ -80,6 +80,16 @@ public final class Shard {
         return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS;
     }
 
+    /** When a replica last spoke; long ago if none has, or if one is of a release that knows no fallbacks. */
+    public long leaseRenewedMs() {
+        for (ControllerLink replica : replicas) {
+            if (!replica.takesFallbacks) {
+                return 0;
+            }
+        }
+        return heardMs == NEVER ? 0 : heardMs;
+    }
+
     /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
     public boolean mayBeReadingBacklog(long nowMs) {
         return nowMs - heardMs > SILENCE_MS || nowMs - silenceEndedMs < BACKLOG_MS;

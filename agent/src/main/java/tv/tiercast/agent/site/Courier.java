@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.protocol.site.FallbackNotice;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Gate;
@@ -26,6 +27,7 @@ final class Courier {
     private final Gate gate;
     private final Audience audience;
     private final Digests digests;
+    private final SiteFallback fallback;
     private Shard.@Nullable Route route;
     private long sentSeq;
     private long sentMendId;
@@ -37,15 +39,17 @@ final class Courier {
     private int hedges;
     private boolean catchUpDue;
     private boolean installedDue;
+    private boolean wasFallingBack;
     private long savedVersion = ALL_SAVED;
 
-    Courier(int site, Claim claim, Backlog backlog, Gate gate, Audience audience, Digests digests) {
+    Courier(int site, Claim claim, Backlog backlog, Gate gate, Audience audience, Digests digests, SiteFallback fallback) {
         this.site = site;
         this.claim = claim;
         this.backlog = backlog;
         this.gate = gate;
         this.audience = audience;
         this.digests = digests;
+        this.fallback = fallback;
     }
 
     /** We have missed records. */
@@ -75,6 +79,10 @@ final class Courier {
                 .setNowMs(nowMs)
                 .setHaveVersion(backlog.version())
                 .setInstalledVersion(backlog.installed().version());
+        FallbackNotice notice = fallback.notice();
+        if (notice != null) {
+            header.setFallback(notice);
+        }
         return savedVersion == ALL_SAVED ? header : header.setSavedVersion(savedVersion);
     }
 
@@ -108,18 +116,20 @@ final class Courier {
         Mend mend = gate.mend();
         boolean newMend = mend != null && mend.getId() != sentMendId;
         mendSinceMs = mend == null ? NEVER : newMend ? nowMs : mendSinceMs;
-        boolean overCapacity = digests.capacityKbps() < backlog.budgetKbps();
+        boolean fallingBack = fallback.notice() != null;
+        boolean overCapacity = !fallingBack && digests.capacityKbps() < backlog.budgetKbps();
         boolean newlyOver = overCapacity && overCapacitySinceMs == NEVER;
         overCapacitySinceMs = overCapacity ? Math.min(nowMs, overCapacitySinceMs) : NEVER;
         boolean late = !rerouted && isLate(shard, nowMs);
 
         // A cut takes both ways from the start: it is rare, and it is what viewers wait for.
         ControllerLink relay = late || newlyOver ? shard.relay(hedges - 1) : null;
-        if (newMend) {
+        if (newMend && !fallingBack) {
             digests.survey();
-        } else if (overCapacity && (late || rerouted)) {
+        } else if ((overCapacity && (late || rerouted)) || (wasFallingBack && !fallingBack)) {
             digests.repeat();
         }
+        wasFallingBack = fallingBack;
         sendDigest(shard, way.relay() ? way.link() : null, relay, forwarderDown, nowMs);
         if (late && relay != null) {
             ask(shard, relay, true, true, nowMs);

@@ -41,6 +41,7 @@ public final class Site implements Standing {
     private final Backlog backlog;
     private final Gate gate;
     private final Installer installer;
+    private final SiteFallback fallback;
     private final Audience audience;
     private final Digests digests;
     private final Courier courier;
@@ -68,11 +69,12 @@ public final class Site implements Standing {
         backlog = new Backlog(id);
         gate = new Gate(backlog);
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
+        fallback = new SiteFallback(lane, claim, takeover, backlog, installer);
         audience = new Audience(id, keyring, lane.viewers(), this);
         briefings = new Briefings(id, audience.briefs(), backlog, lane.forwarder());
         concerns = new SiteConcerns(id, audience.silence(), lane.log());
         digests = new Digests(audience, backlog);
-        courier = new Courier(id, claim, backlog, gate, audience, digests);
+        courier = new Courier(id, claim, backlog, gate, audience, digests, fallback);
         offer = new LedgerOffer(claim, takeover, installer);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         surveyAtMs = lane.clock().nowMs() + Digests.offsetMs(phase);
@@ -123,13 +125,16 @@ public final class Site implements Standing {
         }
         switch (event.getBodyCase()) {
             case TABLE -> onTable(event.getTable());
-            case INSTALLED -> installer.onInstalled(event.getInstalled().getVersion());
+            case INSTALLED -> installer.onInstalled(event.getInstalled());
             case REJECTED -> {
                 observeEpoch(event.getRejected().getEpoch());
                 installer.onRejected(
                         event.getRejected(), claim.epoch(), lane.clock().nowMs());
             }
-            case CAPACITY -> digests.onCapacity(event.getCapacity());
+            case CAPACITY -> {
+                digests.onCapacity(event.getCapacity());
+                fallback.advance(shard(), digests.capacityKbps(), lane.clock().nowMs());
+            }
             case COUNTERS -> {
                 digests.onCounters(event.getCounters());
                 return;
@@ -154,7 +159,8 @@ public final class Site implements Standing {
     public void advance(long nowMs) {
         Shard shard = shard();
         boolean forwarderDown = lane.forwarder().down(nowMs);
-        installer.advance(claim.epoch(), keyring.note(), digests.capacityKbps(), shard.cutOff(nowMs), nowMs);
+        fallback.advance(shard, digests.capacityKbps(), nowMs);
+        installer.advance(claim.epoch(), keyring.note(), digests.capacityKbps(), shard.cutOff(nowMs), fallback.isUnderWay(), nowMs);
         // It looks at every viewer, so after a takeover the sites that nobody waits for take turns.
         boolean wanted = nowMs >= surveyAtMs || audience.hasUnsentRequests();
         if (!caughtUp && wanted && claim.owned() && backlog.installed().owner().getEpoch() == claim.epoch()) {
@@ -163,7 +169,7 @@ public final class Site implements Standing {
         }
         // A site that is cut off cannot know whether its budget has been cut too.
         long uplinkKbps = Math.min(digests.capacityKbps(), backlog.budgetKbps());
-        if (shard.cutOff(nowMs) || backlog.installed().loadKbps() > uplinkKbps) {
+        if (shard.cutOff(nowMs) || backlog.delivered().loadKbps() > uplinkKbps) {
             audience.doubtUplink(nowMs);
         }
         if (nowMs >= surveyAtMs) {
@@ -229,6 +235,7 @@ public final class Site implements Standing {
     public boolean flowing() {
         return installer.inStep()
                 && gate.mend() == null
+                && fallback.notice() == null
                 && shard().takesRequests(lane.clock().nowMs());
     }
 
@@ -290,7 +297,13 @@ public final class Site implements Standing {
     }
 
     private void onInstalled(List<SiteRecord> records, boolean whole) {
-        audience.onInstalled(backlog.installed(), records, whole, lane.clock().nowMs());
+        long nowMs = lane.clock().nowMs();
+        audience.onInstalled(backlog.delivered(), records, whole, nowMs);
+        fallback.onInstalled(nowMs);
+        // The uplink was over its link until a moment ago, which may have been too short for advance to see.
+        if (backlog.fallback() != null) {
+            audience.doubtUplink(nowMs);
+        }
         if (whole || records.stream().anyMatch(SiteRecord::hasBudget)) {
             courier.reportInstalled();
         }

@@ -129,6 +129,7 @@ final class Takeover implements Whereabouts {
                     .setEpoch(claim.epoch())
                     .setInTouch(hearing.inTouch())
                     .setVersion(Release.VERSION)
+                    .setTakesFallbacks(true)
                     .build();
             lane.forwarder()
                     .send(ForwarderCall.newBuilder()
@@ -186,6 +187,12 @@ final class Takeover implements Whereabouts {
 
     long connectedForMs() {
         return hearing.connectedForMs();
+    }
+
+    /** Whether every agent that attends the site could take it over with a fallback standing. */
+    boolean allTakeFallbacks() {
+        return roster != null
+                && roster.getEntriesList().stream().allMatch(entry -> entry.getAttendance().getTakesFallbacks());
     }
 
     /** Whether the forwarder hears another agent that owns the site. */

@@ -10,6 +10,7 @@ import tv.tiercast.protocol.viewer.ToViewer;
 /** Tells viewers of their assignments, and again at growing intervals until they confirm. */
 final class Announcer {
     private static final long FIRST_REPEAT_MS = 50;
+    private static final long UNHURRIED_MS = 1_500;
     private static final int LONGEST_DOUBLING = 6;
     private static final int DOUBLINGS_BEHIND = 3;
 
@@ -52,11 +53,20 @@ final class Announcer {
 
     /** The viewer must hear of its present assignment. {@link #tell} sends it, unless a reply carries it first. */
     void owe(Session session) {
+        owe(session, 0);
+    }
+
+    /** The same for news that can wait until the viewer has had time to report. */
+    void oweLater(Session session, long nowMs) {
+        owe(session, nowMs + UNHURRIED_MS);
+    }
+
+    private void owe(Session session, long dueMs) {
         session.tellings = 0;
         boolean oursToTell = !session.away || summons != null;
         if (oursToTell && session.endpoint() != null && session.heldNumber < session.number) {
             session.reminderOrder = ++lastOrder;
-            reminders.add(new Reminder(0, lastOrder, session));
+            reminders.add(new Reminder(dueMs, lastOrder, session));
         }
     }
 

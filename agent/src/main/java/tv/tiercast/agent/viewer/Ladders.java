@@ -1,16 +1,28 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.lineup.Lineup;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
 
-/** The rates of every channel's tiers, which is all that the link filter needs of the catalog. A lane has one. */
+/** A lane's copy of the catalog: the rates of every channel's tiers for the link filter, and the lineup for fallbacks. */
 public final class Ladders {
     private int[][] kbpsByChannel = {};
 
+    private @Nullable Lineup lineup;
+
+    /** Null until a controller has sent the catalog. */
+    public @Nullable Lineup lineup() {
+        return lineup;
+    }
+
     public void set(NetworkConfig config) {
+        if (lineup != null && lineup.config().equals(config)) {
+            return; // each controller sends it, and the lineup has caches to keep
+        }
+        lineup = Lineup.of(config);
         int highest = config.getChannelsList().stream()
                 .mapToInt(ChannelConfig::getNumber)
                 .max()

@@ -10,7 +10,8 @@ import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 /**
  * Keeps each member at the priority that its override, or else its newest ticket, gives it. It asks for the viewer's
- * own channel again on its behalf, so the planner ranks it anew and the viewer has nothing to do.
+ * own channel again on its behalf, so the planner ranks it anew and the viewer has nothing to do. A viewer with a stray
+ * number is placed again in the same way, since it would not follow a lower one.
  */
 final class PriorityKeeper {
     private static final long CHECK_EVERY_MS = 250;
@@ -52,6 +53,9 @@ final class PriorityKeeper {
             return false;
         }
         int slot = ledger.slotOf(session.viewer);
+        if (slot == Ledger.NONE || ledger.number(slot) > session.strayNumber) {
+            session.strayNumber = 0;
+        }
         if (slot == Ledger.NONE) {
             keyring.noteTicketPriority(session.viewer, null);
             return true;
@@ -64,7 +68,7 @@ final class PriorityKeeper {
         Priority override = keyring.priorityOf(session.viewer, null);
         Priority wanted = requireNonNullElse(override, own);
         keyring.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
-        if (wanted == held) {
+        if (wanted == held && session.strayNumber == 0) {
             return true;
         }
         if (!queue.isFull()) {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.ledger.FallbackOverlay;
 import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
 
 import org.jspecify.annotations.Nullable;
@@ -225,7 +226,15 @@ public final class Reception {
         }
     }
 
-    private static void noteHeld(Session session, long heldNumber) {
+    private void noteHeld(Session session, long heldNumber) {
+        if (heldNumber > session.number
+                && session.strayNumber == 0
+                && session.isMember()
+                && site.caughtUp()
+                && heldNumber <= installedVersion + FallbackOverlay.MAX_RECORDS) {
+            session.strayNumber = heldNumber;
+            sessions.doubtPriority(session);
+        }
         session.heldNumber = Math.max(session.heldNumber, Math.min(heldNumber, session.number));
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.ledger.Ledger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.link.LinkFilter;
@@ -58,6 +59,10 @@ public final class Session {
 
     // What it has been told.
     long heldNumber;
+
+    /** A number that it has from a fallback which the site has lost, and that its next assignment must outdo; or 0. */
+    long strayNumber;
+
     long toldMs;
     int tellings;
     long reminderOrder;
@@ -103,6 +108,15 @@ public final class Session {
     @Nullable
     Credential provenTicket() {
         return proven ? credential : null;
+    }
+
+    /** Whether a slot keeps it, for the budget's sake, in the group that it has. */
+    boolean keepsPlace(Ledger ledger, int slot) {
+        return ledger.reason(slot) == Reason.BUDGET
+                && channel == ledger.channel(slot)
+                && kbps == ledger.kbps(slot)
+                && address == ledger.address(slot)
+                && source == ledger.source(slot);
     }
 
     boolean isMember() {

@@ -193,7 +193,8 @@ final class Sessions {
                 if (slot != Ledger.NONE) {
                     place(ledger, slot, nowMs);
                 } else if (change.getGone()) {
-                    end(findOrAdd(change.getViewer()), record.getVersion(), change.getReason());
+                    // It may have heard a fallback's number, which is above this record's.
+                    end(findOrAdd(change.getViewer()), ledger.version(), change.getReason());
                 }
             }
         }
@@ -218,6 +219,16 @@ final class Sessions {
         }
         if (!session.isMember()) {
             doubtPriority(session);
+        }
+        if (session.keepsPlace(ledger, slot)) {
+            // The controllers have taken a fallback in. Only the number is new, so its next report may fetch it.
+            boolean confirmed = session.heldNumber >= session.number;
+            session.reason = Reason.BUDGET;
+            session.number = Math.max(session.number, ledger.number(slot));
+            if (confirmed) {
+                announcer.oweLater(session, nowMs);
+            }
+            return;
         }
         session.filter.moved(session.kbps, ledger.kbps(slot), ledger.reason(slot), nowMs);
         session.channel = ledger.channel(slot);

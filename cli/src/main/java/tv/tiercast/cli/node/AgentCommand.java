@@ -16,7 +16,6 @@ import tv.tiercast.agent.AgentNode;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
 import tv.tiercast.agent.StartingRole;
-import tv.tiercast.agent.viewer.TakeoverWarmUp;
 import tv.tiercast.agent.web.WebGateway;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.cli.Main;
@@ -36,7 +35,6 @@ import tv.tiercast.runtime.real.RealPlatform;
             "Start two for the same sites: one stands by, and takes over if the other fails."
         })
 public final class AgentCommand implements Runnable {
-    private static final int WARM_UP_TAKEOVERS = 300;
     private static final int LONGEST_STOP_S = 7;
 
     @ParentCommand
@@ -98,7 +96,7 @@ public final class AgentCommand implements Runnable {
         AgentFile file = config != null ? AgentFile.read(config) : fromFlags();
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
-        WarmStart.begin(() -> TakeoverWarmUp.run(WARM_UP_TAKEOVERS), AgentNode.class);
+        WarmStart.begin(AgentNode.class);
         CompletableFuture<Object> failed = new CompletableFuture<>();
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             AgentNode agent = new AgentNode(main.adapt(platform), file.settings());

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.protocol.site.FallbackNotice;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.site.Digest;
@@ -24,6 +25,7 @@ final class SiteContact {
     private long installedVersion;
     private long unsavedAfterVersion = Long.MAX_VALUE;
 
+    private @Nullable FallbackNotice fallback;
     private long digestSeq;
     private @Nullable OptionalLong capacityKbps;
     private long doubtedBelowVersion;
@@ -36,6 +38,8 @@ final class SiteContact {
         wallOffset.onSeen(message.getNowMs() - wallMs, nowMs);
         if (message.getNowMs() >= newestSiteMs) {
             unsavedAfterVersion = message.hasSavedVersion() ? message.getSavedVersion() : Long.MAX_VALUE;
+            fallback = message.hasFallback() ? message.getFallback() : null;
+            capacityKbps = fallback == null ? capacityKbps : null;
         }
         if (message.getNowMs() > newestSiteMs || !heard) {
             newestSiteMs = message.getNowMs();
@@ -57,6 +61,9 @@ final class SiteContact {
         forwarderDown = digest.getForwarderDown();
         sentBytes = digest.getSentBytes();
         sentKbps = digest.getSentKbps();
+        if (fallback != null) {
+            return true; // a cut planned here would move the site's viewers a second time
+        }
         if (digest.hasLinkCapacityKbps() && digest.getLinkCapacityKbps() >= 0) {
             capacityKbps = OptionalLong.of(digest.getLinkCapacityKbps());
         } else if (!forwarderDown) {
@@ -111,6 +118,12 @@ final class SiteContact {
     /** What is installed and would also outlast a restart of the forwarder. */
     long savedVersion() {
         return Math.min(installedVersion, unsavedAfterVersion);
+    }
+
+    /** What the site last said of a fallback; null if it has none. */
+    @Nullable
+    FallbackNotice fallback() {
+        return fallback;
     }
 
     boolean forwarderDown() {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.core.ledger.FallbackOverlay;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -115,7 +116,7 @@ public final class SiteLead {
             settled = (int)
                     Math.min(requests.size(), Math.max(settled, step.record().getThroughSeq() - firstSeq));
             boolean more = entry.test(step)
-                    && settled < requests.size()
+                    && (settled < requests.size() || openMend() != null)
                     && steps < REQUESTS_PER_ENTRY
                     && !inFlight.endsSession()
                     && host.node().allControllersRead(Formats.SEVERAL_STEPS);
@@ -219,6 +220,13 @@ public final class SiteLead {
         Budget budget = wantedBudget(fleet, wallMs);
         Mend mend = openMend();
         if (mend != null) {
+            if (inFlight.version() < Math.min(mend.getAboveVersion(), mend.getHeldThrough() + FallbackOverlay.MAX_RECORDS)) {
+                return emptyRecord();
+            }
+            host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, mend.getFallen() ? 1 : 0);
+            if (mend.hasLinkKbps() && mend.getLinkKbps() >= 0) {
+                budget = Budgets.withLink(budget, OptionalLong.of(mend.getLinkKbps()));
+            }
             host.node().counters().count(Counter.MENDS_PLANNED);
             mend = site.installedTiers.bound(mend, site.ledger(), site.log.history(), Budgets.effectiveKbps(budget));
         }

@@ -138,6 +138,9 @@ public final class SitePlanner {
     /** A cut, a mend or a new lineup: everyone is placed anew, and requests wait. */
     private Decision refit(Draft draft, SiteHolds holds, @Nullable Mend mend, boolean cut) {
         if (mend != null) {
+            if (mend.getFallen()) {
+                holds.noteShortage();
+            }
             if (mend.hasUnheardCut()) {
                 holds.forget(mend.getUnheardCut());
             }
@@ -147,7 +150,8 @@ public final class SitePlanner {
             Upheavals.followLineup(draft);
         }
         Rationing rationing = rationing(draft, holds);
-        rationing.settle(cut);
+        // Solving afresh after a fallback would move its viewers a second time.
+        rationing.settle(cut && (mend == null || !mend.getFallen()));
         if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
             rationing.raiseAll();
         }

@@ -22,7 +22,7 @@ public record MoveReasons(int favouredRank, boolean recovering) {
             return Reason.CATALOG;
         }
         if (seat.kbps == seat.heldKbps && seat.kbps != ledger.kbps(seat.slot)) {
-            return seat.cause == Seat.Cause.GRANT ? Reason.RECOVERY : Reason.HOLD_DOWN;
+            return seat.fallen ? Reason.BUDGET : seat.cause == Seat.Cause.GRANT ? Reason.RECOVERY : Reason.HOLD_DOWN;
         }
         if (isForBudget(seat, ladder, draft) && (seat.kbps == 0 || wish.accepts(seat.heldTier()))) {
             return favouredRank < seat.rank ? Reason.PRIORITY : Reason.BUDGET;

@@ -70,14 +70,15 @@ public final class RecordWriter {
     /** A move that a mend makes again is written too, so that nobody moves on the strength of an expired record. */
     private void addMove(Seat seat) {
         Ladder ladder = draft.lineup.ladder(seat.channel);
-        if (seat.kbps != seat.heldKbps
+        if (seat.fallen
+ || seat.kbps != seat.heldKbps
                 || seat.kbps != ledger.kbps(seat.slot)
                 || (ladder != null && seat.kbps > 0 && !ladder.hasAddressOf(seat.heldTier(), ledger, seat.slot))) {
             Reason reason = ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, draft);
             move = move == null ? Change.newBuilder() : move;
             record.addChanges(place(move, seat, ladder).setReason(reason));
             // What the budget forces down stays right however late it arrives.
-            boolean forced = seat.kbps < seat.heldKbps && (reason == Reason.BUDGET || reason == Reason.PRIORITY);
+            boolean forced = seat.kbps <= seat.heldKbps && (reason == Reason.BUDGET || reason == Reason.PRIORITY);
             if (seat.isMeasured() && !forced) {
                 oldestMs = Math.min(oldestMs, draft.links.oldestMs());
             }

@@ -57,6 +57,10 @@ public final class Seat {
     int kbps;
     Cause cause = Cause.OWN;
 
+    /** The site has lowered it by itself, under a number that the record must outdo. */
+    boolean fallen;
+
+
     private @Nullable Preference wish;
     private @Nullable Preference preference;
     private @Nullable Preference riding;

@@ -24,19 +24,21 @@ public final class Upheavals {
             }
             int committedKbps = ledger.kbps(slot);
             boolean arriving = mend.getChannel(i) != ledger.channel(slot) || mend.getKbps(i) < 0;
+            boolean fallen = mend.getFallen() && !arriving && mend.getKbps(i) <= committedKbps;
             // A viewer that holds nothing of its channel has never been surveyed on its committed tier.
             int link = arriving
                     ? draft.links.linkOf(mend.getViewer(i), Long.MAX_VALUE, committedKbps)
-                    : draft.links.linkOf(mend.getViewer(i), ledger.number(slot), mend.getKbps(i));
+                    : draft.links.linkOf(mend.getViewer(i), fallen ? Long.MAX_VALUE : ledger.number(slot), mend.getKbps(i));
             Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i), link);
-            boolean stays = mend.hasUnheardCut() && !arriving;
+            boolean stays = (mend.hasUnheardCut() || mend.getFallen()) && !arriving;
             if (!seat.isMeasured()) {
                 seat.ceilingKbps = Math.min(
                         i < mend.getMostKbpsCount() ? mend.getMostKbps(i) : Integer.MAX_VALUE,
                         arriving ? committedKbps : stays ? seat.heldKbps : Math.min(seat.heldKbps, committedKbps));
             }
             if (stays) {
-                seat.cause = seat.heldKbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
+                seat.fallen = fallen;
+                seat.cause = fallen ? Seat.Cause.BUDGET : seat.heldKbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
                 draft.replace(draft.seatOf(seat.viewer), seat);
                 continue;
             }

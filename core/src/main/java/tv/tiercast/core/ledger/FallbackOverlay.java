@@ -1,0 +1,100 @@
+package tv.tiercast.core.ledger;
+
+import java.util.List;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Fallback;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * A {@link Fallback} that has been checked, laid over a copy of its table. Agents and forwarders judge by this one class
+ * what a fallback may do, and what ends it.
+ */
+public final class FallbackOverlay {
+    /** A site whose link is cut more often than this before the controllers answer waits for them. */
+    public static final int MAX_RECORDS = 8;
+
+    private final Fallback message;
+    private final Ledger delivered;
+
+    /** Throws {@link RejectedRecordException} unless the fallback is for this table, and only lowers or parks. */
+    public FallbackOverlay(Ledger table, Fallback fallback) {
+        if (fallback.getTableVersion() != table.version()) {
+            throw new RejectedRecordException(
+                    RejectedRecordException.Kind.WRONG_VERSION, table.site(), "the fallback is for another version");
+        }
+        if (fallback.getRecordsCount() == 0 || fallback.getRecordsCount() > MAX_RECORDS) {
+            throw RecordCheck.malformed(table.site(), "a fallback has from 1 to " + MAX_RECORDS + " records");
+        }
+        message = fallback;
+        delivered = new Ledger(table);
+        for (SiteRecord record : fallback.getRecordsList()) {
+            checkOnlyLowers(record);
+            delivered.apply(record);
+        }
+    }
+
+    public Fallback message() {
+        return message;
+    }
+
+    /** What viewers hold. Its version is the fallback's number. The caller must not change it. */
+    public Ledger delivered() {
+        return delivered;
+    }
+
+    public long number() {
+        return delivered.version();
+    }
+
+    /** Whether the viewer in this slot of {@link #delivered} was lowered or parked. */
+    public boolean isFallen(int slot) {
+        return delivered.number(slot) > message.getTableVersion();
+    }
+
+    /** Whether another fallback is this one with more records. */
+    public boolean isExtendedBy(Fallback next) {
+        List<SiteRecord> ours = message.getRecordsList();
+        return next.getTableVersion() == message.getTableVersion()
+                && next.getRecordsCount() > ours.size()
+                && next.getRecordsList().subList(0, ours.size()).equals(ours);
+    }
+
+    /**
+     * Whether a committed ledger may be delivered in its place. A viewer follows only numbers above the one that it has, so
+     * each fallen viewer must be gone, be numbered above the fallback, or stay in its group.
+     */
+    public boolean isEndedBy(Ledger next) {
+        for (int slot = 0; slot < delivered.size(); slot++) {
+            int now = isFallen(slot) ? next.slotOf(delivered.viewer(slot)) : Ledger.NONE;
+            if (now != Ledger.NONE
+                    && next.number(now) <= number()
+                    && (next.channel(now) != delivered.channel(slot) || next.kbps(now) != delivered.kbps(slot))) {
+                return false;
+            }
+        }
+        return next.version() > number();
+    }
+
+    private void checkOnlyLowers(SiteRecord record) {
+        if (!record.hasBudget()
+                || Budgets.effectiveKbps(record.getBudget()) >= delivered.loadKbps()
+                || record.hasOwner()
+                || record.getThroughSeq() != 0
+                || record.getConfigVersion() != 0
+                || record.getRefusalsCount() > 0) {
+            throw RecordCheck.malformed(delivered.site(), "a fallback cuts the budget below the load, and settles nothing");
+        }
+        for (int i = 0; i < record.getChangesCount(); i++) {
+            Change change = record.getChanges(i);
+            int slot = delivered.slotOf(change.getViewer());
+            if (slot == Ledger.NONE
+                    || change.getGone()
+                    || Priorities.isValid(change.getPriority())
+                    || change.getChannel() != delivered.channel(slot)
+                    || change.getKbps() >= delivered.kbps(slot)) {
+                throw RecordCheck.malformed(
+                        delivered.site(), "a fallback may only lower or park viewer " + change.getViewer());
+            }
+        }
+    }
+}

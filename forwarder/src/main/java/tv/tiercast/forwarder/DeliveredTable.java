@@ -1,0 +1,86 @@
+package tv.tiercast.forwarder;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.forwarder.Decision;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** A site's saved installs as its {@link Fanout} gets them: the committed table, or a fallback laid over it. */
+final class DeliveredTable {
+    private final Fanout fanout;
+    private Ledger committed;
+    private @Nullable FallbackOverlay fallback;
+
+    DeliveredTable(SavedTable saved, DataPlane plane, long nowUs) {
+        committed = saved.ledger();
+        fallback = saved.fallback();
+        fanout = new Fanout(fallback == null ? committed : fallback.delivered(), plane, nowUs);
+    }
+
+    Fanout fanout() {
+        return fanout;
+    }
+
+    Ledger committed() {
+        return committed;
+    }
+
+    @Nullable
+    FallbackOverlay fallback() {
+        return fallback;
+    }
+
+    /** 0 unless a fallback stands. */
+    long fallbackNumber() {
+        return fallback == null ? 0 : fallback.number();
+    }
+
+    /** What an install that is about to be delivered holds. */
+    List<Decision> decisions(Install sent, Intake.Accepted install) {
+        Ledger table = install.table();
+        List<Decision> decisions = Readouts.decisions(table == null ? committed : table, sent.hasSnapshot(), install.records());
+        newFallbackRecords(sent).forEach(record -> decisions.add(Readouts.fallback(record)));
+        return decisions;
+    }
+
+    /** Returns the viewers for whom something changed. */
+    @SuppressWarnings("ReferenceEquality")
+    LongList deliver(Install sent, Intake.Accepted install, long nowUs) {
+        Ledger table = install.table();
+        FallbackOverlay next = install.fallback();
+        if (table != null && table != fanout.ledger()) {
+            install.records().forEach(table::apply);
+            committed = table;
+            fallback = next;
+            return fanout.replace(next == null ? table : next.delivered(), nowUs);
+        }
+        if (sent.hasFallback()) {
+            List<SiteRecord> records = newFallbackRecords(sent);
+            fallback = next;
+            return fanout.applyToCopy(records, nowUs);
+        }
+        return install.records().isEmpty() ? LongList.of() : fanout.apply(install.records(), nowUs);
+    }
+
+    /** The fanout's ledger counts a fallback's records among its versions, and no message may. */
+    Delivery describe(Delivery delivery) {
+        return fallback == null
+                ? delivery
+                : delivery.toBuilder()
+                        .setVersion(committed.version())
+                        .setFallbackNumber(fallback.number())
+                        .build();
+    }
+
+    private List<SiteRecord> newFallbackRecords(Install sent) {
+        List<SiteRecord> records = sent.getFallback().getRecordsList();
+        boolean adds = sent.hasFallback() && !sent.hasSnapshot() && fallback != null;
+        return adds ? records.subList((int) (fallbackNumber() - committed.version()), records.size()) : records;
+    }
+}
