@@ -299,6 +299,9 @@ public final class Site implements Standing {
     private void onInstalled(List<SiteRecord> records, boolean whole) {
         long nowMs = lane.clock().nowMs();
         audience.onInstalled(backlog.delivered(), records, whole, nowMs);
+        if (fallback.isStandbysOwn()) {
+            audience.tellInOwnersPlace(records.isEmpty() ? List.of() : records.get(records.size() - 1).getChangesList(), nowMs);
+        }
         fallback.onInstalled(nowMs);
         // The uplink was over its link until a moment ago, which may have been too short for advance to see.
         if (backlog.fallback() != null) {

@@ -18,12 +18,20 @@ final class SiteFallback {
     /** A site that has heard no controller for this long keeps its assignments. */
     private static final long LEASE_MS = 500;
 
+    /** An owner that has not fitted the link by now is in trouble, though its pulses may not have shown it yet. */
+    private static final long OWNERS_TURN_MS = 40;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final LaneServices lane;
     private final Claim claim;
     private final Takeover takeover;
     private final Backlog backlog;
     private final Installer installer;
+    private long overSinceMs = NEVER;
+    private boolean tableRead;
     private boolean due;
+    private long sentNumber;
     private @Nullable FallbackNotice standing;
 
     SiteFallback(LaneServices lane, Claim claim, Takeover takeover, Backlog backlog, Installer installer) {
@@ -39,11 +47,14 @@ final class SiteFallback {
         Ledger delivered = backlog.delivered();
         due = false;
         if (delivered.loadKbps() <= capacityKbps) {
+            overSinceMs = NEVER;
+            tableRead = false;
             return;
         }
+        overSinceMs = Math.min(overSinceMs, nowMs);
         Lineup lineup = lane.viewers().ladders().lineup();
         long leaseEndMs = lane.clock().arrivedAfterMs(shard.leaseRenewedMs()) + LEASE_MS;
-        due = claim.owned()
+        due = (claim.owned() || isStandbysTurn(nowMs))
                 && nowMs < leaseEndMs
                 && !shard.cutOff(nowMs)
                 && installer.takesFallbacks(nowMs)
@@ -51,10 +62,25 @@ final class SiteFallback {
                 && lineup != null
                 && lineup.version() == delivered.configVersion()
                 && delivered.version() - backlog.installed().version() < FallbackOverlay.MAX_RECORDS;
+        if (due && !claim.owned() && !tableRead) {
+            tableRead = true;
+            installer.readTable(0); // news of the owner's installs reaches a standby unhurried
+        }
         if (due && lineup != null && installer.isSettled()) {
             Budget budget = Budgets.withLink(delivered.budget(), OptionalLong.of(capacityKbps));
-            installer.fallBack(FallbackPlanner.plan(delivered, lineup, budget), claim.epoch(), leaseEndMs, nowMs);
+            installer.fallBack(FallbackPlanner.plan(delivered, lineup, budget), claim.highestEpoch(), leaseEndMs, nowMs);
+            sentNumber = delivered.version() + 1;
         }
+    }
+
+    /** A fallback only lowers, and the forwarder takes one of each number, so a standby need not own the site to make it. */
+    private boolean isStandbysTurn(long nowMs) {
+        return takeover.isNextInLine() && (!takeover.ownerIsAlive() || nowMs - overSinceMs >= OWNERS_TURN_MS);
+    }
+
+    /** Whether the fallback that stands is one that this agent made in the owner's place. */
+    boolean isStandbysOwn() {
+        return !claim.owned() && backlog.fallback() != null && backlog.delivered().version() == sentNumber;
     }
 
     /** Whether a fallback is due or on its way to the forwarder. */

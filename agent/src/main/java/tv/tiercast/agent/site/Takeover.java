@@ -189,6 +189,11 @@ final class Takeover implements Whereabouts {
         return hearing.connectedForMs();
     }
 
+    /** Whether this agent would be the one to take the site over. */
+    boolean isNextInLine() {
+        return epoch != 0 && colleagues != null && colleagues.isNextInLine(lane.id());
+    }
+
     /** Whether every agent that attends the site could take it over with a fallback standing. */
     boolean allTakeFallbacks() {
         return roster != null

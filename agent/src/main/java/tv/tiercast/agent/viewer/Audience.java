@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.ledger.Change;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
@@ -51,6 +53,17 @@ public final class Audience {
         sessions.follow(ledger, records, whole, nowMs);
         queue.onInstalled(ledger, records, nowMs);
         announcer.tell(nowMs);
+    }
+
+    /** As a standby: tells these viewers once. They confirm to the owner, so repeats are left to it or to its successor. */
+    public void tellInOwnersPlace(List<Change> moves, long nowMs) {
+        for (Change move : moves) {
+            Session session = sessions.find(move.getViewer());
+            Endpoint to = session == null ? null : session.endpoint();
+            if (session != null && to != null) {
+                announcer.send(session, to, ToViewer.newBuilder(), nowMs);
+            }
+        }
     }
 
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
