@@ -77,6 +77,10 @@ public final class Backlog {
         return budgetKbps;
     }
 
+    public Budget budget() {
+        return budget;
+    }
+
     /** The budget that the controllers will commit once they have this reading of the link. */
     long budgetKbpsAt(long capacityKbps) {
         return Budgets.effectiveKbps(Budgets.withLink(budget, OptionalLong.of(capacityKbps)));

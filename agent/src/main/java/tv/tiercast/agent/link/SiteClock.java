@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
@@ -34,6 +35,10 @@ public final class SiteClock {
 
     public long nowMs() {
         return nowUs() / 1_000;
+    }
+
+    public void after(long delayMs, Runnable task) {
+        loop.schedule(delayMs, MILLISECONDS, task);
     }
 
     /** Call far more often than a stall lasts. */

@@ -102,6 +102,7 @@ public final class Site implements Standing {
             takeover.onAnswer(nowMs);
             observe(message.getFencedBy());
         }
+        message.getPassedOnList().forEach(cut -> fallback.onPassedOn(cut, shard(), this::wake, nowMs));
         if (message.getWantFullDigest()) {
             digests.resendAllTo(from);
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.core.ledger.Budgets;
 import java.util.OptionalLong;
@@ -13,7 +14,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.site.FallbackNotice;
 
-/** Decides when a site whose link has shrunk lowers its viewers by itself, as docs/fallback.md describes. */
+/** Decides when a site that is cut lowers its viewers by itself, as docs/fallback.md describes. */
 final class SiteFallback {
     /** A site that has heard no controller for this long keeps its assignments. */
     private static final long LEASE_MS = 500;
@@ -28,6 +29,7 @@ final class SiteFallback {
     private final Takeover takeover;
     private final Backlog backlog;
     private final Installer installer;
+    private final PassedCuts passed = new PassedCuts();
     private long overSinceMs = NEVER;
     private boolean tableRead;
     private boolean due;
@@ -42,11 +44,19 @@ final class SiteFallback {
         this.installer = installer;
     }
 
-    /** Falls back if the site is over its link and may, as soon as the forwarder has confirmed every earlier install. */
+    /** Takes an operator's cut from a controller, and has {@code wake} run once its record is overdue. */
+    void onPassedOn(Declaration cut, Shard shard, Runnable wake, long nowMs) {
+        if (!shard.mayBeReadingBacklog(nowMs) && passed.add(cut, nowMs)) {
+            lane.clock().after(PassedCuts.PATIENCE_MS, wake);
+        }
+    }
+
+    /** Falls back if the site is over its link or an overdue cut and may, as soon as the forwarder has confirmed every earlier install. */
     void advance(Shard shard, long capacityKbps, long nowMs) {
         Ledger delivered = backlog.delivered();
         due = false;
-        if (delivered.loadKbps() <= capacityKbps) {
+        Budget declared = passed.addOverdue(delivered.budget(), backlog.budget(), nowMs);
+        if (delivered.loadKbps() <= Math.min(capacityKbps, Budgets.effectiveKbps(declared))) {
             overSinceMs = NEVER;
             tableRead = false;
             return;
@@ -67,7 +77,7 @@ final class SiteFallback {
             installer.readTable(0); // news of the owner's installs reaches a standby unhurried
         }
         if (due && lineup != null && installer.isSettled()) {
-            Budget budget = Budgets.withLink(delivered.budget(), OptionalLong.of(capacityKbps));
+            Budget budget = capacityKbps < delivered.loadKbps() ? Budgets.withLink(declared, OptionalLong.of(capacityKbps)) : declared;
             installer.fallBack(FallbackPlanner.plan(delivered, lineup, budget), claim.highestEpoch(), leaseEndMs, nowMs);
             sentNumber = delivered.version() + 1;
         }
