@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tv.tiercast.core.ledger.LedgerWarmUp;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
@@ -245,7 +244,6 @@ class StandbyTest {
         assertThat(rig.holdings).containsOnlyKeys(1L, 2L);
         assertThat(concerns()).containsExactly("mass_expiry");
     }
-
 
     private List<String> concerns() {
         rig.await("vitals", 3_000, () -> rig.controllers.lastDigest.getVitalsCount() > 0);

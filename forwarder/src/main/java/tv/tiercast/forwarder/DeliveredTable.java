@@ -44,7 +44,8 @@ final class DeliveredTable {
     /** What an install that is about to be delivered holds. */
     List<Decision> decisions(Install sent, Intake.Accepted install) {
         Ledger table = install.table();
-        List<Decision> decisions = Readouts.decisions(table == null ? committed : table, sent.hasSnapshot(), install.records());
+        List<Decision> decisions =
+                Readouts.decisions(table == null ? committed : table, sent.hasSnapshot(), install.records());
         newFallbackRecords(sent).forEach(record -> decisions.add(Readouts.fallback(record)));
         return decisions;
     }

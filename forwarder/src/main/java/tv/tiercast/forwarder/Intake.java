@@ -1,12 +1,12 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.core.ledger.FallbackOverlay;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.CountLimit;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.forwarder.Install;
@@ -29,7 +29,10 @@ final class Intake {
      * @param table what the records follow, if that is not what is being delivered
      * @param fallback what stands after the install
      */
-    record Accepted(@Nullable Ledger table, List<SiteRecord> records, @Nullable FallbackOverlay fallback) implements Outcome {}
+    record Accepted(
+            @Nullable Ledger table,
+            List<SiteRecord> records,
+            @Nullable FallbackOverlay fallback) implements Outcome {}
 
     record Refused(Rejected rejected) implements Outcome {}
 
@@ -135,7 +138,8 @@ final class Intake {
             return refuse(Rejected.Cause.MALFORMED, "a fallback comes alone, or with the snapshot that it restores");
         }
         Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
-        if (table == null && (!unsaved.isEmpty() || (fallback != null && !fallback.isExtendedBy(install.getFallback())))) {
+        if (table == null
+                && (!unsaved.isEmpty() || (fallback != null && !fallback.isExtendedBy(install.getFallback())))) {
             return refuse(Rejected.Cause.WRONG_VERSION, "the fallback was not planned on what is delivered");
         }
         return accept(install, table, new FallbackOverlay(table == null ? base : table, install.getFallback()));

@@ -1,8 +1,8 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.core.ledger.FallbackOverlay;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.Install;
 

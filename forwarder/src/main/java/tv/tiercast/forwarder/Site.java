@@ -1,12 +1,11 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.core.ledger.FallbackOverlay;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.Decision;
@@ -74,7 +73,10 @@ final class Site {
         intake.onApplied(delivered.committed(), install.records().size());
         outbox.add(
                 from,
-                toAgent().setInstalled(Installed.newBuilder().setVersion(version).setFallbackNumber(delivered.fallbackNumber())));
+                toAgent()
+                        .setInstalled(Installed.newBuilder()
+                                .setVersion(version)
+                                .setFallbackNumber(delivered.fallbackNumber())));
         if (sent.hasFallback()) {
             outbox.flush(); // viewers are waiting to be told
         }
@@ -105,10 +107,11 @@ final class Site {
                         .build()
                 : table.snapshot();
         Table.Builder answer = Table.newBuilder()
-                                .setEpoch(epoch)
-                                .setNote(note)
-                                .setSnapshot(snapshot)
-                                .setCapacity(Readouts.capacity(fanout)).setTakesFallbacks(true);
+                .setEpoch(epoch)
+                .setNote(note)
+                .setSnapshot(snapshot)
+                .setCapacity(Readouts.capacity(fanout))
+                .setTakesFallbacks(true);
         FallbackOverlay fallback = delivered.fallback();
         outbox.add(agent, toAgent().setTable(fallback == null ? answer : answer.setFallback(fallback.message())));
     }

@@ -38,8 +38,10 @@ class ForwarderFallbackTest {
 
     @Test
     void aFallbackIsDeliveredOverATableThatStandsStillAndOutlastsCrashesAndCompaction() {
-        assertThat(agent.install(fallback(FIRST)).getInstalled().getFallbackNumber()).isEqualTo(2);
-        assertThat(agent.install(fallback(FIRST, SECOND)).getInstalled().getFallbackNumber()).isEqualTo(3);
+        assertThat(agent.install(fallback(FIRST)).getInstalled().getFallbackNumber())
+                .isEqualTo(2);
+        assertThat(agent.install(fallback(FIRST, SECOND)).getInstalled().getFallbackNumber())
+                .isEqualTo(3);
 
         for (int notes = 0; notes < 2; notes++) {
             agent.install(install(1).setNote(ByteString.copyFrom(new byte[8_000 * notes])));
@@ -58,7 +60,11 @@ class ForwarderFallbackTest {
     @Test
     void itMayOnlyLowerOrPark() {
         for (Change change : List.of(
-                move(1, 1, 9_000), move(1, 3, 400), move(3, 1, 400), place(1, 1, 400, Reason.BUDGET), move(1, 1, 400).toBuilder().setGone(true).build())) {
+                move(1, 1, 9_000),
+                move(1, 3, 400),
+                move(3, 1, 400),
+                place(1, 1, 400, Reason.BUDGET),
+                move(1, 1, 400).toBuilder().setGone(true).build())) {
             assertRefused(fallback(record(0, 2, 8_999, change)), Cause.MALFORMED);
         }
         assertRefused(fallback(record(0, 2, 5_000, move(1, 1, 1_500))), Cause.OVER_BUDGET);
@@ -133,6 +139,9 @@ class ForwarderFallbackTest {
     }
 
     private static Change move(long viewer, int channel, int kbps) {
-        return place(viewer, channel, kbps, Reason.BUDGET).toBuilder().clearPriority().clearDevice().build();
+        return place(viewer, channel, kbps, Reason.BUDGET).toBuilder()
+                .clearPriority()
+                .clearDevice()
+                .build();
     }
 }

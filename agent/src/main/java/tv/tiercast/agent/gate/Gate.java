@@ -1,8 +1,8 @@
 package tv.tiercast.agent.gate;
 
-import tv.tiercast.core.ledger.FallbackOverlay;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.Mend;

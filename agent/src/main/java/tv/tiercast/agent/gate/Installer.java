@@ -1,21 +1,21 @@
 package tv.tiercast.agent.gate;
 
-import tv.tiercast.protocol.forwarder.Installed;
-import tv.tiercast.protocol.ledger.Fallback;
-import tv.tiercast.core.ledger.FallbackOverlay;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Installed;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.standby.Applied;
@@ -33,8 +33,13 @@ public final class Installer {
     private static final long TELLING_MS = 20;
 
     /** Refusals that a fresh look at the table sorts out. */
-    private static final Set<Rejected.Cause> PASSING =
-            Set.of(Rejected.Cause.EXPIRED, Rejected.Cause.WRONG_VERSION, Rejected.Cause.OLD_EPOCH, Rejected.Cause.BUSY, Rejected.Cause.FALLEN_BACK, Rejected.Cause.UNSAVED);
+    private static final Set<Rejected.Cause> PASSING = Set.of(
+            Rejected.Cause.EXPIRED,
+            Rejected.Cause.WRONG_VERSION,
+            Rejected.Cause.OLD_EPOCH,
+            Rejected.Cause.BUSY,
+            Rejected.Cause.FALLEN_BACK,
+            Rejected.Cause.UNSAVED);
 
     /** The way to the forwarder. */
     public interface Forwarder {
@@ -94,7 +99,9 @@ public final class Installer {
 
     /** Whether the forwarder has confirmed all that we sent, so that a fallback can be planned on what it delivers. */
     public boolean isSettled() {
-        return inStep() && sentFallback == null && sentVersion == backlog.installed().version();
+        return inStep()
+                && sentFallback == null
+                && sentVersion == backlog.installed().version();
     }
 
     public boolean awaitsFallback() {
@@ -108,7 +115,10 @@ public final class Installer {
                 .setTableVersion(backlog.installed().version())
                 .addRecords(record)
                 .build();
-        send(Install.newBuilder().setEpoch(epoch).setFallback(fallback).setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
+        send(Install.newBuilder()
+                .setEpoch(epoch)
+                .setFallback(fallback)
+                .setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
         forwarder.flush(nowMs);
         sentFallback = new FallbackOverlay(backlog.installed(), fallback); // while the forwarder syncs
         tellingUntilMs = nowMs + TELLING_MS;
@@ -189,7 +199,9 @@ public final class Installer {
      * @param epoch ours; 0 if we do not own the site
      */
     public void onApplied(Applied applied, long epoch) {
-        if (inStep() && applied.hasFallback() && applied.getVersion() == backlog.installed().version()) {
+        if (inStep()
+                && applied.hasFallback()
+                && applied.getVersion() == backlog.installed().version()) {
             follow(applied.getFallback());
         }
         // A table that is on its way will hold it.
@@ -256,7 +268,8 @@ public final class Installer {
      * @param note what the next agent should find
      * @param fallingBack whether a fallback waits for the forwarder, so that no step may go
      */
-    public void advance(long epoch, ByteString note, long capacityKbps, boolean cutOff, boolean fallingBack, long nowMs) {
+    public void advance(
+            long epoch, ByteString note, long capacityKbps, boolean cutOff, boolean fallingBack, long nowMs) {
         backlog.fold(sentVersion);
         if (nowMs >= retryAtMs) {
             readTable(epoch);
@@ -303,7 +316,8 @@ public final class Installer {
     private void follow(Fallback fallback) {
         FallbackOverlay known = backlog.fallback();
         if (fallback.getTableVersion() == backlog.installed().version()
-                && fallback.getRecordsCount() > (known == null ? 0 : known.message().getRecordsCount())) {
+                && fallback.getRecordsCount()
+                        > (known == null ? 0 : known.message().getRecordsCount())) {
             lay(new FallbackOverlay(backlog.installed(), fallback));
         }
     }

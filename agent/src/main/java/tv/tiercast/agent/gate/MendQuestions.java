@@ -1,8 +1,8 @@
 package tv.tiercast.agent.gate;
 
-import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.Mend;
 
 /** Describes to the leader how what a site delivers differs from its newest committed ledger. */
@@ -49,7 +49,9 @@ final class MendQuestions {
             int was = held.slotOf(planned.viewer(slot));
             int channel = was == Ledger.NONE ? 0 : held.channel(was);
             int kbps = was == Ledger.NONE ? 0 : held.kbps(was);
-            if (channel != planned.channel(slot) || kbps != planned.kbps(slot) || held.number(was) > question.getTableVersion()) {
+            if (channel != planned.channel(slot)
+                    || kbps != planned.kbps(slot)
+                    || held.number(was) > question.getTableVersion()) {
                 question.addViewer(planned.viewer(slot)).addChannel(channel).addKbps(kbps);
             }
         }

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;

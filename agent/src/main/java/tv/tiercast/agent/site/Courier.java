@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.site.FallbackNotice;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Gate;
@@ -9,6 +8,7 @@ import tv.tiercast.agent.link.Shard;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.site.Attach;
+import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
 
@@ -42,7 +42,14 @@ final class Courier {
     private boolean wasFallingBack;
     private long savedVersion = ALL_SAVED;
 
-    Courier(int site, Claim claim, Backlog backlog, Gate gate, Audience audience, Digests digests, SiteFallback fallback) {
+    Courier(
+            int site,
+            Claim claim,
+            Backlog backlog,
+            Gate gate,
+            Audience audience,
+            Digests digests,
+            SiteFallback fallback) {
         this.site = site;
         this.claim = claim;
         this.backlog = backlog;

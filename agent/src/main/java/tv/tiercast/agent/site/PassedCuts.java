@@ -22,7 +22,8 @@ final class PassedCuts {
 
     /** Returns whether it is news. Every replica passes it on. */
     boolean add(Declaration declaration, long nowMs) {
-        boolean news = passed.size() < MOST_KEPT && passed.stream().noneMatch(known -> known.declaration.equals(declaration));
+        boolean news =
+                passed.size() < MOST_KEPT && passed.stream().noneMatch(known -> known.declaration.equals(declaration));
         return news && passed.add(new Passed(declaration, nowMs));
     }
 
@@ -31,7 +32,8 @@ final class PassedCuts {
         if (passed.isEmpty()) {
             return budget;
         }
-        passed.removeIf(cut -> nowMs - cut.atMs > KEPT_MS || Budgets.take(committed, cut.declaration).equals(committed));
+        passed.removeIf(cut -> nowMs - cut.atMs > KEPT_MS
+                || Budgets.take(committed, cut.declaration).equals(committed));
         Budget next = budget;
         for (Passed cut : passed) {
             next = nowMs - cut.atMs >= PATIENCE_MS ? Budgets.take(next, cut.declaration) : next;

@@ -161,7 +161,13 @@ public final class Site implements Standing {
         Shard shard = shard();
         boolean forwarderDown = lane.forwarder().down(nowMs);
         fallback.advance(shard, digests.capacityKbps(), nowMs);
-        installer.advance(claim.epoch(), keyring.note(), digests.capacityKbps(), shard.cutOff(nowMs), fallback.isUnderWay(), nowMs);
+        installer.advance(
+                claim.epoch(),
+                keyring.note(),
+                digests.capacityKbps(),
+                shard.cutOff(nowMs),
+                fallback.isUnderWay(),
+                nowMs);
         // It looks at every viewer, so after a takeover the sites that nobody waits for take turns.
         boolean wanted = nowMs >= surveyAtMs || audience.hasUnsentRequests();
         if (!caughtUp && wanted && claim.owned() && backlog.installed().owner().getEpoch() == claim.epoch()) {
@@ -301,7 +307,11 @@ public final class Site implements Standing {
         long nowMs = lane.clock().nowMs();
         audience.onInstalled(backlog.delivered(), records, whole, nowMs);
         if (fallback.isStandbysOwn()) {
-            audience.tellInOwnersPlace(records.isEmpty() ? List.of() : records.get(records.size() - 1).getChangesList(), nowMs);
+            audience.tellInOwnersPlace(
+                    records.isEmpty()
+                            ? List.of()
+                            : records.get(records.size() - 1).getChangesList(),
+                    nowMs);
         }
         fallback.onInstalled(nowMs);
         // The uplink was over its link until a moment ago, which may have been too short for advance to see.

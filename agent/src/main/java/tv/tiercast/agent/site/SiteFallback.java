@@ -1,17 +1,17 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.Budget;
-import tv.tiercast.core.ledger.Budgets;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Installer;
 import tv.tiercast.agent.link.Shard;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.FallbackPlanner;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.site.FallbackNotice;
 
 /** Decides when a site that is cut lowers its viewers by itself, as docs/fallback.md describes. */
@@ -77,8 +77,11 @@ final class SiteFallback {
             installer.readTable(0); // news of the owner's installs reaches a standby unhurried
         }
         if (due && lineup != null && installer.isSettled()) {
-            Budget budget = capacityKbps < delivered.loadKbps() ? Budgets.withLink(declared, OptionalLong.of(capacityKbps)) : declared;
-            installer.fallBack(FallbackPlanner.plan(delivered, lineup, budget), claim.highestEpoch(), leaseEndMs, nowMs);
+            Budget budget = capacityKbps < delivered.loadKbps()
+                    ? Budgets.withLink(declared, OptionalLong.of(capacityKbps))
+                    : declared;
+            installer.fallBack(
+                    FallbackPlanner.plan(delivered, lineup, budget), claim.highestEpoch(), leaseEndMs, nowMs);
             sentNumber = delivered.version() + 1;
         }
     }
@@ -90,7 +93,9 @@ final class SiteFallback {
 
     /** Whether the fallback that stands is one that this agent made in the owner's place. */
     boolean isStandbysOwn() {
-        return !claim.owned() && backlog.fallback() != null && backlog.delivered().version() == sentNumber;
+        return !claim.owned()
+                && backlog.fallback() != null
+                && backlog.delivered().version() == sentNumber;
     }
 
     /** Whether a fallback is due or on its way to the forwarder. */

@@ -197,7 +197,8 @@ final class Takeover implements Whereabouts {
     /** Whether every agent that attends the site could take it over with a fallback standing. */
     boolean allTakeFallbacks() {
         return roster != null
-                && roster.getEntriesList().stream().allMatch(entry -> entry.getAttendance().getTakesFallbacks());
+                && roster.getEntriesList().stream()
+                        .allMatch(entry -> entry.getAttendance().getTakesFallbacks());
     }
 
     /** Whether the forwarder hears another agent that owns the site. */

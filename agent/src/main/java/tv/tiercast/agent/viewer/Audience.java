@@ -1,13 +1,13 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.protocol.viewer.ToViewer;
-import tv.tiercast.protocol.ledger.Change;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.viewer.ToViewer;
 
 /** The viewers' side of one site, as the rest of the site sees it. */
 public final class Audience {

@@ -1,8 +1,8 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.core.lineup.Lineup;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;

@@ -1,9 +1,9 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.core.ledger.FallbackOverlay;
 import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
 
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.FromViewer;

@@ -1,8 +1,8 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.core.ledger.Ledger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;

@@ -13,7 +13,9 @@ final class Announcements {
     private Announcements() {}
 
     static byte[] presence(int controller, Iterable<? extends HostedShard> shards) {
-        Presence.Builder presence = Presence.newBuilder().setController(controller);
+        Presence.Builder presence = Presence.newBuilder()
+                .setController(controller)
+                .setTakesFallbacks(Boolean.getBoolean("tiercast.fallbacks"));
         shards.forEach(shard -> presence.addShards(shard.presence()));
         return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
     }

@@ -75,8 +75,10 @@ public final class Site implements SiteView {
     public void onDeclaration(int caller, long call, Declare.Item item) {
         declarations.hold(caller, call, item, host.nowMs());
         Declaration declaration = item.getDeclaration().getDeclaration();
-        if (isConnected() && Budgets.effectiveKbps(Budgets.take(ledger().budget(), declaration)) < ledger().loadKbps()) {
-            session.feed.send(ToSite.newBuilder().setSite(id()).addPassedOn(declaration).build());
+        if (isConnected()
+                && Budgets.effectiveKbps(Budgets.take(ledger().budget(), declaration)) < ledger().loadKbps()) {
+            session.feed.send(
+                    ToSite.newBuilder().setSite(id()).addPassedOn(declaration).build());
         }
         declarations.settle(log, session.contact, host);
     }

@@ -1,9 +1,9 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.protocol.site.FallbackNotice;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 
 /** What one replica has heard from a site's present owner, directly or through another replica. */

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.core.ledger.FallbackOverlay;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
@@ -220,7 +220,8 @@ public final class SiteLead {
         Budget budget = wantedBudget(fleet, wallMs);
         Mend mend = openMend();
         if (mend != null) {
-            if (inFlight.version() < Math.min(mend.getAboveVersion(), mend.getHeldThrough() + FallbackOverlay.MAX_RECORDS)) {
+            if (inFlight.version()
+                    < Math.min(mend.getAboveVersion(), mend.getHeldThrough() + FallbackOverlay.MAX_RECORDS)) {
                 return emptyRecord();
             }
             host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, mend.getFallen() ? 1 : 0);

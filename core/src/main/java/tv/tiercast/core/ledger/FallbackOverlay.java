@@ -82,7 +82,8 @@ public final class FallbackOverlay {
                 || record.getThroughSeq() != 0
                 || record.getConfigVersion() != 0
                 || record.getRefusalsCount() > 0) {
-            throw RecordCheck.malformed(delivered.site(), "a fallback cuts the budget below the load, and settles nothing");
+            throw RecordCheck.malformed(
+                    delivered.site(), "a fallback cuts the budget below the load, and settles nothing");
         }
         for (int i = 0; i < record.getChangesCount(); i++) {
             Change change = record.getChanges(i);

@@ -1,7 +1,5 @@
 package tv.tiercast.core.plan;
 
-import java.util.OptionalLong;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.ledger.Budget;

@@ -71,7 +71,7 @@ public final class RecordWriter {
     private void addMove(Seat seat) {
         Ladder ladder = draft.lineup.ladder(seat.channel);
         if (seat.fallen
- || seat.kbps != seat.heldKbps
+                || seat.kbps != seat.heldKbps
                 || seat.kbps != ledger.kbps(seat.slot)
                 || (ladder != null && seat.kbps > 0 && !ladder.hasAddressOf(seat.heldTier(), ledger, seat.slot))) {
             Reason reason = ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, draft);

@@ -60,7 +60,6 @@ public final class Seat {
     /** The site has lowered it by itself, under a number that the record must outdo. */
     boolean fallen;
 
-
     private @Nullable Preference wish;
     private @Nullable Preference preference;
     private @Nullable Preference riding;

@@ -28,7 +28,8 @@ public final class Upheavals {
             // A viewer that holds nothing of its channel has never been surveyed on its committed tier.
             int link = arriving
                     ? draft.links.linkOf(mend.getViewer(i), Long.MAX_VALUE, committedKbps)
-                    : draft.links.linkOf(mend.getViewer(i), fallen ? Long.MAX_VALUE : ledger.number(slot), mend.getKbps(i));
+                    : draft.links.linkOf(
+                            mend.getViewer(i), fallen ? Long.MAX_VALUE : ledger.number(slot), mend.getKbps(i));
             Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i), link);
             boolean stays = (mend.hasUnheardCut() || mend.getFallen()) && !arriving;
             if (!seat.isMeasured()) {
@@ -38,7 +39,8 @@ public final class Upheavals {
             }
             if (stays) {
                 seat.fallen = fallen;
-                seat.cause = fallen ? Seat.Cause.BUDGET : seat.heldKbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
+                seat.cause =
+                        fallen ? Seat.Cause.BUDGET : seat.heldKbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
                 draft.replace(draft.seatOf(seat.viewer), seat);
                 continue;
             }
