@@ -178,6 +178,25 @@ class RaisingTest {
                 .containsOnly("priority");
     }
 
+    @Test
+    void aMendThatLeavesALowerPriorityWhatItHoldsGivesItNothing() {
+        for (boolean delivered : new boolean[] {false, true}) {
+            Story story = new Story()
+                    .budget(5_000)
+                    .at(1)
+                    .measures(1, AMPLE)
+                    .joins(1, 1, 400)
+                    .joins(4, 2, 4_500)
+                    .at(8);
+            story.budget(800).commits(holds(4, 2, 400, BUDGET));
+            assertThat((delivered ? story.delivers() : story)
+                            .budget(5_000)
+                            .mends(holds(4, 2, 4_500, RECOVERY))
+                            .broken())
+                    .isEqualTo(delivered ? List.of("priority") : List.of());
+        }
+    }
+
     /** The viewers report on the whole second. The agent's socket drops datagrams in this part of each. */
     private static Story droppingEachSecond(double fromS, double untilS, int lastS) {
         Story story = recovered(AMPLE);

@@ -39,9 +39,7 @@ final class Takings {
         List<Placement> lower =
                 select(commit.placements(), taker -> taker.viewer().priority() > priority);
         admissions = select(lower, taker -> !taker.isMove() && taker.to().kbps() > 0);
-        gains = select(
-                lower,
-                taker -> taker.to().kbps() > (taker.isMove() ? taker.from().kbps() : 0));
+        gains = select(lower, taker -> taker.to().kbps() > (taker.isMove() ? commit.mostHadKbps(taker) : 0));
         Squeeze floor = Squeeze.below(priority);
         long growthKbps = growthKbps(gains, Squeeze.NOBODY);
         raisedFloor = growthKbps(admissions, floor) > 0;

@@ -68,4 +68,9 @@ public record Commit(
     public int presentKbps(Placement move) {
         return kind == Kind.MEND ? move.leastKbps() : move.from.kbps();
     }
+
+    /** Only a tier above this is a gain. A mend may take back a lowering that was never delivered. */
+    public int mostHadKbps(Placement move) {
+        return kind == Kind.MEND ? Math.max(move.from.kbps(), move.heldKbps) : move.from.kbps();
+    }
 }
