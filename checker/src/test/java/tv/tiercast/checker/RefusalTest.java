@@ -95,6 +95,16 @@ class RefusalTest {
                 .containsExactly("priority");
     }
 
+    @Test
+    void maxGroupsIsAGroundForARefusalOnlyWhileTheBudgetBinds() {
+        for (int budgetKbps : new int[] {5_000, 10_000}) {
+            Story story =
+                    new Story().budget(budgetKbps).at(1).joins(1, 1, 4_500).at(40);
+            story.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(1);
+            assertThat(story.refuses(4, 1).broken()).isEqualTo(budgetKbps == 5_000 ? List.of() : List.of("priority"));
+        }
+    }
+
     /** Two viewers are parked and a premium one has been refused, when room for one comes free. */
     private static Story parkedAndRefused() {
         Story story = twoViewers().at(3).joins(14, 3, 400).measures(1, 600);

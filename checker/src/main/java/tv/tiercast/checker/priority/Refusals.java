@@ -72,7 +72,18 @@ final class Refusals {
                         .costWithKbps(Squeeze.below(viewer.priority() - 1), viewer, request.channel(), lowestKbps)
                 + keptKbps(viewer.priority(), state);
         site.judge(Promise.PRIORITY);
-        if (lowestKbps == 0 || costKbps > state.budgetKbps()) {
+        if (lowestKbps == 0) {
+            return;
+        }
+        if (costKbps > state.budgetKbps()) {
+            if (isAmple(viewer, state, decidedAfterUs, atUs)) {
+                site.report(
+                        Promise.PRIORITY,
+                        viewer,
+                        atUs,
+                        "at priority " + viewer.priority() + " it was refused channel " + request.channel()
+                                + " for max_groups, though the budget did not bind, " + state.describeLoad());
+            }
             return;
         }
         long wantedKbps = HigherClaims.mostKbps(site, viewer.priority(), state, decidedAfterUs, atUs);
@@ -85,6 +96,15 @@ final class Refusals {
                             + ", though its lowest tier and all that higher priorities could use cost "
                             + (costKbps + wantedKbps) + " kbit/s of a budget of " + state.budgetKbps());
         }
+    }
+
+    /** Only while the budget binds may a request be refused because {@code max_groups} would lower a higher priority. */
+    private boolean isAmple(Viewer viewer, PassedOver state, long decidedAfterUs, long atUs) {
+        long wantedKbps = state.occupancy().costKbps(Squeeze.NOBODY)
+                + keptKbps(viewer.priority(), state)
+                + state.occupancy().catalog().highestKbps();
+        return wantedKbps <= state.usableKbps()
+                && HigherClaims.mostKbps(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs) == 0;
     }
 
     /** No lower priority's request may take room that has come free for a refused request. A resumption may. */
