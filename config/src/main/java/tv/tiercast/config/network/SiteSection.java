@@ -40,17 +40,21 @@ final class SiteSection {
         }
         Table table =
                 Table.open(NetworkFile.existing(sites), new Headings(List.of("site", "uplink_mbps"), FIELDS), warnings);
-        List<Row> withoutShare = new ArrayList<>();
+        List<Row> rows = new ArrayList<>();
         table.forEach(row -> {
+            rows.add(row);
             sink.accept(
                     section.site(row)
                             .setId(row.integer("site", 0, SiteSet.MAX_SITE))
                             .build(),
                     row);
-            if (!row.has("tv_share") && table.columns().contains("tv_share")) {
-                withoutShare.add(row);
-            }
         });
+        if (rows.isEmpty()) {
+            throw table.error("the table has no sites");
+        }
+        List<Row> withoutShare = rows.stream()
+                .filter(row -> !row.has("tv_share") && table.columns().contains("tv_share"))
+                .toList();
         if (!withoutShare.isEmpty()) {
             warnings.accept(String.valueOf(withoutShare
                     .get(0)

@@ -160,6 +160,12 @@ class NetworkFileTest extends NetworkFolder {
     }
 
     @Test
+    void aSiteTableWithOnlyItsHeaderIsRefused() {
+        write("s.csv", "site,uplink_mbps\n");
+        refused("sites: s.csv\ncatalog: built-in", "s.csv:1: the table has no sites");
+    }
+
+    @Test
     void aGapInTheSharesGetsAWarning() {
         write("s.csv", "site,uplink_mbps,tv_share\n0,1000,0.4\n1,1000,\n");
         read("sites: s.csv\ncatalog: built-in");
