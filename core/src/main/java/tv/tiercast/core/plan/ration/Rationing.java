@@ -144,7 +144,7 @@ public final class Rationing {
             }
             return true;
         }
-        if (obstacle.takenKbps() > 0) {
+        if (obstacle.takenKbps() > 0 && !holds.isRestless()) {
             raiseClaimants(seat.rank, obstacle.takenKbps());
             raiseClaimants(seat.rank, 0);
             if (draft.movesAnyone()) {
