@@ -39,7 +39,7 @@ final class PriorityOracle {
     private final Map<Long, Integer> lostKbps = new HashMap<>();
     /** Each viewer's last measured state, until it is moved or another planner takes over. */
     private final Map<Long, Watcher> lastMeasured = new HashMap<>();
-    /** Those of them that were below their goal for budget. */
+    /** Those of them that were below their goal for budget, by their rate alone: old loss is no ground for a claim. */
     private final Set<Long> lacking = new HashSet<>();
 
     private final Map<Long, Long> movedMs = new HashMap<>();
@@ -103,7 +103,7 @@ final class PriorityOracle {
                 lacking.remove(viewer.id());
                 if (site.shortfall(viewer, viewer.kbps()) == 0) {
                     lostKbps.remove(viewer.id());
-                } else if (site.lacksUplink(viewer)) {
+                } else if (LinkState.lossPpm(viewer.link()) == 0 && site.lacksUplink(viewer)) {
                     lacking.add(viewer.id());
                 }
             }
