@@ -8,7 +8,7 @@ package tv.tiercast.core.link;
  * lowest.
  */
 public final class LinkState {
-    /** No fresh measurement: never move the viewer up, and move it down only for budget. */
+    /** No fresh measurement: never move the viewer up, nor down for its link. */
     public static final int NONE = 0;
 
     /** The ceiling of a link whose limit is not known: every tier is an option. */

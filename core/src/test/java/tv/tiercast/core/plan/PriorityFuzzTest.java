@@ -34,9 +34,9 @@ class PriorityFuzzTest {
         assertThat(records.sum()).isGreaterThan(100 * SEEDS);
     }
 
-    /** In these, devices on one channel share no tier, and a resumption could swap one viewer for two of its equals. */
+    /** Seeds that once found something, such as a mend that gave a viewer at its goal a claim. */
     @ParameterizedTest
-    @ValueSource(longs = {1041031, 1125639, 1133521, 1401883})
+    @ValueSource(longs = {10649, 1041031, 1125639, 1133521, 1401883})
     void rareStatesKeepThePromises(long seed) {
         assertThat(new FuzzedSite(seed, false, null).play()).isNotEmpty();
     }

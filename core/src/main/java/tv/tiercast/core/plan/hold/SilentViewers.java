@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.hold;
 
+import tv.tiercast.protocol.ledger.Reason;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -70,6 +71,11 @@ final class SilentViewers {
         }
         if (!seat.knowsGoal() && change.getRationed() && seat.rank < LOWEST_RANK && !lapsed.contains(viewer)) {
             sinceMs.putIfAbsent(viewer, clockMs);
+        }
+        // The ledger counts every move for budget as rationing, even an old one that a mend only makes again.
+        boolean forBudget = change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY;
+        if (forBudget && seat.knowsGoal() && !change.getRationed()) {
+            content.add(viewer);
         }
     }
 
