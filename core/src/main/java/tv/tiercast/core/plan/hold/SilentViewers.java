@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan.hold;
 
-import tv.tiercast.protocol.ledger.Reason;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -13,6 +12,7 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
 
 /**
  * Who was below its goal for budget when last measured, and so keeps its claim for a while if it falls silent. Silence
