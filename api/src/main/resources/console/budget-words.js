@@ -1,6 +1,6 @@
 // What a budget's preview and outcome mean. Each function gives a tone and a sentence.
 
-import {count, rate} from './format.js';
+import {count, moment, rate} from './format.js';
 
 const viewers = number => `${count(number)} viewer${number === 1 ? '' : 's'}`;
 
@@ -9,29 +9,49 @@ export function harm({lowered, parked}) {
   return [lowered && `lower ${viewers(lowered)}`, parked && `park ${viewers(parked)}`].filter(Boolean).join(' and ');
 }
 
-export function foreseen(impact, askedKbps) {
+/** `ended` is the declaration that the change would replace or withdraw, if any. */
+export function foreseen(impact, {kbps: askedKbps, withdraw}, ended) {
   const {lowered, parked, viewers: all, need_kbps: needKbps, budget_kbps: budgetKbps} = impact;
-  return [parked ? 'parking' : lowered ? 'short' : '', [
+  return [parked ? 'parking' : lowered || (ended && !withdraw) ? 'short' : '', [
     `Nothing has changed yet. It would lower ${count(lowered)} and park ${count(parked)} of ${viewers(all)}.`,
     parked && 'A parked viewer has no picture.',
+    ended && `It ${withdraw ? 'withdraws' : 'replaces'} ${described(ended)}.`,
+    withdraw && `The budget would be ${rate(budgetKbps)}.`,
     budgetKbps < askedKbps && `The budget would be ${rate(budgetKbps)}, because a lower limit also holds.`,
     `Everyone at goal needs ${rate(needKbps)}.`,
   ].filter(Boolean).join(' ')];
 }
 
-export function outcomeOf(answer, {withdraw, kbps}) {
-  const load = `${rate(answer.committed_kbps)} committed of ${rate(answer.budget_kbps)}`;
+/** Such as "5 Mbit/s from noc (by anna), until 20:15:00". */
+export function described({kbps, source, who, expires_wall_ms: expiresMs}) {
+  return `${rate(kbps)} from ${source}${who ? ` (by ${who})` : ''}${expiresMs ? `, until ${moment(expiresMs)}` : ''}`;
+}
+
+/** What has become of a change that was saved, going by the site as it is now. */
+export function standing({request: {source, sequence, budgets: [{withdraw, kbps}]}, applied}, {summary, budget}) {
+  const newest = budget.declarations.find(declared => declared.source === source);
+  if (!newest || newest.sequence !== sequence) {
+    return ['warning', `Your change no longer stands: it was ${!newest || newest.withdrawn ? 'withdrawn' : `replaced by ${described(newest)}`}.`];
+  }
+  if (newest.withdrawn && !withdraw) {
+    return ['', 'Your budget has expired.'];
+  }
+  if (!applied) {
+    return ['warning', `Pending: the controllers have saved the ${withdraw ? 'withdrawal' : 'budget'}, but the site is out `
+      + 'of touch. It keeps its present load, and applies this first when it returns. There is no need to repeat it.'];
+  }
+  return ['ok', `${withdraw ? 'Withdrawn' : 'In force'}: ${rate(summary.committed_kbps)} committed of ${rate(summary.budget_kbps)}.`
+    + (summary.budget_kbps < kbps ? ' A lower limit also holds.' : '')];
+}
+
+/** For an answer that saved nothing, or may not have. */
+export function failed(answer) {
   if (answer.nothing_to_withdraw) {
     return ['warning', 'There was nothing to withdraw.'];
   }
   switch (answer.state) {
-    case 'in_force':
-      return ['ok', `${withdraw ? 'Withdrawn' : 'In force'}: ${load}.${answer.budget_kbps < kbps ? ' A lower limit also holds.' : ''}`];
-    case 'pending':
-      return ['warning', `Pending: the controllers have saved the ${withdraw ? 'withdrawal' : 'budget'}, but the site is out `
-        + 'of touch. It keeps its present load, and applies this first when it returns. There is no need to repeat it.'];
     case 'superseded':
-      return ['warning', 'No effect: this source has made a newer declaration.'];
+      return ['warning', 'No effect: somebody changed this source’s declaration first. Preview again.'];
     case 'refused':
       return ['critical', `Refused: ${answer.error}.`];
     default:

@@ -1,16 +1,24 @@
 // The pages about the cluster itself: controllers and the audit trail.
 
 import {call} from './api.js';
-import {badge, card, el, muted, show, table} from './dom.js';
+import {badge, card, el, link, muted, show, table} from './dom.js';
 import {dateTime, words} from './format.js';
 
-const SHOWN_SITES_CHARS = 80;
+const SHOWN_RANGES = 10;
 
 export function alarmList(status) {
-  return status.alarms.map(alarm => el('div', {class: `alarm ${alarm.critical ? 'critical' : 'warning'}`},
+  return status.alarms.map(alarm => el('div', {class: `alarm ${alarm.critical ? 'critical' : alarm.advice ? 'advice' : 'warning'}`},
     el('b', {}, words(alarm.name)),
     alarm.detail,
-    alarm.sites !== '' && alarm.sites.length <= SHOWN_SITES_CHARS && muted(` (${alarm.sites})`)));
+    alarm.sites === '' ? link('#/controllers', 'Controllers') : sitesLink(alarm.sites)));
+}
+
+/** `sites` is a list such as "3,10-19". */
+function sitesLink(sites) {
+  if (/^\d+$/.test(sites)) {
+    return link(`#/site/${sites}`, `Site ${sites}`);
+  }
+  return link(`#/sites/${sites}`, sites.split(',').length > SHOWN_RANGES ? 'These sites' : `Sites ${sites}`);
 }
 
 export function controllersPage() {
@@ -24,7 +32,7 @@ export function controllersPage() {
     show(detail, card('Shards', shardTable(status)), card(`Checks of controller ${status.controller}`, checkTable(status)));
   }
 
-  return {nodes: [alarms, controllers, detail], refresh, everyMs: 1000};
+  return {title: 'Controllers', nodes: [alarms, controllers, detail], refresh, everyMs: 1000};
 }
 
 function controllerTable(status) {
@@ -70,5 +78,5 @@ export function auditPage() {
         : table(['When', 'Who', 'Action', 'Detail'], entries.reverse(), entry => [dateTime(entry.wall_ms), entry.who, entry.action, entry.detail]));
   }
 
-  return {nodes: [card('Audit trail, newest first', trail)], refresh, everyMs: 3000};
+  return {title: 'Audit trail', nodes: [card('Audit trail, newest first', trail)], refresh, everyMs: 3000};
 }

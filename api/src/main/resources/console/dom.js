@@ -20,12 +20,42 @@ function fill(node, attributes, children) {
   return node;
 }
 
-/** Replaces a node's children unless they are the same, so that a refresh spoils no click or selection. */
+/**
+ * Makes a node's children like the given ones. It changes only what differs, so that focus, scroll positions and a click
+ * that has begun outlive a refresh. The given nodes may be thrown away, so they must have no listeners.
+ */
 export function show(node, ...children) {
-  const next = fill(node.cloneNode(false), {}, children);
-  if (!next.isEqualNode(node)) {
-    node.replaceChildren(...next.childNodes);
+  const href = node.contains(document.activeElement) && document.activeElement.getAttribute('href');
+  patchChildren(node, fill(node.cloneNode(false), {}, children));
+  if (href && document.activeElement.getAttribute('href') !== href) {
+    node.querySelector(`[href="${CSS.escape(href)}"]`)?.focus({preventScroll: true}); // its row has moved
   }
+}
+
+function patchChildren(node, wanted) {
+  const old = [...node.childNodes];
+  const next = [...wanted.childNodes];
+  old.slice(next.length).forEach(child => child.remove());
+  next.forEach((child, i) => i < old.length ? patch(old[i], child) : node.append(child));
+}
+
+function patch(node, wanted) {
+  if (node.isEqualNode(wanted)) {
+    return;
+  }
+  if (node.nodeName !== wanted.nodeName || node.nodeType === Node.TEXT_NODE) {
+    node.replaceWith(wanted);
+    return;
+  }
+  node.getAttributeNames().filter(name => !wanted.hasAttribute(name)).forEach(name => node.removeAttribute(name));
+  for (const {name, value} of wanted.attributes) {
+    if (name === 'style') {
+      node.style.cssText = value; // the page's security policy forbids setting the attribute
+    } else {
+      node.setAttribute(name, value);
+    }
+  }
+  patchChildren(node, wanted);
 }
 
 export const card = (title, ...children) => el('section', {class: 'card'}, el('h2', {}, title), ...children);
@@ -46,11 +76,11 @@ export function meter(part, whole, tone = '') {
   return el('div', {class: `meter ${tone}`}, bar);
 }
 
-/** A header that starts with '>' marks a column of numbers. */
+/** A header that starts with '>' marks a column of numbers. On a narrow screen, each cell shows its own header. */
 export function table(headers, items, cells, rowClass = () => '') {
-  const align = headers.map(header => ({class: header.startsWith('>') ? 'number' : ''}));
+  const columns = headers.map(header => ({class: header.startsWith('>') ? 'number' : '', 'data-header': header.replace(/^>/, '')}));
   return el('table', {},
-    el('thead', {}, el('tr', {}, headers.map((header, i) => el('th', align[i], header.replace(/^>/, ''))))),
+    el('thead', {}, el('tr', {}, columns.map(column => el('th', column, column['data-header'])))),
     el('tbody', {}, items.map(item =>
-      el('tr', {class: rowClass(item)}, cells(item).map((cell, i) => el('td', align[i], cell))))));
+      el('tr', {class: rowClass(item)}, cells(item).map((cell, i) => el('td', columns[i], cell))))));
 }

@@ -7,15 +7,18 @@ import {condition, CONDITIONS, count, percent, rate, siteName} from './format.js
 import {siteMap} from './site-map.js';
 
 const ROWS_AT_A_TIME = 50;
+const SITE_LIST = /^\d+(-\d+)?(,\d+(-\d+)?)*$/;
 
-export function fleetPage() {
+/** `chosen` is a list of sites such as "3,10-19", to start the filter with. */
+export function fleetPage(caller, chosen = '') {
   const alarms = el('div', {class: 'alarms'});
   const tiles = el('div', {class: 'tiles'});
   const map = siteMap();
   const legend = el('div', {class: 'row'});
   const list = el('div', {id: 'sites'});
-  const filter = el('input', {type: 'search', size: 46, placeholder: 'Filter by number, name, region or condition', input: showList});
+  const filter = el('input', {type: 'search', size: 46, value: chosen, 'aria-label': 'Filter', placeholder: 'Filter by number, name, region or condition', input: showList});
   const more = el('button', {hidden: '', click: showMore}, 'Show more');
+  const worst = card('Worst first', filter, list, more);
   let sites = [];
   let rows = ROWS_AT_A_TIME;
 
@@ -26,7 +29,8 @@ export function fleetPage() {
 
   function showList() {
     const wanted = filter.value.trim().toLowerCase();
-    const matching = sites.filter(site => String(site.site) === wanted
+    const ranges = SITE_LIST.test(wanted) ? wanted.split(',').map(range => range.split('-').map(Number)) : [];
+    const matching = sites.filter(site => ranges.some(([first, last = first]) => first <= site.site && site.site <= last)
       || [site.name, site.region, CONDITIONS[site.condition][0]].some(text => text.toLowerCase().includes(wanted)));
     show(list, matching.length ? siteTable(matching.slice(0, rows)) : el('p', {class: 'muted'}, 'No sites.'));
     more.hidden = matching.length <= rows;
@@ -42,7 +46,8 @@ export function fleetPage() {
   }
 
   return {
-    nodes: [tiles, alarms, card('All sites, by number', map.node, legend), card('Worst first', filter, list, more)],
+    title: 'Sites',
+    nodes: chosen ? [alarms, worst] : [tiles, alarms, card('All sites, by number', map.node, legend), worst],
     refresh,
     everyMs: 2000,
   };

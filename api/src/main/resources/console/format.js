@@ -27,6 +27,9 @@ export const clock = wallMs => new Date(wallMs).toLocaleTimeString('en-GB');
 
 export const dateTime = wallMs => new Date(wallMs).toLocaleString('sv-SE');
 
+/** A time, with its date unless that is today. */
+export const moment = wallMs => new Date(wallMs).toDateString() === new Date().toDateString() ? clock(wallMs) : dateTime(wallMs);
+
 export function rate(kbps) {
   const [unit, size] = [['Tbit/s', 1e9], ['Gbit/s', 1e6], ['Mbit/s', 1e3]].find(([, size]) => kbps >= size) ?? ['kbit/s', 1];
   return `${Number((kbps / size).toPrecision(3))} ${unit}`;

@@ -1,16 +1,17 @@
-// Picks the page from the address, and keeps it fresh. A page is {nodes, refresh(status), everyMs}.
+// Picks the page from the address, and keeps it fresh. A page is {title, nodes, refresh(status), everyMs}.
 
 import {call, Refusal, signIn, signOut, token} from './api.js';
 import {auditPage, controllersPage} from './cluster.js';
 import {badge, card, el, link, show} from './dom.js';
 import {fleetPage} from './fleet.js';
-import {clock} from './format.js';
+import {moment, words} from './format.js';
 import {sitePage} from './site.js';
 import {viewerPage} from './viewer.js';
 
 const PAGES = [
   [/^#\/site\/(\d+)$/, sitePage],
   [/^#\/viewer\/(\d+)(?:\/(\d+))?$/, viewerPage],
+  [/^#\/sites\/([\d,-]+)$/, fleetPage],
   [/^#\/controllers$/, controllersPage],
   [/^#\/audit$/, auditPage],
   [/^/, fleetPage],
@@ -19,7 +20,9 @@ const PAGES = [
 const main = document.querySelector('main');
 const trouble = document.querySelector('#trouble');
 const clusterState = document.querySelector('#cluster-state');
+const account = document.querySelector('#account');
 let page = null;
+let caller = null;
 let lastStatus = null;
 let lastHeardMs = 0;
 
@@ -27,6 +30,7 @@ function route() {
   const given = location.hash.match(/^#token=([\w-]+)$/);
   if (given) {
     signIn(given[1]);
+    caller = null;
     history.replaceState(null, '', '#/');
   }
   for (const tab of document.querySelectorAll('nav a')) {
@@ -37,9 +41,22 @@ function route() {
     return;
   }
   const [pattern, open] = PAGES.find(([candidate]) => candidate.test(location.hash));
-  page = open(...location.hash.match(pattern).slice(1));
+  page = caller ? open(caller, ...location.hash.match(pattern).slice(1)) : identifying();
   main.replaceChildren(...page.nodes);
   keepFresh(page);
+}
+
+/** Stands in for a page until the token's role is known, since pages offer only what it may do. */
+function identifying() {
+  const mine = {title: 'Signing in', nodes: [], everyMs: 1000, async refresh() {
+    const known = await call('/v1/whoami');
+    if (page === mine) {
+      caller = known;
+      show(document.querySelector('#caller'), `${caller.name} (${words(caller.role)})`);
+      route();
+    }
+  }};
+  return mine;
 }
 
 async function keepFresh(mine) {
@@ -53,13 +70,20 @@ async function keepFresh(mine) {
 
 async function refresh(mine) {
   try {
-    lastStatus = await call('/v1/status');
+    const status = await call('/v1/status');
+    if (page !== mine) {
+      return;
+    }
+    lastStatus = status;
     lastHeardMs = Date.now();
     showClusterState(lastStatus);
     await mine.refresh(lastStatus);
     report(mine, []);
   } catch (error) {
-    if (error instanceof Refusal && error.status === 401) {
+    if (page !== mine) {
+      return;
+    }
+    if (error instanceof Refusal && [401, 403].includes(error.status)) {
       askForToken(error.message);
     } else {
       report(mine, error instanceof Refusal ? [error.message] : silence());
@@ -69,6 +93,8 @@ async function refresh(mine) {
 
 function report(from, problem) {
   if (from === page) {
+    document.title = `${page?.title ?? 'Sign in'} · Tiercast`;
+    account.hidden = !caller;
     show(trouble, problem);
     trouble.hidden = problem.length === 0;
     main.classList.toggle('old', !trouble.hidden);
@@ -83,7 +109,7 @@ function silence() {
   }
   const others = lastStatus.controllers.filter(other => other.id !== lastStatus.controller);
   return [
-    `Controller ${lastStatus.controller} does not answer. These figures are from ${clock(lastHeardMs)}.`,
+    `Controller ${lastStatus.controller} does not answer. These figures are from ${moment(lastHeardMs)}.`,
     ...others.map(other =>
       link(`${location.protocol}//${other.addresses.api}/#token=${token()}`, `Use controller ${other.id}`)),
   ];
@@ -97,8 +123,9 @@ function showClusterState({controllers, serving}) {
 
 function askForToken(cause) {
   signOut();
+  page = caller = null;
   report(page, []);
-  page = null;
+  show(clusterState);
   const field = el('input', {type: 'password', size: 50, required: '', 'aria-label': 'Token', placeholder: 'tct_…'});
   const submit = event => {
     event.preventDefault();
@@ -115,5 +142,6 @@ document.querySelector('#find-viewer').addEventListener('submit', event => {
   event.preventDefault();
   location.hash = `#/viewer/${event.target.viewer.value}`;
 });
+document.querySelector('#sign-out').addEventListener('click', () => askForToken(''));
 addEventListener('hashchange', route);
 route();

@@ -8,11 +8,12 @@ import {condition, count, percent, rate, siteName} from './format.js';
 
 const SHOWN_GROUPS = 25;
 
-export function sitePage(number) {
+export function sitePage(caller, number) {
+  const mayChange = caller.role === 'operator';
   const heading = el('div', {class: 'row'});
   const tiles = el('div', {class: 'tiles'});
-  const chart = el('div');
-  const budget = budgetForm(Number(number), refresh);
+  const chart = el('div', {id: 'chart'});
+  const budget = budgetForm(Number(number), mayChange, refresh);
   const cohorts = el('div', {class: 'halves'});
   const groups = el('div', {id: 'groups'});
   const allGroups = el('button', {hidden: '', click: showAllGroups}, 'Show all');
@@ -28,25 +29,28 @@ export function sitePage(number) {
     const now = site.summary;
     const facts = [`number ${now.site}`, now.region, `shard ${site.shard} on controller ${site.controller}`, site.agent && `agent ${site.agent}`];
     show(heading, el('h1', {}, siteName(now)), condition(now), muted(facts.filter(Boolean).join(' · ')));
+    page.title = siteName(now);
     show(tiles, figures(site));
-    show(chart, loadChart(site.series, now));
+    show(chart, loadChart(site.series, now, chart.clientWidth));
     budget.update(site);
     show(cohorts, card('By priority', cohortTable(site.by_priority)), card('By device', cohortTable(site.by_device)));
     show(groups, groupTable(now.site, site.groups.sort((a, b) => b.members - a.members).slice(0, shownGroups)));
     allGroups.hidden = site.groups.length <= shownGroups;
   }
 
-  return {
+  const page = {
+    title: `Site ${number}`,
     nodes: [
       heading,
       tiles,
-      el('div', {class: 'wide-narrow'}, card('Budget and load', chart), card('Change the budget', budget.node)),
+      el('div', {class: 'wide-narrow'}, card('Budget and load', chart), card(mayChange ? 'Change the budget' : 'Try a budget', budget.node)),
       cohorts,
       card('Groups, most watched first', groups, allGroups),
     ],
     refresh,
     everyMs: 1000,
   };
+  return page;
 }
 
 function figures({summary: now, sent_bytes: sentBytes}) {

@@ -2,9 +2,9 @@
 
 import {call} from './api.js';
 import {card, el, link, meter, muted, show, table, tile} from './dom.js';
-import {clock, condition, rate, siteName} from './format.js';
+import {condition, moment, rate, siteName} from './format.js';
 
-export function viewerPage(number, site) {
+export function viewerPage(caller, number, site) {
   const heading = el('div', {class: 'row'}, el('h1', {}, `Viewer ${number}`));
   const tiles = el('div', {class: 'tiles'});
   const why = el('div', {id: 'why'});
@@ -20,7 +20,7 @@ export function viewerPage(number, site) {
     show(detail, card('Recent moves, newest first', story(viewer.events)), place ? card('Its channel’s tiers', ladder(place)) : null);
   }
 
-  return {nodes: [heading, tiles, why, detail], refresh, everyMs: 1000};
+  return {title: `Viewer ${number}`, nodes: [heading, tiles, why, detail], refresh, everyMs: 1000};
 }
 
 function figures(place) {
@@ -35,7 +35,7 @@ function figures(place) {
 function story(events) {
   return events.length === 0
     ? muted('Its site remembers none.')
-    : table(['When', 'What'], events.reverse(), event => [clock(event.record.wall_ms), event.explanation]);
+    : table(['When', 'What'], events.reverse(), event => [moment(event.record.wall_ms), event.explanation]);
 }
 
 function ladder(place) {

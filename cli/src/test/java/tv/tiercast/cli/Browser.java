@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.openqa.selenium.By;
@@ -17,6 +18,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
 /** Headless Chromium, for tests tagged {@code browser}. */
 public final class Browser implements AutoCloseable {
@@ -54,6 +56,18 @@ public final class Browser implements AutoCloseable {
     public void click(String selector) {
         find(selector);
         script("document.querySelector(arguments[0]).click()", selector);
+    }
+
+    /** Two clicks of the mouse at one spot, with time between them for the page to answer the first. */
+    public void doubleClick(String selector) {
+        new Actions(driver).moveToElement(find(selector)).click().pause(Duration.ofMillis(250)).click().perform();
+    }
+
+    /** Also below the least width of a window. */
+    public void setWidth(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
     }
 
     /** Waits until the element's text holds a match. */

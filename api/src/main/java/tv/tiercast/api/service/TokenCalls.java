@@ -28,6 +28,13 @@ public final class TokenCalls {
         return list(backend.access());
     }
 
+    public Token named(String name) {
+        return tokens().getTokensList().stream()
+                .filter(token -> token.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(401, "the token was revoked"));
+    }
+
     public Token add(Token request, String who) {
         String name = request.getName();
         if (!name.matches("\\w[\\w.@-]{0,63}")) {

@@ -226,6 +226,14 @@ public final class Endpoints {
             TicketKeyList.getDefaultInstance(),
             "Stops accepting an older key's tickets");
 
+    public static final Endpoint<Empty, Token> CALLER = new Endpoint<>(
+            "GET",
+            "/v1/whoami",
+            Kind.READ,
+            Empty.getDefaultInstance(),
+            Token.getDefaultInstance(),
+            "The name and role of the caller's token");
+
     public static final Endpoint<Empty, TokenList> TOKENS = new Endpoint<>(
             "GET",
             "/v1/tokens",

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.cli.Browser;
 import tv.tiercast.config.network.NetworkExport;
 import tv.tiercast.config.network.NetworkFile;
@@ -29,6 +31,10 @@ class ConsoleIT {
                 signIn(browser, cluster);
                 previewsComeFirst(browser, cluster);
                 cutAndWithdraw(browser);
+                aDoubleClickWithdrawsNothing(browser, cluster);
+                aDeclarationSaysWhatItReplacesAndWhatBecomesOfIt(browser, cluster);
+                aRefreshKeepsFocusAndAlarmsLeadToSites(browser, cluster);
+                aReadOnlyUserOnAPhone(browser, cluster);
                 crowd.assertPromisesKept();
                 declareWithoutTheAgent(browser, cluster);
                 loseControllers(browser, cluster);
@@ -70,7 +76,7 @@ class ConsoleIT {
         browser.shows("#outcome", "out of date");
         browser.click("#preview");
         browser.shows("#outcome", "The budget would be 500 Mbit/s, because a lower limit also holds");
-        browser.shows("#declarations", "^500 Mbit/s from noc\\s+Withdraw$");
+        browser.shows("#declarations", "^500 Mbit/s from noc \\(by \\S+\\)\\s+Withdraw$");
         browser.click("nav a");
     }
 
@@ -92,9 +98,87 @@ class ConsoleIT {
 
         browser.click("a[href='#/site/1']");
         browser.click("#declarations button");
+        browser.shows("#declare", "Withdraw the limit from operator");
+        browser.click("#declare");
         browser.shows("#outcome", "Withdrawn: .* of 800 Mbit/s");
         browser.click("a[href='#/audit']");
         browser.shows("main", "3.5 Mbit/s at sites 1");
+    }
+
+    private static void aDoubleClickWithdrawsNothing(Browser browser, LocalCluster cluster) throws Exception {
+        cluster.tiercast.run("budget", 2, 600, "--source", "works", "--for", "48h");
+        browser.script("location.hash = '#/site/2'");
+        browser.shows("#declarations", "from works .*until \\d{4}-\\d\\d-\\d\\d \\d\\d:");
+        browser.doubleClick("[data-source=noc]");
+        browser.shows("#outcome", "Nothing has changed yet.*withdraws 500 Mbit/s from noc.*would be 600 Mbit/s");
+        browser.doubleClick("#declare");
+        browser.shows("#outcome", "Withdrawn: .* of 600 Mbit/s");
+        browser.shows("#declarations", "^600 Mbit/s from works");
+    }
+
+    private static void aDeclarationSaysWhatItReplacesAndWhatBecomesOfIt(Browser browser, LocalCluster cluster)
+            throws Exception {
+        browser.find("#mbps").sendKeys("900000\n");
+        browser.shows("#outcome", "Refused: .* more than the site's uplink");
+        browser.find("#mbps").clear();
+        browser.find("#mbps").sendKeys("400");
+        browser.find("#minutes").sendKeys("999999\n");
+        browser.shows("#outcome", "Refused: an expiry is at most");
+        assertThat(count(browser, "#declare")).isZero();
+
+        cluster.tiercast.run("budget", 2, 700, "--for", "1h");
+        browser.shows("#declarations", "700 Mbit/s from operator");
+        browser.find("#minutes").clear();
+        browser.click("#preview");
+        browser.shows("#outcome", "It replaces 700 Mbit/s from operator \\(by \\S+\\), until");
+        browser.shows("#declare", "Declare 400 Mbit/s in place of 700 Mbit/s");
+        browser.click("#declare");
+        browser.shows("#outcome", "In force: .* of 400 Mbit/s");
+        cluster.tiercast.run("budget", 2, 450);
+        browser.shows("#outcome", "no longer stands: it was replaced by 450 Mbit/s");
+    }
+
+    private static void aRefreshKeepsFocusAndAlarmsLeadToSites(Browser browser, LocalCluster cluster) throws Exception {
+        browser.click("nav a");
+        browser.shows("#sites", "harbour");
+        browser.script("window.table = document.querySelector('#sites table');"
+                + " table.querySelector(\"a[href='#/site/0']\").focus()");
+        cluster.tiercast.run("budget", "1,3", 3.5);
+        browser.shows("#sites tbody tr:nth-child(2)", "Short of budget");
+        assertThat(browser.script("return table.isConnected && document.activeElement.hash"))
+                .isEqualTo("#/site/0");
+        browser.click(".alarm a[href='#/sites/1,3']");
+        LocalCluster.eventually(() -> assertThat(count(browser, "#sites tbody tr")).isEqualTo(2));
+        cluster.tiercast.run("budget", "1,3", "--withdraw");
+    }
+
+    private static void aReadOnlyUserOnAPhone(Browser browser, LocalCluster cluster) throws Exception {
+        browser.shows("#caller", "\\(operator\\)");
+        browser.click("#sign-out");
+        assertThat(browser.script("return document.title + sessionStorage.length")).isEqualTo("Sign in · Tiercast0");
+        browser.setWidth(390);
+        String token = ClientProfile.load(cluster.keys.resolve("read-only.json")).contents().getToken();
+        browser.find("input[type=password]").sendKeys(token + "\n");
+        browser.shows("#caller", "\\(read only\\)");
+        for (String page : List.of("", "controllers", "audit", "viewer/13", "site/2")) {
+            browser.open(cluster.profile().consoleUrl(0).replaceFirst("#.*", "#/" + page));
+            browser.find("main td");
+            assertThat(browser.script("return [document.documentElement, ...document.querySelectorAll('.card')]"
+                            + ".filter(box => box.scrollWidth > box.clientWidth).map(box => box.innerText).join()"))
+                    .as("what is cut off at #/%s", page)
+                    .isEqualTo("");
+        }
+        browser.find("#mbps").sendKeys("3\n");
+        browser.shows("#outcome", "Nothing has changed yet");
+        assertThat(count(browser, "#declare, #declarations button")).isZero();
+        assertThat(browser.script("return document.title")).isEqualTo("airport · Tiercast");
+        browser.setWidth(1400);
+        browser.open(cluster.profile().consoleUrl(0));
+        browser.shows("#caller", "\\(operator\\)");
+    }
+
+    private static long count(Browser browser, String selector) {
+        return (Long) browser.script("return document.querySelectorAll(arguments[0]).length", selector);
     }
 
     private static void declareWithoutTheAgent(Browser browser, LocalCluster cluster) throws Exception {
@@ -105,6 +189,8 @@ class ConsoleIT {
         browser.find("#mbps").sendKeys("50\n");
         browser.click("#declare");
         browser.shows("#outcome", "Pending: the controllers have saved the budget, but the site is out of touch");
+        cluster.startAgentAgain();
+        browser.shows("#outcome", "In force: .* of 50 Mbit/s");
     }
 
     private static void loseControllers(Browser browser, LocalCluster cluster) throws Exception {

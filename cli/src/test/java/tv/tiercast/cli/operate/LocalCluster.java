@@ -181,6 +181,10 @@ final class LocalCluster implements AutoCloseable {
         return ports.take();
     }
 
+    void startAgentAgain() throws Exception {
+        agentProcess = startAgent("agent", agent, "any");
+    }
+
     void killAgent() {
         agentProcess.process().destroyForcibly().onExit().join();
     }
