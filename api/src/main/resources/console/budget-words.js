@@ -37,8 +37,8 @@ export function standing({request: {source, sequence, budgets: [{withdraw, kbps}
     return ['', 'Your budget has expired.'];
   }
   if (!applied) {
-    return ['warning', `Pending: the controllers have saved the ${withdraw ? 'withdrawal' : 'budget'}, but the site is out `
-      + 'of touch. It keeps its present load, and applies this first when it returns. There is no need to repeat it.'];
+    return ['warning', `Pending: the controllers have saved the ${withdraw ? 'withdrawal' : 'budget'}, but the site has not `
+      + 'confirmed it. If it is out of touch, it keeps its present load, and applies this first when it returns. There is no need to repeat it.'];
   }
   return ['ok', `${withdraw ? 'Withdrawn' : 'In force'}: ${rate(summary.committed_kbps)} committed of ${rate(summary.budget_kbps)}.`
     + (summary.budget_kbps < kbps ? ' A lower limit also holds.' : '')];

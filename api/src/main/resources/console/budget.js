@@ -120,7 +120,7 @@ export function budgetForm(site, mayChange, changed) {
       forget('That preview is out of date. Preview again.');
     }
     if (saved && now.version >= saved.version) {
-      saved.applied ||= now.installed_version >= saved.version;
+      saved.applied ||= !now.budget_pending;
       say(...standing(saved, now));
     }
     show(declarations,

@@ -33,6 +33,12 @@ class DeclarationTest {
     }
 
     @Test
+    void namesTheDeclarationThatItReplaces() {
+        assertThat(cluster.declare(leader, 0, declaration(1, 5000)).hasReplaced()).isFalse();
+        assertThat(cluster.declare(follower, 0, declaration(2, CUT_KBPS)).getReplaced().getKbps()).isEqualTo(5000);
+    }
+
+    @Test
     void isPendingWhileTheForwarderHasNotConfirmed() {
         agent.installs = false;
         assertThat(cluster.declare(leader, 0, declaration(1, CUT_KBPS)).getState())

@@ -147,15 +147,16 @@ public final class BudgetCalls {
     private BudgetAnswer commit(
             Declaration common, List<SiteDeclaration> declarations, Map<Integer, BudgetOutcome> outcomes) {
         for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations))) {
-            outcomes.put(
-                    answer.getSite(),
-                    outcome(answer.getSite(), state(answer.getState()))
+            BudgetOutcome.Builder outcome = outcome(answer.getSite(), state(answer.getState()))
                             .setVersion(answer.getVersion())
                             .setBudgetKbps(answer.getBudgetKbps())
                             .setCommittedKbps(answer.getCommittedKbps())
                             .setError(answer.getError())
-                            .setNothingToWithdraw(answer.getNothingToWithdraw())
-                            .build());
+                            .setNothingToWithdraw(answer.getNothingToWithdraw());
+            if (answer.hasReplaced()) {
+                outcome.setReplaced(answer.getReplaced());
+            }
+            outcomes.put(answer.getSite(), outcome.build());
         }
         return BudgetAnswer.newBuilder()
                 .setSource(common.getSource())

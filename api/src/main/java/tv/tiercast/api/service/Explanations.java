@@ -33,6 +33,9 @@ final class Explanations {
         if (committed.number(slot) <= applied.version()) {
             return "";
         }
+        if (committed.kbps(slot) < applied.kbps(applied.slotOf(viewer)) && committed.budgetKbps() >= applied.loadKbps()) {
+            return " A cut has ended before its site applied it.";
+        }
         return " A move is pending, and the site has not confirmed it: once it is applied, it will "
                 + (committed.kbps(slot) == 0 ? "be parked" : "have " + committed.kbps(slot) + " kbit/s") + " ("
                 + Reasons.describe(committed.reason(slot)) + ").";

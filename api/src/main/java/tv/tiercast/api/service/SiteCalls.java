@@ -50,6 +50,7 @@ public final class SiteCalls {
                 .setController(answer.controller())
                 .setVersion(state.getVersion())
                 .setInstalledVersion(state.getInstalledVersion())
+                .setBudgetPending(state.getBudgetPending())
                 .setAgent(state.getAgent())
                 .setSentBytes(state.getSentBytes())
                 .setBudget(copy.getLedger().getBudget())

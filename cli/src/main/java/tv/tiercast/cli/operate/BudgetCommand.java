@@ -12,6 +12,7 @@ import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetOutcome.State;
 import tv.tiercast.api.model.BudgetRequest;
 import tv.tiercast.cli.Screen;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
@@ -69,7 +70,12 @@ public final class BudgetCommand extends ClientCommand {
                 .setExpiresInS(Durations.seconds(lasts))
                 .addBudgets(figure.entry())
                 .build()));
-        show(answer, BudgetCommand::print);
+        show(answer, (shown, screen) -> {
+            print(shown, screen);
+            if (!withdraw) {
+                printReplaced(shown, screen);
+            }
+        });
         boolean committed = answer.getSitesList().stream()
                 .allMatch(site -> site.getState() == State.IN_FORCE || site.getState() == State.PENDING);
         return committed && !answer.getSitesList().stream().allMatch(BudgetOutcome::getNothingToWithdraw) ? 0 : 1;
@@ -92,6 +98,23 @@ public final class BudgetCommand extends ClientCommand {
                                 ? ""
                                 : " (site " + sites.get(0).getSite() + ": "
                                         + sites.get(0).getError() + ")")));
+    }
+
+    /** One line for each earlier call, with the figure of its first site. */
+    private static void printReplaced(BudgetAnswer answer, Screen screen) {
+        answer.getSitesList().stream()
+                .filter(BudgetOutcome::hasReplaced)
+                .collect(Collectors.groupingBy(site -> site.getReplaced().getSequence(), TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(sites -> {
+                    Declaration old = sites.get(0).getReplaced();
+                    screen.line("It replaced " + Screen.mbps(old.getKbps()) + " Mbit/s"
+                            + (old.getWho().isEmpty() ? "" : ", declared by " + old.getWho())
+                            + (old.getExpiresWallMs() == 0 ? "" : " until " + Screen.time(old.getExpiresWallMs()))
+                            + ", at site " + sites.get(0).getSite()
+                            + (sites.size() == 1 ? "" : ", and its like at " + (sites.size() - 1) + " more")
+                            + ". To keep both, give each its own --source.");
+                });
     }
 
     private static String outcome(String source, BudgetOutcome site) {

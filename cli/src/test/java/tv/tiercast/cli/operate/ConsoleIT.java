@@ -134,7 +134,7 @@ class ConsoleIT {
         browser.shows("#declare", "Declare 400 Mbit/s in place of 700 Mbit/s");
         browser.click("#declare");
         browser.shows("#outcome", "In force: .* of 400 Mbit/s");
-        cluster.tiercast.run("budget", 2, 450);
+        cluster.tiercast.run("budget", 2, 450).says("It replaced 400.0 Mbit/s");
         browser.shows("#outcome", "no longer stands: it was replaced by 450 Mbit/s");
     }
 
@@ -188,7 +188,7 @@ class ConsoleIT {
         browser.shows("main", "(?s)Cut off.*number 3");
         browser.find("#mbps").sendKeys("50\n");
         browser.click("#declare");
-        browser.shows("#outcome", "Pending: the controllers have saved the budget, but the site is out of touch");
+        browser.shows("#outcome", "Pending: the controllers have saved the budget, but the site has not confirmed it");
         cluster.startAgentAgain();
         browser.shows("#outcome", "In force: .* of 50 Mbit/s");
     }

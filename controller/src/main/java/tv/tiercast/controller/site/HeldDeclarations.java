@@ -32,6 +32,9 @@ final class HeldDeclarations {
         long committedAtMs;
         long version;
 
+        @Nullable
+        Declaration replaces;
+
         Held(int caller, long call, Declare.Item item) {
             this.caller = caller;
             this.call = call;
@@ -75,6 +78,9 @@ final class HeldDeclarations {
             if (outcome == null) {
                 return host.nowMs() - one.heardAtMs > HOLD_MS;
             }
+            if (one.replaces != null && one.version != 0) {
+                outcome.setReplaced(one.replaces);
+            }
             Ledger ledger = log.ledger();
             outcome.setSite(ledger.site())
                     .setVersion(one.version != 0 ? one.version : log.budgetVersion())
@@ -96,6 +102,7 @@ final class HeldDeclarations {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (committed == null || Budgets.isNewer(one.declaration, committed)) {
+            one.replaces = committed == null || committed.getWithdrawn() || committed.getLinkReading() ? null : committed;
             return host.isLeading() && Budgets.take(budget, one.declaration).equals(budget)
                     ? outcome(State.ERROR).setError(noRoomFor(one.declaration))
                     : null;

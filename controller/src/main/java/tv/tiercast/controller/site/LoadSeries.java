@@ -34,7 +34,19 @@ final class LoadSeries {
                         .setViewers((int) RowRing.high(viewers))
                         .setParked((int) RowRing.low(viewers))
                         .build()));
-        return samples;
+        return inOrder(samples);
+    }
+
+    /** A replica that is catching up samples old records after the present. What it took for the present was wrong. */
+    private static List<LoadSample> inOrder(List<LoadSample> taken) {
+        List<LoadSample> kept = new ArrayList<>();
+        for (LoadSample sample : taken) {
+            while (!kept.isEmpty() && kept.get(kept.size() - 1).getWallMs() > sample.getWallMs()) {
+                kept.remove(kept.size() - 1);
+            }
+            kept.add(sample);
+        }
+        return kept;
     }
 
     private static int parked(Groups groups) {
