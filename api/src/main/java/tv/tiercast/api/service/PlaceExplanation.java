@@ -35,7 +35,7 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link, long w
                         ? "It is at its goal. A higher tier would only cost more uplink."
                         : "Its picture is " + (fit.score() < POOR_SCORE ? "poor" : "below the minimum") + " ("
                                 + score(fit.score()) + " against " + score(minScore) + "), " + limit(fit, minScore)
-                                + " More budget would not help.";
+                                + (isThin() ? "" : " More budget would not help.");
             case BUDGET -> below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. " + budget() + ".";
             case GROUP_LIMIT ->
                 below + ": its channel already has the " + lineup.maxGroups() + " groups that max_groups allows.";
@@ -72,10 +72,17 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link, long w
         if (LinkState.has(link, LinkState.HELD_DOWN)) {
             return "because its own line has been failing, so a hold-down keeps it off higher tiers for now.";
         }
+        if (isThin()) {
+            return "because it has sent too few reports to show what more its line could carry.";
+        }
         if (LinkState.has(link, LinkState.TRIAL)) {
             return "because it cannot measure its line's spare capacity, and so tries one tier at a time.";
         }
         return "because its own line is too slow: it carries no tier above " + LinkState.ceilingKbps(link) + " kbit/s.";
+    }
+
+    private boolean isThin() {
+        return LinkState.has(link, LinkState.THIN);
     }
 
     private String budget() {

@@ -37,6 +37,9 @@ class PlaceExplanationTest {
                 .contains("hold-down");
         assertThat(words(100_000, "tv", 400, LinkState.of(400, 60_000, LinkState.LOSSY)))
                 .contains("loses packets");
+        assertThat(words(500, "tv", 400, LinkState.of(400, 0, LinkState.THIN)))
+                .contains("too few reports")
+                .doesNotContain("too slow", "would not help");
     }
 
     @Test

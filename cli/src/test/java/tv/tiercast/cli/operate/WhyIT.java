@@ -25,7 +25,7 @@ class WhyIT {
             Distribution.Command watch = cluster.tiercast.start("watch", "--viewer", 7, "--site", 0);
             watch.says("it asked for this channel");
             assertThat(why(cluster).getEvents(0).getExplanation()).contains("budget kept it below its goal");
-            assertThat(why(cluster).getExplanation()).contains("set by 'operator'");
+            eventually(() -> assertThat(why(cluster).getExplanation()).contains("set by 'operator'"));
 
             cluster.tiercast.run("priority", 7, "revoke", "--site", 0);
             watch.says("its priority changed");
