@@ -60,7 +60,12 @@ public final class Browser implements AutoCloseable {
 
     /** Two clicks of the mouse at one spot, with time between them for the page to answer the first. */
     public void doubleClick(String selector) {
-        new Actions(driver).moveToElement(find(selector)).click().pause(Duration.ofMillis(250)).click().perform();
+        new Actions(driver)
+                .moveToElement(find(selector))
+                .click()
+                .pause(Duration.ofMillis(250))
+                .click()
+                .perform();
     }
 
     /** Also below the least width of a window. */

@@ -33,9 +33,14 @@ class DeclarationTest {
     }
 
     @Test
-    void namesTheDeclarationThatItReplaces() {
-        assertThat(cluster.declare(leader, 0, declaration(1, 5000)).hasReplaced()).isFalse();
-        assertThat(cluster.declare(follower, 0, declaration(2, CUT_KBPS)).getReplaced().getKbps()).isEqualTo(5000);
+    void namesTheDeclarationThatItReplacesEvenInAnswerToALateCopy() {
+        assertThat(cluster.declare(leader, 0, declaration(1, 5000)).hasReplaced())
+                .isFalse();
+        cluster.declare(leader, 0, declaration(2, CUT_KBPS));
+        assertThat(cluster.declare(follower, 0, declaration(2, CUT_KBPS))
+                        .getReplaced()
+                        .getKbps())
+                .isEqualTo(5000);
     }
 
     @Test

@@ -148,11 +148,11 @@ public final class BudgetCalls {
             Declaration common, List<SiteDeclaration> declarations, Map<Integer, BudgetOutcome> outcomes) {
         for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations))) {
             BudgetOutcome.Builder outcome = outcome(answer.getSite(), state(answer.getState()))
-                            .setVersion(answer.getVersion())
-                            .setBudgetKbps(answer.getBudgetKbps())
-                            .setCommittedKbps(answer.getCommittedKbps())
-                            .setError(answer.getError())
-                            .setNothingToWithdraw(answer.getNothingToWithdraw());
+                    .setVersion(answer.getVersion())
+                    .setBudgetKbps(answer.getBudgetKbps())
+                    .setCommittedKbps(answer.getCommittedKbps())
+                    .setError(answer.getError())
+                    .setNothingToWithdraw(answer.getNothingToWithdraw());
             if (answer.hasReplaced()) {
                 outcome.setReplaced(answer.getReplaced());
             }

@@ -33,7 +33,8 @@ final class Explanations {
         if (committed.number(slot) <= applied.version()) {
             return "";
         }
-        if (committed.kbps(slot) < applied.kbps(applied.slotOf(viewer)) && committed.budgetKbps() >= applied.loadKbps()) {
+        if (committed.kbps(slot) < applied.kbps(applied.slotOf(viewer))
+                && committed.budgetKbps() >= applied.loadKbps()) {
             return " A cut has ended before its site applied it.";
         }
         return " A move is pending, and the site has not confirmed it: once it is applied, it will "

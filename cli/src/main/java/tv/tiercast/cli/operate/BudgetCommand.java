@@ -72,9 +72,7 @@ public final class BudgetCommand extends ClientCommand {
                 .build()));
         show(answer, (shown, screen) -> {
             print(shown, screen);
-            if (!withdraw) {
-                printReplaced(shown, screen);
-            }
+            printReplaced(shown, screen);
         });
         boolean committed = answer.getSitesList().stream()
                 .allMatch(site -> site.getState() == State.IN_FORCE || site.getState() == State.PENDING);
@@ -104,7 +102,8 @@ public final class BudgetCommand extends ClientCommand {
     private static void printReplaced(BudgetAnswer answer, Screen screen) {
         answer.getSitesList().stream()
                 .filter(BudgetOutcome::hasReplaced)
-                .collect(Collectors.groupingBy(site -> site.getReplaced().getSequence(), TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        site -> site.getReplaced().getSequence(), TreeMap::new, Collectors.toList()))
                 .values()
                 .forEach(sites -> {
                     Declaration old = sites.get(0).getReplaced();

@@ -148,16 +148,20 @@ class ConsoleIT {
         assertThat(browser.script("return table.isConnected && document.activeElement.hash"))
                 .isEqualTo("#/site/0");
         browser.click(".alarm a[href='#/sites/1,3']");
-        LocalCluster.eventually(() -> assertThat(count(browser, "#sites tbody tr")).isEqualTo(2));
+        LocalCluster.eventually(
+                () -> assertThat(count(browser, "#sites tbody tr")).isEqualTo(2));
         cluster.tiercast.run("budget", "1,3", "--withdraw");
     }
 
     private static void aReadOnlyUserOnAPhone(Browser browser, LocalCluster cluster) throws Exception {
         browser.shows("#caller", "\\(operator\\)");
         browser.click("#sign-out");
-        assertThat(browser.script("return document.title + sessionStorage.length")).isEqualTo("Sign in · Tiercast0");
+        assertThat(browser.script("return document.title + sessionStorage.length"))
+                .isEqualTo("Sign in · Tiercast0");
         browser.setWidth(390);
-        String token = ClientProfile.load(cluster.keys.resolve("read-only.json")).contents().getToken();
+        String token = ClientProfile.load(cluster.keys.resolve("read-only.json"))
+                .contents()
+                .getToken();
         browser.find("input[type=password]").sendKeys(token + "\n");
         browser.shows("#caller", "\\(read only\\)");
         for (String page : List.of("", "controllers", "audit", "viewer/13", "site/2")) {

@@ -3,7 +3,10 @@ package tv.tiercast.controller.site;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Budget;
@@ -27,6 +30,7 @@ public final class DeclarationHistory {
     private static final int ALWAYS_KEPT = 16;
 
     private final ArrayDeque<Declaration> declared = new ArrayDeque<>(0);
+    private final Map<String, Declaration> replaced = new HashMap<>();
 
     /** Whether it ended by itself: an operator's withdrawal has no expiry. */
     public static boolean isExpiry(Declaration declaration) {
@@ -38,6 +42,11 @@ public final class DeclarationHistory {
             Declaration earlier = Budgets.find(before, declaration.getSource());
             boolean isNew = earlier == null || earlier.getSequence() < declaration.getSequence();
             boolean lapsed = isExpiry(declaration);
+            if (declaration.getWithdrawn()) {
+                replaced.remove(declaration.getSource());
+            } else if (isNew && earlier != null && !earlier.getWithdrawn() && !earlier.getLinkReading()) {
+                replaced.put(declaration.getSource(), earlier);
+            }
             if (declaration.getCall() == 0 || declaration.getFoundNothing()) {
                 continue;
             }
@@ -81,6 +90,12 @@ public final class DeclarationHistory {
         if (declared.size() > MOST_KEPT) {
             declared.removeFirst();
         }
+    }
+
+    /** What the source's live declaration took the place of. Snapshots leave it out. */
+    @Nullable
+    Declaration replacedBy(String source) {
+        return replaced.get(source);
     }
 
     /** Oldest first. */

@@ -32,9 +32,6 @@ final class HeldDeclarations {
         long committedAtMs;
         long version;
 
-        @Nullable
-        Declaration replaces;
-
         Held(int caller, long call, Declare.Item item) {
             this.caller = caller;
             this.call = call;
@@ -78,8 +75,9 @@ final class HeldDeclarations {
             if (outcome == null) {
                 return host.nowMs() - one.heardAtMs > HOLD_MS;
             }
-            if (one.replaces != null && one.version != 0) {
-                outcome.setReplaced(one.replaces);
+            Declaration replaced = log.declared.replacedBy(one.declaration.getSource());
+            if (replaced != null && one.version != 0) {
+                outcome.setReplaced(replaced);
             }
             Ledger ledger = log.ledger();
             outcome.setSite(ledger.site())
@@ -102,7 +100,6 @@ final class HeldDeclarations {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (committed == null || Budgets.isNewer(one.declaration, committed)) {
-            one.replaces = committed == null || committed.getWithdrawn() || committed.getLinkReading() ? null : committed;
             return host.isLeading() && Budgets.take(budget, one.declaration).equals(budget)
                     ? outcome(State.ERROR).setError(noRoomFor(one.declaration))
                     : null;
