@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
@@ -21,6 +22,8 @@ import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Ladders;
 import tv.tiercast.agent.viewer.Reception;
 import tv.tiercast.agent.viewer.ViewerLane;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Reason;
@@ -33,6 +36,7 @@ import tv.tiercast.runtime.SiteLogLines;
 /** One loop, with its sites, its UDP port and its links. It passes events to the sites and batches what they send. */
 final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listener {
     private static final long TICK_MS = 10;
+    private static final long FALLBACKS_FOR_OTHERS_PER_S = 40;
     private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
 
     private final Loop loop;
@@ -93,6 +97,16 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
                 && (site.whereabouts().toUs() != null || site.whereabouts().standsIn(nowMs));
     }
 
+    /** Gives a copy of the n-th site, counting round, or null if it could not fall back. Any thread may call it. */
+    void copySite(int n, Consumer<FallbackDrills.@Nullable SiteCopy> then) {
+        loop.execute(() -> {
+            Ledger table = List.copyOf(sites.values()).get(n % sites.size()).delivered();
+            Lineup lineup = ladders.lineup();
+            boolean usable = lineup != null && lineup.version() == table.configVersion() && table.loadKbps() > 0;
+            then.accept(usable && lineup != null ? new FallbackDrills.SiteCopy(new Ledger(table), lineup) : null);
+        });
+    }
+
     /** Completes when the lane may stop. */
     CompletableFuture<Void> handOver() {
         return Handover.begin(loop, clock, pulse, sites.values());
@@ -141,6 +155,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
                 advertised.toString(),
                 agent.role(),
                 new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0),
+                new Allowance(FALLBACKS_FOR_OTHERS_PER_S, 100),
                 new SiteLogLines(LoggerFactory.getLogger(Site.class), loop),
                 this::wake);
         double count = settings.sites().size();

@@ -39,6 +39,15 @@ final class Outbox {
         unhurried.computeIfAbsent(link, first -> FromForwarder.newBuilder()).addEvents(builder.build());
     }
 
+    /** Sends one link its events ahead of all other work. */
+    void sendNow(Link link) {
+        FromForwarder.Builder frame = frames.remove(link);
+        if (frame != null) {
+            link.send(frame.setNowUs(clockUs.getAsLong()).build().toByteArray());
+            link.flush();
+        }
+    }
+
     void flushAll() {
         flush();
         frames.putAll(unhurried);

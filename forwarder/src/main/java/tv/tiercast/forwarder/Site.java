@@ -78,7 +78,7 @@ final class Site {
                                 .setVersion(version)
                                 .setFallbackNumber(delivered.fallbackNumber())));
         if (sent.hasFallback()) {
-            outbox.flush(); // viewers are waiting to be told
+            outbox.sendNow(from); // viewers are waiting to be told
         }
         colleagues.onSaved(from, sent, version);
         if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {

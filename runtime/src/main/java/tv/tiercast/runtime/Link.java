@@ -8,6 +8,9 @@ public interface Link {
      */
     void send(byte[] frame);
 
+    /** Writes what is queued now, if the caller is on the link's loop. Otherwise that waits until the loop's turn ends. */
+    default void flush() {}
+
     /** Bytes queued and not yet taken by the network. */
     long queuedBytes();
 

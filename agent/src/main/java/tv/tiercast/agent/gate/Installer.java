@@ -45,8 +45,8 @@ public final class Installer {
     public interface Forwarder {
         void send(ForwarderCall call);
 
-        /** Sends at once what has been queued. */
-        void flush(long nowMs);
+        /** Sends what has been queued, without waiting for the lane's turn to end. */
+        void sendNow(long nowMs);
 
         /** A time on the forwarder's clock that is no later than this site time. */
         long timeUs(long siteMs);
@@ -119,7 +119,7 @@ public final class Installer {
                 .setEpoch(epoch)
                 .setFallback(fallback)
                 .setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
-        forwarder.flush(nowMs);
+        forwarder.sendNow(nowMs);
         sentFallback = new FallbackOverlay(backlog.installed(), fallback); // while the forwarder syncs
         tellingUntilMs = nowMs + TELLING_MS;
     }

@@ -11,6 +11,7 @@ import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 
@@ -48,6 +49,15 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
 
     public boolean down(long nowMs) {
         return nowMs - heardMs() > DOWN_AFTER_MS;
+    }
+
+    @Override
+    public void sendNow(long nowMs) {
+        flush(nowMs);
+        Link link = link();
+        if (link != null) {
+            link.flush();
+        }
     }
 
     @Override

@@ -15,6 +15,7 @@ import tv.tiercast.runtime.SiteLogLines;
  *
  * @param id random, new at each start
  * @param takeovers viewers that the lane may take over from healthy agents
+ * @param fallbacks sites that it may refit for owners that are alive, which in a fleet-wide storm are only busy
  * @param wake has the site advanced, and the links flushed, once the present task ends
  */
 public record LaneServices(
@@ -27,5 +28,6 @@ public record LaneServices(
         String viewerAddress,
         StartingRole role,
         Allowance takeovers,
+        Allowance fallbacks,
         SiteLogLines log,
         Consumer<Site> wake) {}

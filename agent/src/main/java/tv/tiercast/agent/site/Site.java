@@ -15,6 +15,7 @@ import tv.tiercast.agent.viewer.Reception;
 import tv.tiercast.agent.viewer.Standing;
 import tv.tiercast.agent.viewer.ViewerClock;
 import tv.tiercast.agent.viewer.Whereabouts;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
@@ -78,6 +79,11 @@ public final class Site implements Standing {
         offer = new LedgerOffer(claim, takeover, installer);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         surveyAtMs = lane.clock().nowMs() + Digests.offsetMs(phase);
+    }
+
+    /** What viewers hold. */
+    public Ledger delivered() {
+        return backlog.delivered();
     }
 
     public Reception reception() {

@@ -88,7 +88,11 @@ final class SiteFallback {
 
     /** A fallback only lowers, and the forwarder takes one of each number, so a standby need not own the site to make it. */
     private boolean isStandbysTurn(long nowMs) {
-        return takeover.isNextInLine() && (!takeover.ownerIsAlive() || nowMs - overSinceMs >= OWNERS_TURN_MS);
+        return takeover.isNextInLine()
+                && (tableRead
+                        || !takeover.ownerIsAlive()
+                        || (nowMs - overSinceMs >= OWNERS_TURN_MS
+                                && lane.fallbacks().draw(1, nowMs)));
     }
 
     /** Whether the fallback that stands is one that this agent made in the owner's place. */

@@ -100,6 +100,7 @@ public final class AgentCommand implements Runnable {
         CompletableFuture<Object> failed = new CompletableFuture<>();
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             AgentNode agent = new AgentNode(main.adapt(platform), file.settings());
+            agent.startDrills(platform);
             WebSettings web = file.web();
             if (web != null) {
                 agent.entrances().forEach(lane -> WebGateway.start(platform, lane, web));

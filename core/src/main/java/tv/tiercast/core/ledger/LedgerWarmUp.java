@@ -5,6 +5,7 @@ import java.util.List;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -23,6 +24,16 @@ public final class LedgerWarmUp {
     public static Ledger run(int cuts) {
         Ledger ledger = new Ledger(0);
         for (int step = 0; step <= 2 * cuts; step++) {
+            if (step % 2 == 1) {
+                SiteRecord cut = next(ledger, true).toBuilder().clearRefusals().build();
+                new FallbackOverlay(
+                                ledger,
+                                Fallback.newBuilder()
+                                        .setTableVersion(ledger.version())
+                                        .addRecords(cut)
+                                        .build())
+                        .isEndedBy(ledger);
+            }
             List<SiteRecord> records = List.of(overTheWire(next(ledger, step % 2 == 1)));
             ledger.check(records);
             ledger.applyAll(records);
@@ -31,7 +42,7 @@ public final class LedgerWarmUp {
     }
 
     /** The record that cuts a scratch ledger, or lets it recover. */
-    public static SiteRecord next(Ledger ledger, boolean cut) {
+    private static SiteRecord next(Ledger ledger, boolean cut) {
         Declaration.Builder declaration = Declaration.newBuilder()
                 .setSource("warm-up")
                 .setSequence(ledger.version() + 1)

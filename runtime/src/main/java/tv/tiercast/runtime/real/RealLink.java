@@ -53,7 +53,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private final Queue<byte[]> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean flushDue = new AtomicBoolean();
-    private final Runnable flush = this::flush;
+    private final Runnable writeQueued = this::writeQueued;
     private volatile boolean closed;
     private volatile @Nullable Identity peer;
     private volatile boolean opened;
@@ -97,13 +97,20 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         }
         outbox.add(frame);
         if (flushDue.compareAndSet(false, true)) {
-            loop.afterTurn(flush);
+            loop.afterTurn(writeQueued);
         }
     }
 
-    private void flush() {
+    @Override
+    public void flush() {
+        if (loop.netty().inEventLoop()) {
+            writeQueued();
+        }
+    }
+
+    private void writeQueued() {
         if (!loop.netty().inEventLoop()) {
-            loop.afterTurn(flush); // the link has moved since this was queued
+            loop.afterTurn(writeQueued); // the link has moved since this was queued
             return;
         }
         flushDue.set(false);
@@ -149,7 +156,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             handler = nextHandler;
             loop.netty().register(channel).addListener(arrived -> {
                 moving = false;
-                flush();
+                writeQueued();
                 if (closed) {
                     close();
                 }
@@ -193,7 +200,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             return;
         }
         if (!Arrays.equals(frame, PREFACE)) {
-            flush();
+            writeQueued();
             String version = frame.length == PREFACE.length ? Byte.toString(frame[4]) : "unknown";
             throw new ProtocolException("it speaks wire version " + version + "; this node speaks " + PREFACE[4]);
         }
