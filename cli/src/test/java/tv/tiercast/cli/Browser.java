@@ -68,6 +68,15 @@ public final class Browser implements AutoCloseable {
                 .perform();
     }
 
+    /** Begins a click, which {@link #release} ends. */
+    public void press(String selector) {
+        new Actions(driver).clickAndHold(find(selector)).perform();
+    }
+
+    public void release() {
+        new Actions(driver).release().perform();
+    }
+
     /** Also below the least width of a window. */
     public void setWidth(int width) {
         driver.executeCdpCommand(

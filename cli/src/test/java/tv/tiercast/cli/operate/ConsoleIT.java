@@ -32,6 +32,7 @@ class ConsoleIT {
                 previewsComeFirst(browser, cluster);
                 cutAndWithdraw(browser);
                 aDoubleClickWithdrawsNothing(browser, cluster);
+                aClickAndTheScrollPositionOutliveARefresh(browser, cluster);
                 aDeclarationSaysWhatItReplacesAndWhatBecomesOfIt(browser, cluster);
                 aRefreshKeepsFocusAndAlarmsLeadToSites(browser, cluster);
                 aReadOnlyUserOnAPhone(browser, cluster);
@@ -114,6 +115,17 @@ class ConsoleIT {
         browser.doubleClick("#declare");
         browser.shows("#outcome", "Withdrawn: .* of 600 Mbit/s");
         browser.shows("#declarations", "^600 Mbit/s from works");
+    }
+
+    private static void aClickAndTheScrollPositionOutliveARefresh(Browser browser, LocalCluster cluster)
+            throws Exception {
+        browser.script("scrollTo(0, 50)");
+        browser.press("[data-source=works]");
+        cluster.tiercast.run("budget", 2, 650, "--source", "other");
+        browser.shows("#declarations", "from other");
+        browser.release();
+        browser.shows("#declare", "Withdraw the limit from works");
+        assertThat(browser.script("return scrollY")).isEqualTo(50L);
     }
 
     private static void aDeclarationSaysWhatItReplacesAndWhatBecomesOfIt(Browser browser, LocalCluster cluster)
