@@ -1,5 +1,9 @@
 package tv.tiercast.lab.video;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,30 +27,33 @@ import tv.tiercast.protocol.config.TierConfig;
 
 /**
  * Sends the groups to the upstream switch, each at its tier's rate. One machine cannot send a whole catalog, so a group
- * is idle until some viewer is placed in it, and again some seconds after the last has gone.
+ * is idle until some viewer is placed in it, and again some seconds after the last has gone. It has one
+ * thread, since packets that two cores pass through one shaper can overtake each other.
  */
 final class HeadEnd {
     /** Longer than a forwarder may keep an old group, so that it is the switch that stops it. */
     private static final long LINGER_US = 5_000_000;
 
     private static final long TURN_NANOS = 500_000;
+    private static final long NOTED_LAG_US = 5_000;
 
     private record Demand(ChannelConfig channel, int rung, int change) {}
 
     private final Clips clips;
     private final List<Clip> byRung;
     private final long startUs;
+    private final Path lagFile;
     private final Queue<Demand> demands = new ConcurrentLinkedQueue<>();
     private final Map<TierConfig, Sender> byTier = new HashMap<>();
     private final List<Sender> senders = new ArrayList<>();
     private final ByteBuffer datagram = ByteBuffer.allocateDirect(PaddedStream.MOST_BYTES);
     private final NetworkInterface feed;
 
-    HeadEnd(Clips clips) throws IOException {
+    /** @param lagFile gets a line whenever it runs late, which sends a burst that a short queue may not hold */
+    HeadEnd(Clips clips, Path lagFile) throws IOException {
+        this.lagFile = Files.writeString(lagFile, "");
         this.clips = clips;
-        this.byRung = IntStream.range(0, clips.count())
-                .mapToObj(rung -> Clip.read(clips.fileOf(rung)))
-                .toList();
+        this.byRung = IntStream.range(0, clips.count()).mapToObj(rung -> Clip.read(clips.fileOf(rung))).toList();
         this.feed = Objects.requireNonNull(NetworkInterface.getByName(VideoNetwork.FEED));
         this.startUs = nowUs();
     }
@@ -60,6 +67,16 @@ final class HeadEnd {
         return startUs;
     }
 
+    /** The most that it ran behind between these times. */
+    static long worstLagUs(Path lagFile, long fromUs, long untilUs) throws IOException {
+        return Files.readAllLines(lagFile).stream()
+                .map(line -> Splitter.on(',').splitToList(line))
+                .filter(cells -> Long.parseLong(cells.get(0)) >= fromUs && Long.parseLong(cells.get(0)) <= untilUs)
+                .mapToLong(cells -> Long.parseLong(cells.get(1)))
+                .max()
+                .orElse(0);
+    }
+
     /** A viewer has entered (1) or left (-1) a group. Any thread may call it. */
     void count(ChannelConfig channel, int rung, int change) {
         demands.add(new Demand(channel, rung, change));
@@ -68,8 +85,15 @@ final class HeadEnd {
     /** Never returns. */
     void play() {
         try {
+            long lastUs = nowUs();
             while (true) {
-                turn(nowUs() - startUs);
+                long beganUs = nowUs();
+                turn(beganUs - startUs);
+                long lagUs = nowUs() - lastUs;
+                if (lagUs > NOTED_LAG_US) {
+                    Files.writeString(lagFile, beganUs + "," + lagUs + "\n", StandardOpenOption.APPEND);
+                }
+                lastUs = beganUs;
                 LockSupport.parkNanos(TURN_NANOS);
             }
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.video;
 
+import java.nio.file.Path;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,10 +34,13 @@ public final class PictureReport {
     /** The last frames of the window may not have reached the recordings. */
     private static final long END_MARGIN_US = 500_000;
 
+    private static final long BURST_US = Shaper.QUEUE_MS * 1_000L;
+
     private final Map<Kind, DoubleSummaryStatistics> damageS = new EnumMap<>(Kind.class);
     private final DoubleSummaryStatistics lastPacketMs = new DoubleSummaryStatistics();
     private final List<String> strips = new ArrayList<>();
     private double otherS;
+    private final long headEndLagUs;
 
     public PictureReport(VideoNetwork network, History history) throws IOException {
         Clips clips = new Clips(network.population.scenario(), network.folder);
@@ -72,6 +76,7 @@ public final class PictureReport {
                     profile.priority().name().toLowerCase(Locale.ROOT),
                     damage.strip(fromUs, untilUs)));
         }
+        headEndLagUs = HeadEnd.worstLagUs(network.headEndLagFile(), fromUs, untilUs);
         sites.forEach((site, events) -> events.cuts.forEach(cut -> timeCut(network, site, cut)));
     }
 
@@ -80,6 +85,7 @@ public final class PictureReport {
         JUDGED.keySet().forEach(kind -> put(damage, kind.name().toLowerCase(Locale.ROOT), damageOf(kind)));
         summary.put("other_picture_damage_s", round(otherS));
         put(summary, "last_packet_ms", lastPacketMs);
+        summary.put("head_end_lag_ms_max", headEndLagUs / 1_000);
     }
 
     public String toText() {
@@ -91,6 +97,10 @@ public final class PictureReport {
         JUDGED.forEach((kind, title) -> lines.add(row("  " + title, damageOf(kind))));
         lines.add(String.format(Locale.ROOT, "%-46s %8.3f", "  At other times, in all", otherS));
         lines.add(row("From a cut to its last packet, in ms", lastPacketMs));
+        lines.add(String.format(Locale.ROOT, "%-55s %8d", "The head-end ran late by at most, in ms", headEndLagUs / 1_000));
+        if (headEndLagUs > BURST_US) {
+            lines.add("That is longer than the uplink's queue, so some damage may be this machine's and not Tiercast's.");
+        }
         return String.join("\n", lines) + "\n";
     }
 

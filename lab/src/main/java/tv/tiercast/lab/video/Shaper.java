@@ -10,7 +10,7 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** The token bucket at the upstream end of one site's uplink, behind a queue that drops at its tail. */
 final class Shaper {
-    private static final int QUEUE_MS = 20;
+    static final int QUEUE_MS = 20;
     /** The queue is sized for a link that the site's need fills to 80%, however much larger the scenario's is. */
     private static final double LINK_OVER_NEED = 1.25;
 

@@ -17,7 +17,8 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /**
  * A head-end, an upstream switch with fast leave, and for each site an uplink, a bridge and a port for each viewer of
- * its first audience. The first few viewers have screens. Those who come later share one port.
+ * its first audience. The first few viewers have screens; the other ports get their entries, but have no carrier, so
+ * that no core is spent on copying to them. Those who come later share one port.
  */
 public final class VideoNetwork {
     static final String FEED = "feed";
@@ -73,14 +74,11 @@ public final class VideoNetwork {
         population.scenario().allSites().stream().forEach(site -> addSite(commands, ports, site));
         try {
             // All share one namespace, so to a screen the head-end's address is its own.
-            Files.writeString(Path.of("/proc/sys/net/ipv4/conf/all/accept_local"), "1");
-            for (String interfaces : List.of("all", "default")) {
-                Files.writeString(Path.of("/proc/sys/net/ipv4/conf", interfaces, "rp_filter"), "0");
-            }
-            Path ipv6 = Path.of("/proc/sys/net/ipv6/conf/default/disable_ipv6");
-            if (Files.exists(ipv6)) {
-                Files.writeString(ipv6, "1");
-            }
+            setIfPresent("ipv4/conf/all/accept_local", 1);
+            setIfPresent("ipv4/conf/all/rp_filter", 0);
+            setIfPresent("ipv4/conf/default/rp_filter", 0);
+            setIfPresent("ipv6/conf/default/disable_ipv6", 1);
+            setIfPresent("bridge/bridge-nf-call-iptables", 0);
             Files.write(folder.resolve("ports.csv"), ports);
             Programs.run(List.of(
                     "ip",
@@ -98,6 +96,10 @@ public final class VideoNetwork {
                 .boxed()
                 .flatMap(site -> IntStream.range(0, screenCount(site)).mapToObj(index -> ViewerProfile.id(site, index)))
                 .toList();
+    }
+
+    Path headEndLagFile() {
+        return folder.resolve("head-end.csv");
     }
 
     Path recordingOf(long viewer) {
@@ -147,11 +149,20 @@ public final class VideoNetwork {
             String port = "s" + site + "p" + Math.min(index, count);
             ports.add(viewer + "," + port);
             if (index <= count) {
-                addCable(commands, bridge, port, lineOf(viewer));
+                commands.add(cable(bridge, port, lineOf(viewer)));
             }
             if (index < screenCount(site)) {
+                commands.add("link set " + lineOf(viewer) + " up");
                 commands.add("addr add 10.201." + site + "." + (index + 1) + " dev " + lineOf(viewer));
             }
+        }
+    }
+
+    /** Only what is this namespace's own is to be found in its /proc/sys/net. */
+    private static void setIfPresent(String setting, int value) throws IOException {
+        Path file = Path.of("/proc/sys/net", setting);
+        if (Files.isWritable(file)) {
+            Files.writeString(file, Integer.toString(value));
         }
     }
 
@@ -161,7 +172,11 @@ public final class VideoNetwork {
     }
 
     private static void addCable(List<String> commands, String bridge, String port, String farEnd) {
-        commands.add("link add " + port + " master " + bridge + " up type veth peer name " + farEnd);
+        commands.add(cable(bridge, port, farEnd));
         commands.add("link set " + farEnd + " up");
+    }
+
+    private static String cable(String bridge, String port, String farEnd) {
+        return "link add " + port + " master " + bridge + " up type veth peer name " + farEnd;
     }
 }

@@ -1,5 +1,9 @@
 package tv.tiercast.lab.video;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -69,7 +73,7 @@ public final class VideoShare implements Consumer<SiteEventOrBuilder> {
         for (long viewer : network.screens()) {
             screens.put(viewer, openScreen(viewer, Files.newOutputStream(network.recordingOf(viewer))));
         }
-        headEnd = new HeadEnd(new Clips(network.population.scenario(), network.folder));
+        headEnd = new HeadEnd(new Clips(network.population.scenario(), network.folder), network.headEndLagFile());
         Files.writeString(network.folder.resolve(START_FILE), Long.toString(headEnd.startUs()));
         start("head-end", headEnd::play);
     }
