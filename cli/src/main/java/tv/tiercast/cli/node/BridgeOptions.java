@@ -1,5 +1,6 @@
 package tv.tiercast.cli.node;
 
+import tv.tiercast.forwarder.plane.MulticastDrill;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -50,6 +51,7 @@ final class BridgeOptions {
             String number = Integer.toString(site);
             bridges.put(site, new LinuxBridge(bridge.replace(SITE, number), uplink.replace(SITE, number)));
         }
+        MulticastDrill.rehearse();
         // A saved table may be that of a site which is no longer hosted here.
         return (site, loop, clockUs) -> sites.contains(site)
                 ? new MulticastPlane(Objects.requireNonNull(bridges.get(site)), table, loop, clockUs)
