@@ -56,7 +56,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         }
         tap = new UplinkTap(survey.uplinkIndex());
         tap.reporter.setOwnAddress(addressOf(bridge));
-        table = new MdbTable(bridge);
+        table = new MdbTable();
         nft = new NftTable(bridge, uplink);
         nft.follow(survey);
         surveyor.scheduleWithFixedDelay(this::surveyAgain, SURVEY_EVERY_S, SURVEY_EVERY_S, SECONDS);

@@ -1,16 +1,12 @@
 package tv.tiercast.forwarder.linux;
 
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.UncheckedIOException;
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
-import tv.tiercast.protocol.GroupAddress;
 
 /** The IPv4 entries in a bridge's multicast table, which {@code bridge mdb} shows. One thread uses it. */
 final class MdbTable implements AutoCloseable {
@@ -35,23 +31,6 @@ final class MdbTable implements AutoCloseable {
 
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
 
-    private final String bridgeName;
-    private final PrintWriter commands;
-    private final BufferedReader answers;
-
-    MdbTable(String bridgeName) {
-        this.bridgeName = bridgeName;
-        try {
-            Process bridge = new ProcessBuilder("bridge", "-force", "-batch", "-")
-                    .redirectErrorStream(true)
-                    .start();
-            commands = new PrintWriter(bridge.outputWriter());
-            answers = bridge.inputReader();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     Set<Entry> read(BridgeSurvey bridge) {
         Set<Entry> entries = new HashSet<>();
         request(RTM_GETMDB, Netlink.DUMP, 0);
@@ -68,22 +47,13 @@ final class MdbTable implements AutoCloseable {
 
     /** Errors are not reported: reading the table shows what failed, whatever the cause. */
     void change(BridgeSurvey bridge, List<Entry> add, List<Entry> remove) {
-        if (add.isEmpty() && remove.isEmpty()) {
-            return;
+        for (Entry entry : add) {
+            write(RTM_NEWMDB, Netlink.CREATE_ONLY, bridge, entry);
         }
-        try {
-            add.forEach(entry -> write("add", entry));
-            remove.forEach(entry -> write("del", entry));
-            // The batch prints nothing on success, so a line that must fail marks its end.
-            commands.print("mdb add dev end port end grp 239.0.0.1\n");
-            commands.flush();
-            String said;
-            do {
-                said = answers.readLine();
-            } while (said != null && !said.contains("\"end\""));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        for (Entry entry : remove) {
+            write(RTM_DELMDB, 0, bridge, entry);
         }
+        netlink.send();
     }
 
     @Override
@@ -99,11 +69,24 @@ final class MdbTable implements AutoCloseable {
         }
     }
 
-    private void write(String verb, Entry entry) {
-        Flow flow = entry.flow();
-        commands.print("mdb " + verb + " dev " + bridgeName + " port " + entry.port() + " grp "
-                + GroupAddress.formatSource(flow.group())
-                + (flow.source() == 0 ? "" : " src " + GroupAddress.formatSource(flow.source())) + " permanent\n");
+    private void write(int type, int flags, BridgeSurvey bridge, Entry entry) {
+        Integer port = bridge.ports().get(entry.port());
+        if (port == null) {
+            return;
+        }
+        ByteBuffer out = request(type, flags, bridge.bridgeIndex());
+        int at = netlink.begin(SET_ENTRY);
+        out.putInt(port).put(PERMANENT).put((byte) 0).putShort((short) 0);
+        out.put(Ints.toByteArray(entry.flow().group())).put(REST_OF_IPV4_ENTRY);
+        netlink.end(at);
+        if (entry.flow().source() != 0) {
+            at = netlink.beginNest(SET_ENTRY_ATTRS);
+            netlink.put(SET_SOURCE, Ints.toByteArray(entry.flow().source()));
+            netlink.end(at);
+        }
+        if (netlink.isFull()) {
+            netlink.send();
+        }
     }
 
     private ByteBuffer request(int type, int flags, int bridgeIndex) {
