@@ -37,7 +37,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
-    <skipped.tags>browser</skipped.tags>
+    <skipped.tags>browser,linux</skipped.tags>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.flags>
   </properties>
 
@@ -248,6 +248,7 @@
           <excludedGroups>${skipped.tags}</excludedGroups>
           <systemPropertyVariables>
             <tiercast.root>${maven.multiModuleProjectDirectory}</tiercast.root>
+            <tiercast.skipped>${skipped.tags}</tiercast.skipped>
           </systemPropertyVariables>
         </configuration>
         <executions>
@@ -279,6 +280,13 @@
     <!-- Also runs the tests that need chromium and chromedriver on the PATH. -->
     <profile>
       <id>browser</id>
+      <properties>
+        <skipped.tags>linux</skipped.tags>
+      </properties>
+    </profile>
+    <!-- Runs every test, and so needs all the programs that .ci/run installs. -->
+    <profile>
+      <id>all</id>
       <properties>
         <skipped.tags>nothing</skipped.tags>
       </properties>

@@ -18,16 +18,11 @@ import tv.tiercast.lab.fleet.Ports;
 /** Runs the shell blocks of the install guide, from the release archive, outside the checkout. */
 class InstallGuideIT {
     private static final String ARCHIVE = "tiercast-0.2.0.tar.gz";
-    private static final Pattern SHELL_BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
 
     @Test
     void theGuideEndsWithAWatchingViewer(@TempDir Path home) throws Exception {
         Files.copy(Distribution.ROOT.resolve("cli/target").resolve(ARCHIVE), home.resolve(ARCHIVE));
-        String guide = SHELL_BLOCK
-                .matcher(Files.readString(Distribution.ROOT.resolve("docs/install.md")))
-                .results()
-                .map(block -> block.group(1))
-                .collect(joining());
+        String guide = Guides.commandsOf("install.md");
         Path output = home.resolve("output.txt");
 
         try (Ports ports = Ports.claim()) {
