@@ -59,6 +59,11 @@ final class FakeSwitch implements MulticastSwitch {
         return kbps;
     }
 
+    /** Channel 8 has its key frames half a second after the others. */
+    private static long lateMs(Flow flow) {
+        return (flow.group() >> 16 & 0xFF) == 8 ? 500 : 0;
+    }
+
     private static int kbps(Flow flow) {
         return flow.group() & 0xFFFF;
     }
@@ -68,7 +73,7 @@ final class FakeSwitch implements MulticastSwitch {
         for (Flow flow : flowsUntilMs.keySet()) {
             Flow real = new Flow(flow.group(), SOURCE);
             bytes.merge(real, kbps(flow) / 8L, Long::sum);
-            if (listener != null && world.nowMs() % keyFrameMs == 0) {
+            if (listener != null && (world.nowMs() - lateMs(flow)) % keyFrameMs == 0) {
                 listener.onKeyFrame(real, 0);
             }
         }

@@ -66,6 +66,21 @@ class MulticastPlaneTest {
     }
 
     @Test
+    void aRaiseThatNeedsTheRoomOfALaterSwapTakesTheNextKeyFrame() {
+        List<Moment> raised = settle(700, place(1, 7, 2_500, REQUESTED), place(2, 8, 4_500, REQUESTED));
+        List<Moment> lowered = device.record("p2");
+        long keyMs = rig.world.nowMs() + 300;
+        commit(7_000, place(1, 7, 4_500, RECOVERY), place(2, 8, 2_500, BUDGET));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(lowered, keyMs + 460)).containsExactly(4_500);
+        assertThat(at(lowered, keyMs + 495)).containsExactly(2_500);
+        assertThat(at(raised, keyMs + 960)).containsExactly(2_500);
+        assertThat(at(raised, keyMs + 995)).containsExactly(4_500);
+        assertThat(device.peakKbps).isEqualTo(7_000);
+    }
+
+    @Test
     void aCutNeverWaitsForAKeyFrame() {
         settle(300, place(1, 7, 4_500, REQUESTED), place(2, 8, 2_500, REQUESTED));
         commit(4_000, place(1, 7, 800, BUDGET), place(2, 8, 1_500, BUDGET));
@@ -167,7 +182,7 @@ class MulticastPlaneTest {
                 rig.world.runFor(ofMillis(random.nextInt(600)));
             }
         }
-        rig.world.runFor(ofMillis(1_300));
+        rig.world.runFor(ofMillis(2_300));
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
         assertThat(device.loadKbps()).isEqualTo(loadKbps(table));

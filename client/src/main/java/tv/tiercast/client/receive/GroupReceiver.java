@@ -17,8 +17,8 @@ import tv.tiercast.protocol.viewer.Assignment;
  * frame. Give it to a {@code Viewer} as the listener. It has a thread of its own, and any thread may call it.
  */
 public final class GroupReceiver implements ViewerListener, AutoCloseable {
-    /** The old tier is kept for the new one's key frame this long. Key frames may be 2 s apart. */
-    private static final long HANDOFF_MS = 2_600;
+    /** The old tier is kept for the new one's key frame this long. They may be 2 s apart, and a full site may skip one. */
+    private static final long HANDOFF_MS = 4_600;
 
     private static final long TICK_MS = 20;
 

@@ -81,11 +81,18 @@ final class KeyFrameSwitcher {
                 due.add(tuner);
             }
         }
+        long beforeKbps = upstream.wantedKbps();
+        List<Tuner> raised = new ArrayList<>();
         for (Tuner tuner : due) {
             if (tuner.stage == Stage.BOTH) {
                 finished.add(tuner.viewer);
+            } else if (!tuner.putOff && tuner.feed.kbps() > tuner.old.kbps()) {
+                raised.add(tuner);
             }
             tuners.set(tuner, Stage.OPENING);
+        }
+        if (upstream.wantedKbps() > Math.max(roomKbps, beforeKbps)) {
+            raised.forEach(this::putOff);
         }
         if (upstream.wantedKbps() > roomKbps) {
             makeRoom(roomKbps);
@@ -113,6 +120,18 @@ final class KeyFrameSwitcher {
 
     void forgetIdle(long nowUs) {
         clocks.forgetIdle(nowUs);
+    }
+
+    /** The room that it needs comes free at another channel's key frame, so it takes the one after its own. */
+    private void putOff(Tuner tuner) {
+        long afterUs = tuner.dueUs + TELLING_US;
+        long keyUs = keyFrameUs(tuner.old, tuner.feed, afterUs);
+        if (keyUs != KeyFrameClocks.UNKNOWN) {
+            tuner.putOff = true;
+            tuner.toldUs = afterUs;
+            tuner.dueUs = keyUs - LEAD_US;
+            tuners.set(tuner, Stage.WAITING);
+        }
     }
 
     /**
@@ -166,6 +185,7 @@ final class KeyFrameSwitcher {
         // A viewer that waits already keeps its moment, so that no chain of moves holds it back for longer.
         if (tuner.stage != Stage.WAITING && !to.equals(tuner.feed)) {
             tuner.toldUs = nowUs + TELLING_US;
+            tuner.putOff = false;
         }
         long keyUs = keyFrameUs(from, to, Math.max(tuner.toldUs, nowUs));
         boolean hasOld = tuner.stage != Stage.OPENING && from.channel() == to.channel();

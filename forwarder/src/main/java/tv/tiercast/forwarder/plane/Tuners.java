@@ -38,6 +38,7 @@ final class Tuners {
 
         long dueUs;
         boolean hasKeyFrame;
+        boolean putOff;
 
         Tuner(long viewer, Feed feed) {
             this.viewer = viewer;
