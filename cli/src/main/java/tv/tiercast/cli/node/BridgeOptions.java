@@ -1,6 +1,5 @@
 package tv.tiercast.cli.node;
 
-import tv.tiercast.forwarder.plane.MulticastDrill;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +9,7 @@ import picocli.CommandLine.Option;
 import tv.tiercast.forwarder.linux.LinuxBridge;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.MulticastDrill;
 import tv.tiercast.forwarder.plane.MulticastPlane;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Platform;

@@ -22,7 +22,13 @@ class MulticastGuideIT {
     void theGuideEndsWithARealPlayerChangingTier(@TempDir Path home) throws Exception {
         try (Distribution shell = new Distribution(home)) {
             String said = shell.startProgram(List.of(
-                            "timeout", "240", "unshare", "--map-root-user", "--net", "bash", "-ec",
+                            "timeout",
+                            "240",
+                            "unshare",
+                            "--map-root-user",
+                            "--net",
+                            "bash",
+                            "-ec",
                             PREAMBLE + Guides.commandsOf("multicast.md"),
                             Distribution.ROOT.resolve("cli/target/tiercast/bin").toString()))
                     .ends(0)

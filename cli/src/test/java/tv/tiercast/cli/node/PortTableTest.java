@@ -30,9 +30,12 @@ class PortTableTest {
 
     @Test
     void errorsNameTheLine() {
-        assertThatThrownBy(() -> new PortTable(write("viewer,port\n1,p1\n1,p2\n"))).hasMessageContainingAll("ports.csv:3", "twice");
-        assertThatThrownBy(() -> new PortTable(write("viewer,port\nv1,p1\n"))).hasMessageContainingAll("ports.csv:2", "'v1'");
-        assertThatThrownBy(() -> new PortTable(write("viewer,port\n1,p 1\n"))).hasMessageContainingAll("ports.csv:2", "interface");
+        assertThatThrownBy(() -> new PortTable(write("viewer,port\n1,p1\n1,p2\n")))
+                .hasMessageContainingAll("ports.csv:3", "twice");
+        assertThatThrownBy(() -> new PortTable(write("viewer,port\nv1,p1\n")))
+                .hasMessageContainingAll("ports.csv:2", "'v1'");
+        assertThatThrownBy(() -> new PortTable(write("viewer,port\n1,p 1\n")))
+                .hasMessageContainingAll("ports.csv:2", "interface");
     }
 
     private Path write(String text) throws Exception {

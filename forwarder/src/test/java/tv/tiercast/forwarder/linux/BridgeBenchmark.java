@@ -1,18 +1,12 @@
 package tv.tiercast.forwarder.linux;
 
-import tv.tiercast.forwarder.plane.MulticastDrill;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Flow;
-import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.forwarder.plane.MulticastDrill;
 import tv.tiercast.forwarder.plane.MulticastPlane;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.runtime.Loop;
@@ -48,11 +42,14 @@ public final class BridgeBenchmark {
         MulticastPlane plane = new MulticastPlane(bridge, site::ports, loop, () -> loop.nowNanos() / 1_000);
         double[] tookMs = new double[ROUNDS];
         for (int round = 0; round < 2 * ROUNDS; round++) {
-            tookMs[round / 2] = CompletableFuture.supplyAsync(() -> {
-                long startNanos = loop.nowNanos();
-                site.moveAll(plane, startNanos / 1_000);
-                return (loop.nowNanos() - startNanos) / 1e6;
-            }, loop).join();
+            tookMs[round / 2] = CompletableFuture.supplyAsync(
+                            () -> {
+                                long startNanos = loop.nowNanos();
+                                site.moveAll(plane, startNanos / 1_000);
+                                return (loop.nowNanos() - startNanos) / 1e6;
+                            },
+                            loop)
+                    .join();
             Thread.sleep(round == 0 ? 3_000 : 100);
         }
         print("a cut of " + VIEWERS + " viewers", tookMs);
@@ -84,6 +81,7 @@ public final class BridgeBenchmark {
     private static void print(String what, double[] tookMs) {
         double first = tookMs[0];
         Arrays.sort(tookMs);
-        System.out.printf("%s: first %.2f ms, median %.2f, worst %.2f%n", what, first, tookMs[ROUNDS / 2], tookMs[ROUNDS - 1]);
+        System.out.printf(
+                "%s: first %.2f ms, median %.2f, worst %.2f%n", what, first, tookMs[ROUNDS / 2], tookMs[ROUNDS - 1]);
     }
 }

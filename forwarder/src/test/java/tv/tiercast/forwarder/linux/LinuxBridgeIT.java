@@ -54,12 +54,17 @@ class LinuxBridgeIT {
         }
 
         private static void namesWhatIsWrong() throws Exception {
-            assertThatThrownBy(() -> new LinuxBridge("plain", "up0")).hasMessageContaining("there is no interface plain");
+            assertThatThrownBy(() -> new LinuxBridge("plain", "up0"))
+                    .hasMessageContaining("there is no interface plain");
             assertThatThrownBy(() -> new LinuxBridge("lo", "up0")).hasMessageContaining("lo is not a bridge");
             run("ip", "link", "add", "plain", "type", "bridge");
             assertThatThrownBy(() -> new LinuxBridge("plain", "up0"))
                     .hasMessageContainingAll(
-                            "plain is down", "mcast_querier 1", "mcast_igmp_version 3", "mcast_hash_max", "up0 is not a port");
+                            "plain is down",
+                            "mcast_querier 1",
+                            "mcast_igmp_version 3",
+                            "mcast_hash_max",
+                            "up0 is not a port");
         }
 
         private static void keepsEntriesBeyondItsOwnLife(LinuxBridge bridge) throws Exception {
@@ -101,7 +106,8 @@ class LinuxBridgeIT {
                 Thread.sleep(100);
                 return bridge.entries().contains(new Entry("p0", ANY_SOURCE));
             });
-            await(() -> bridge.receivedBytes().isEmpty() && run("nft", "list", "ruleset").contains("igmp"));
+            await(() -> bridge.receivedBytes().isEmpty()
+                    && run("nft", "list", "ruleset").contains("igmp"));
         }
 
         private void joinsAndLeavesUpstream(LinuxBridge bridge) throws Exception {
@@ -115,7 +121,8 @@ class LinuxBridgeIT {
                 assertThat(heard.poll(1, MINUTES)).isEqualTo(0);
                 bridge.join(List.of(ANY_SOURCE, ONE_SOURCE));
                 String source = version.equals("3") ? " src 192.0.2.1" : " temp";
-                await(() -> upstream().contains("port feed grp 239.1.1.1") && upstream().contains("232.1.1.1" + source));
+                await(() -> upstream().contains("port feed grp 239.1.1.1")
+                        && upstream().contains("232.1.1.1" + source));
                 bridge.leave(List.of(ANY_SOURCE, ONE_SOURCE));
                 await(() -> !upstream().contains(".1.1.1"));
             }
@@ -129,7 +136,9 @@ class LinuxBridgeIT {
         private static ByteBuffer datagram(int rtpBytes, int packet, String streamId) {
             ByteBuffer datagram = ByteBuffer.allocate(rtpBytes + 1_316).putShort(0, (short) 0x8021);
             for (int i = 0; i < 7; i++) {
-                datagram.put(rtpBytes + 188 * i, HexFormat.of().parseHex(i == packet ? "474100300140000001" + streamId : "471fff10"));
+                datagram.put(
+                        rtpBytes + 188 * i,
+                        HexFormat.of().parseHex(i == packet ? "474100300140000001" + streamId : "471fff10"));
             }
             return datagram;
         }

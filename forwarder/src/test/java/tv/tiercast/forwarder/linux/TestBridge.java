@@ -25,9 +25,14 @@ final class TestBridge {
 
     static String runInside(Class<?> main) throws Exception {
         return run(
-                "unshare", "--map-root-user", "--net",
+                "unshare",
+                "--map-root-user",
+                "--net",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp", System.getProperty("java.class.path"), main.getName(), INSIDE);
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName(),
+                INSIDE);
     }
 
     static void build(int ports) throws Exception {

@@ -1,8 +1,5 @@
 package tv.tiercast.lab.video;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
@@ -13,6 +10,9 @@ import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +53,9 @@ final class HeadEnd {
     HeadEnd(Clips clips, Path lagFile) throws IOException {
         this.lagFile = Files.writeString(lagFile, "");
         this.clips = clips;
-        this.byRung = IntStream.range(0, clips.count()).mapToObj(rung -> Clip.read(clips.fileOf(rung))).toList();
+        this.byRung = IntStream.range(0, clips.count())
+                .mapToObj(rung -> Clip.read(clips.fileOf(rung)))
+                .toList();
         this.feed = Objects.requireNonNull(NetworkInterface.getByName(VideoNetwork.FEED));
         this.startUs = nowUs();
     }

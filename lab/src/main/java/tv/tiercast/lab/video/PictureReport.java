@@ -1,6 +1,5 @@
 package tv.tiercast.lab.video;
 
-import java.nio.file.Path;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,9 +96,11 @@ public final class PictureReport {
         JUDGED.forEach((kind, title) -> lines.add(row("  " + title, damageOf(kind))));
         lines.add(String.format(Locale.ROOT, "%-46s %8.3f", "  At other times, in all", otherS));
         lines.add(row("From a cut to its last packet, in ms", lastPacketMs));
-        lines.add(String.format(Locale.ROOT, "%-55s %8d", "The head-end ran late by at most, in ms", headEndLagUs / 1_000));
+        lines.add(String.format(
+                Locale.ROOT, "%-55s %8d", "The head-end ran late by at most, in ms", headEndLagUs / 1_000));
         if (headEndLagUs > BURST_US) {
-            lines.add("That is longer than the uplink's queue, so some damage may be this machine's and not Tiercast's.");
+            lines.add(
+                    "That is longer than the uplink's queue, so some damage may be this machine's and not Tiercast's.");
         }
         return String.join("\n", lines) + "\n";
     }

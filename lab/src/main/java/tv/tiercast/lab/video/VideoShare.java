@@ -1,9 +1,5 @@
 package tv.tiercast.lab.video;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

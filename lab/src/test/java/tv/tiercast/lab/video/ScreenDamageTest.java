@@ -34,7 +34,9 @@ class ScreenDamageTest {
 
         assertThat(screen.charges)
                 .containsExactly(
-                        new Charge(Kind.FORCED_MOVE, 0.64), new Charge(Kind.PLANNED_MOVE, 0.04), new Charge(Kind.RESTART, 2));
+                        new Charge(Kind.FORCED_MOVE, 0.64),
+                        new Charge(Kind.PLANNED_MOVE, 0.04),
+                        new Charge(Kind.RESTART, 2));
         assertThat(screen.otherS).isEqualTo(0.2);
         assertThat(screen.strip(9 * S, 12 * S)).isEqualTo("1xxx11");
     }
@@ -57,7 +59,8 @@ class ScreenDamageTest {
     @Test
     void missingProgramsAreNamedWithTheirPackages() {
         assertThatThrownBy(() -> Programs.requireAll("/nowhere"))
-                .hasMessageContainingAll("ffmpeg, ip, nft, tc, unshare", "apt install ffmpeg iproute2 nftables util-linux");
+                .hasMessageContainingAll(
+                        "ffmpeg, ip, nft, tc, unshare", "apt install ffmpeg iproute2 nftables util-linux");
     }
 
     private void cutAt10AndRaiseAt20() {
@@ -77,14 +80,24 @@ class ScreenDamageTest {
     }
 
     private void uplink(long atUs, long kbps) {
-        events.onEvent(SiteEvent.newBuilder().setAtUs(atUs).setUplink(Uplink.newBuilder().setDueUs(atUs).setKbps(kbps)).build());
+        events.onEvent(SiteEvent.newBuilder()
+                .setAtUs(atUs)
+                .setUplink(Uplink.newBuilder().setDueUs(atUs).setKbps(kbps))
+                .build());
     }
 
     private void deliver(long atUs, Holding... holdings) {
-        events.onEvent(SiteEvent.newBuilder().setAtUs(atUs).setDelivery(Delivery.newBuilder().addAllHoldings(List.of(holdings))).build());
+        events.onEvent(SiteEvent.newBuilder()
+                .setAtUs(atUs)
+                .setDelivery(Delivery.newBuilder().addAllHoldings(List.of(holdings)))
+                .build());
     }
 
     private static Holding holding(int viewer, int kbps) {
-        return Holding.newBuilder().setViewer(viewer).setChannel(viewer).setKbps(kbps).build();
+        return Holding.newBuilder()
+                .setViewer(viewer)
+                .setChannel(viewer)
+                .setKbps(kbps)
+                .build();
     }
 }
