@@ -1,5 +1,9 @@
 package tv.tiercast.replication;
 
+import tv.tiercast.replication.wire.StartAnswer;
+import tv.tiercast.replication.wire.PeerMessage;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -173,6 +177,40 @@ class AbsentReplicaTest {
         assertThat(cluster.node(0).cluster.status().awaited(0)).containsExactly(1);
         cluster.machine(1).restart();
         cluster.awaitProgress();
+    }
+
+    /** Were 0 to confirm what it has only just heard from 2, then 2 could vouch for it without having what it had. */
+    @Test
+    void aPledgeOnAnOldDiskIsNotConfirmedByAGiverThatHasItFromThatDisk() {
+        TestCluster cluster = TestCluster.started(8, 3, 1);
+        cluster.machine(1).kill();
+        cluster.run(1_500);
+        SimDisk.Copy old = cluster.machine(2).disk().copy();
+        cluster.machine(1).restart();
+        cluster.awaitSettled(0);
+
+        List<StartAnswer> toHolder = new ArrayList<>();
+        cluster.world.network().tapFrames((from, to, frame) -> {
+            StartAnswer answer = startAnswerIn(frame);
+            if (answer == null || !from.equals(cluster.machine(0)) || !to.equals(cluster.machine(2))) {
+                return frame;
+            }
+            return answer.getStarted() && toHolder.add(answer) ? frame : null;
+        });
+        cluster.others(1).forEach(Machine::kill);
+        cluster.machine(2).disk().restore(old);
+        cluster.others(1).forEach(Machine::restart);
+        cluster.awaitSettled(0);
+        assertThat(toHolder).isNotEmpty().noneMatch(StartAnswer::hasGiven);
+    }
+
+    private static StartAnswer startAnswerIn(byte[] frame) {
+        try {
+            PeerMessage message = PeerMessage.parseFrom(frame);
+            return message.hasStartAnswer() ? message.getStartAnswer() : null;
+        } catch (InvalidProtocolBufferException e) {
+            return null;
+        }
     }
 
     private static List<SimDisk.Copy> copies(TestCluster cluster) {

@@ -99,8 +99,13 @@ final class Exclusion {
         return all.build();
     }
 
+    /** Hearsay binds this replica, but confirming it would bring back to life a pledge that an old disk still shows. */
     Optional<Pledge> givenTo(int peer) {
-        return Optional.ofNullable(given.get(peer));
+        return Optional.ofNullable(given.get(peer)).filter(pledge -> !pledge.getHearsay());
+    }
+
+    boolean bearsOut(int holder, Pledge held) {
+        return givenTo(holder).filter(pledge -> pledge.getTicket() == held.getTicket()).isPresent();
     }
 
     /** The peer has restarted and may have forgotten a pledge. It is reminded of one that is held; any other is asked anew. */
@@ -114,7 +119,8 @@ final class Exclusion {
         Pledges before = pledges();
         answers.forEach((peer, answer) -> {
             if (answer.hasHeld()) {
-                given.put(peer, answer.getHeld().toBuilder().setPeer(peer).build());
+                boolean hearsay = !answer.getStarted() && !bearsOut(peer, answer.getHeld());
+                given.put(peer, answer.getHeld().toBuilder().setPeer(peer).setHearsay(hearsay).build());
             }
         });
         if (!pledges().equals(before)) {
@@ -227,7 +233,7 @@ final class Exclusion {
     private void tell(int peer) {
         PledgeNote.Builder note = PledgeNote.newBuilder();
         Optional.ofNullable(asked.get(peer)).ifPresent(request -> note.setAsked(request.pledge));
-        givenTo(peer)
+        Optional.ofNullable(given.get(peer))
                 .ifPresent(
                         pledge -> note.setGiven(pledge).setDemanded(Positions.later(shard.raft.last(), floor.get())));
         sendWhenDurable(peer, note);

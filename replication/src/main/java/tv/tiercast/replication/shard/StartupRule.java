@@ -134,17 +134,12 @@ final class StartupRule {
     /** A holder that is starting too may have its pledge from an old disk, so this disk must bear it out. */
     private boolean vouches(int holder, int absent, List<Members> groups) {
         StartAnswer answer = requireNonNull(answers.get(holder)).getStartAnswer();
-        long ticket = answer.getHeld().getTicket();
         return answer.hasHeld()
                 && answer.getHeld().getAbsent() == absent
                 && groups.stream()
                         .allMatch(group -> group.getAllCount() == 0
                                 || group.getVotersList().contains(holder))
-                && (answer.getStarted()
-                        || exclusion
-                                .givenTo(holder)
-                                .filter(pledge -> pledge.getTicket() == ticket)
-                                .isPresent());
+                && (answer.getStarted() || exclusion.bearsOut(holder, answer.getHeld()));
     }
 
     /** While two of three voters have not seen it promoted, nothing can have been decided on a newcomer's word. */
