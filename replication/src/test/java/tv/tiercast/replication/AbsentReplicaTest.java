@@ -1,16 +1,16 @@
 package tv.tiercast.replication;
 
-import tv.tiercast.replication.wire.StartAnswer;
-import tv.tiercast.replication.wire.PeerMessage;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.replication.wire.PeerMessage;
+import tv.tiercast.replication.wire.StartAnswer;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 

@@ -105,7 +105,9 @@ final class Exclusion {
     }
 
     boolean bearsOut(int holder, Pledge held) {
-        return givenTo(holder).filter(pledge -> pledge.getTicket() == held.getTicket()).isPresent();
+        return givenTo(holder)
+                .filter(pledge -> pledge.getTicket() == held.getTicket())
+                .isPresent();
     }
 
     /** The peer has restarted and may have forgotten a pledge. It is reminded of one that is held; any other is asked anew. */
@@ -120,7 +122,12 @@ final class Exclusion {
         answers.forEach((peer, answer) -> {
             if (answer.hasHeld()) {
                 boolean hearsay = !answer.getStarted() && !bearsOut(peer, answer.getHeld());
-                given.put(peer, answer.getHeld().toBuilder().setPeer(peer).setHearsay(hearsay).build());
+                given.put(
+                        peer,
+                        answer.getHeld().toBuilder()
+                                .setPeer(peer)
+                                .setHearsay(hearsay)
+                                .build());
             }
         });
         if (!pledges().equals(before)) {
