@@ -19,6 +19,7 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.RunHeader;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
+import tv.tiercast.checker.history.Uplink;
 import tv.tiercast.checker.history.Window;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
@@ -62,6 +63,7 @@ final class Story {
     private long version;
     private long budgetKbps = 10_000;
     private long requestId;
+    private long fallbackNumber;
 
     Story() {
         site(SiteEvent.newBuilder().setDelivery(delivery().setWhole(true)));
@@ -193,6 +195,42 @@ final class Story {
         return commits(SiteRecord.newBuilder().setMendId(1), holdings).install();
     }
 
+    /** The site lowers viewers by itself, and tells them. */
+    Story fallsBack(long kbps, Holding.Builder... holdings) {
+        fallbackNumber = Math.max(version, fallbackNumber) + 1;
+        budgetKbps = kbps;
+        for (Holding.Builder holding : holdings) {
+            told(holding.setNumber(fallbackNumber));
+        }
+        return shows(delivery(), holdings);
+    }
+
+    /** The controllers answer a fallback, under a number above it. */
+    Story answers(Holding.Builder... holdings) {
+        long fallbackKbps = budgetKbps;
+        budgetKbps = 10_000;
+        while (version < fallbackNumber) {
+            commits();
+        }
+        return budget(fallbackKbps).mends(holdings);
+    }
+
+    Story told(Holding.Builder holding) {
+        return site(SiteEvent.newBuilder()
+                .setViewer(holding.getViewer())
+                .setAssignment(Assignment.newBuilder()
+                        .setNumber(holding.getNumber())
+                        .setChannel(holding.getChannel())
+                        .setKbps(holding.getKbps())));
+    }
+
+    /** What the link monitor reads from now on. */
+    Story linkReads(long kbps) {
+        return site(SiteEvent.newBuilder()
+                .setUplink(
+                        Uplink.newBuilder().setKbps(kbps).setReadingKbps(kbps).setDueUs(nowUs)));
+    }
+
     /** A record that reaches the forwarder only with the next. */
     Story commits(Holding.Builder... holdings) {
         return commits(SiteRecord.newBuilder(), holdings);
@@ -217,15 +255,11 @@ final class Story {
     }
 
     private Story install() {
+        fallbackNumber = 0;
         Delivery.Builder delivery = delivery().addAllDecisions(showsDecisions ? undelivered : List.of());
         for (Holding.Builder holding : netEffect.values()) {
             delivery.addHoldings(holding);
-            site(SiteEvent.newBuilder()
-                    .setViewer(holding.getViewer())
-                    .setAssignment(Assignment.newBuilder()
-                            .setNumber(holding.getNumber())
-                            .setChannel(holding.getChannel())
-                            .setKbps(holding.getKbps())));
+            told(holding);
         }
         undelivered.clear();
         netEffect.clear();
@@ -238,7 +272,11 @@ final class Story {
     }
 
     Delivery.Builder delivery() {
-        return Delivery.newBuilder().setAtUs(nowUs).setVersion(version).setBudgetKbps(budgetKbps);
+        return Delivery.newBuilder()
+                .setAtUs(nowUs)
+                .setVersion(version)
+                .setFallbackNumber(fallbackNumber)
+                .setBudgetKbps(budgetKbps);
     }
 
     Story declares(long sequence, long kbps, DeclarationAnswered.Outcome outcome) {

@@ -48,7 +48,7 @@ final class Ceilings {
     /** A move down earns a hold-down only if a report gave grounds for it, whatever reason the record states. */
     void onMove(Commit commit, Placement move) {
         Moves past = moves.computeIfAbsent(move.viewer(), viewer -> new Moves());
-        boolean unseen = !commit.kind().isOneRecord();
+        boolean unseen = commit.kind() == Commit.Kind.INSTALL || commit.kind() == Commit.Kind.JUMP;
         int toKbps = move.to().kbps();
         int fromKbps = Math.max(move.from().kbps(), move.heldKbps());
         if (unseen || toKbps > move.leastKbps()) {

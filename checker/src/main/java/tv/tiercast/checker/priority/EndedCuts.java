@@ -17,6 +17,10 @@ final class EndedCuts {
             if (outage.fault().getKind() != Fault.Kind.CUT_OFF || outage.untilUs() > atUs + Site.SLACK_US) {
                 continue;
             }
+            // A cut that the site fell back for was heard of.
+            if (site.fellBack(outage.fromUs(), atUs)) {
+                return OptionalLong.empty();
+            }
             long sinceUs = site.outages().decidedAfterUs(outage.fromUs(), outage.fromUs());
             List<Cap> caps = site.caps().stream()
                     .filter(cap -> cap.fromUs() <= atUs + Site.SLACK_US && cap.untilUs() >= sinceUs)

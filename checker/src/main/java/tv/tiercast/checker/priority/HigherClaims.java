@@ -36,7 +36,7 @@ final class HigherClaims {
             PlayableTiers menu = state.occupancy().menu(viewer, place.channel());
             double goal = state.occupancy().catalog().minScore(viewer.priority()) + PassedOver.SCORE_TOLERANCE;
             double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
-            long besideKbps = state.occupancy().costBesideKbps(PassedOver.squeezeFor(viewer), place.channel());
+            long besideKbps = state.occupancy().costBesideKbps(state.squeezeFor(viewer), place.channel());
             double present = menu.score(place.kbps(), lossPpm);
             double reached = present;
             for (int tier = 0; tier < menu.tiers() && reached < goal; tier++) {

@@ -3,6 +3,7 @@ package tv.tiercast.checker.priority;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.replay.Catalog;
@@ -34,12 +35,19 @@ final class Occupancy {
     }
 
     private final Catalog catalog;
+    private final Function<Viewer, Place> places;
     private final Int2ObjectOpenHashMap<Entry> channels = new Int2ObjectOpenHashMap<>();
     private final @Nullable Sum[] sums = new Sum[Squeeze.COUNT];
     private int askedBits;
 
-    Occupancy(Catalog catalog) {
+    /** @param places where the viewers that will be counted are: in the ledger, or in what is delivered */
+    Occupancy(Catalog catalog, Function<Viewer, Place> places) {
         this.catalog = catalog;
+        this.places = places;
+    }
+
+    Place placeOf(Viewer viewer) {
+        return places.apply(viewer);
     }
 
     Catalog catalog() {
@@ -99,10 +107,10 @@ final class Occupancy {
     }
 
     long costWithKbps(Squeeze squeeze, Viewer viewer, int channel, int kbps, int maxGroups) {
-        count(viewer, viewer.committed(), -1);
+        count(viewer, placeOf(viewer), -1);
         long costKbps =
                 costBesideKbps(squeeze, channel) + entry(channel).audience.costKbps(squeeze, kbps, maxGroups);
-        count(viewer, viewer.committed(), 1);
+        count(viewer, placeOf(viewer), 1);
         return costKbps;
     }
 

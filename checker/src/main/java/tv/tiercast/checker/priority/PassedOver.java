@@ -29,36 +29,36 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
 
     /** Whether the viewer is parked, or scores below its priority's minimum even without loss. */
     boolean isShort(Viewer viewer) {
-        Place place = viewer.committed();
+        Place place = occupancy.placeOf(viewer);
         return place.isMember() && isShort(viewer, occupancy.menu(viewer, place.channel()), place.kbps());
     }
 
     /** A better tier that the viewer could have, or 0 if it is not passed over. */
     int tierKbps(Viewer viewer, Ceiling ceiling) {
-        return betterKbps(viewer, viewer.committed().kbps(), ceiling, squeezeFor(viewer));
+        return betterKbps(viewer, occupancy.placeOf(viewer).kbps(), ceiling, squeezeFor(viewer));
     }
 
     /** The tier nearest to its goal that it could have, or 0. A parked viewer is owed only a picture. */
     int bestKbps(Viewer viewer, Ceiling ceiling) {
         Squeeze squeeze = squeezeFor(viewer);
         int bestKbps = 0;
-        int kbps = betterKbps(viewer, viewer.committed().kbps(), ceiling, squeeze);
+        int kbps = betterKbps(viewer, occupancy.placeOf(viewer).kbps(), ceiling, squeeze);
         while (kbps != 0) {
             bestKbps = kbps;
-            kbps = viewer.committed().isParked() ? 0 : betterKbps(viewer, kbps, ceiling, squeeze);
+            kbps = occupancy.placeOf(viewer).isParked() ? 0 : betterKbps(viewer, kbps, ceiling, squeeze);
         }
         return bestKbps;
     }
 
     /** Whether the next tier up is within its ceiling, and that tier's rate is not free. */
     boolean lacksUplink(Viewer viewer, Ceiling ceiling) {
-        PlayableTiers menu = occupancy.menu(viewer, viewer.committed().channel());
+        PlayableTiers menu = occupancy.menu(viewer, occupancy.placeOf(viewer).channel());
         for (int tier = 0; tier < menu.tiers() && menu.kbps(tier) <= ceiling.kbps(); tier++) {
-            if (menu.kbps(tier) > viewer.committed().kbps()) {
+            if (menu.kbps(tier) > occupancy.placeOf(viewer).kbps()) {
                 return occupancy.costWithKbps(
                                 Squeeze.NOBODY,
                                 viewer,
-                                viewer.committed().channel(),
+                                occupancy.placeOf(viewer).channel(),
                                 menu.kbps(tier),
                                 Integer.MAX_VALUE)
                         > budgetKbps;
@@ -69,7 +69,7 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
 
     /** Whether there is uplink for the ceiling's tier, or for one that may be as good, such as a higher one that is open anyway. */
     boolean hasUplinkFor(Viewer viewer, Ceiling ceiling, Squeeze squeeze) {
-        int channel = viewer.committed().channel();
+        int channel = occupancy.placeOf(viewer).channel();
         PlayableTiers menu = occupancy.menu(viewer, channel);
         for (int tier = 0; tier < menu.tiers(); tier++) {
             int otherKbps = menu.kbps(tier);
@@ -84,7 +84,7 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
     }
 
     private int betterKbps(Viewer viewer, int thanKbps, Ceiling ceiling, Squeeze squeeze) {
-        PlayableTiers menu = occupancy.menu(viewer, viewer.committed().channel());
+        PlayableTiers menu = occupancy.menu(viewer, occupancy.placeOf(viewer).channel());
         for (int tier = 0; tier < menu.tiers() && (tier == 0 || menu.kbps(tier) <= ceiling.kbps()); tier++) {
             int kbps = menu.kbps(tier);
             if (kbps > thanKbps
@@ -101,19 +101,21 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
         return menu.score(kbps, 0) < occupancy.catalog().minScore(viewer.priority()) - SCORE_TOLERANCE;
     }
 
-    static Squeeze squeezeFor(Viewer viewer) {
-        return viewer.committed().isParked() ? Squeeze.toResume(viewer.priority()) : Squeeze.below(viewer.priority());
+    Squeeze squeezeFor(Viewer viewer) {
+        return occupancy.placeOf(viewer).isParked()
+                ? Squeeze.toResume(viewer.priority())
+                : Squeeze.below(viewer.priority());
     }
 
     boolean fits(Viewer viewer, int kbps, Squeeze squeeze) {
-        int channel = viewer.committed().channel();
+        int channel = occupancy.placeOf(viewer).channel();
         long limitKbps = limitKbps(viewer);
         return occupancy.costBesideKbps(squeeze, channel) + kbps <= limitKbps
                 && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps;
     }
 
     private long limitKbps(Viewer viewer) {
-        return viewer.committed().isParked() || !holdsBack ? budgetKbps : usableKbps();
+        return occupancy.placeOf(viewer).isParked() || !holdsBack ? budgetKbps : usableKbps();
     }
 
     long usableKbps() {

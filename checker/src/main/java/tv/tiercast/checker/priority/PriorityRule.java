@@ -71,6 +71,9 @@ public final class PriorityRule implements Rule {
         boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
         PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
         state = after;
+        if (commit.kind() == Commit.Kind.FALLBACK) {
+            return;
+        }
         refusals.forgetBefore(commit.decidedAfterUs());
         if (commit.kind() == Commit.Kind.JUMP) {
             refusals.onJump(commit.acceptedUs());
@@ -91,14 +94,48 @@ public final class PriorityRule implements Rule {
         raising.afterCommit(after.holdingBack());
     }
 
-    /** A site that returns is given the net result, so nobody is lowered for a cut that is over. */
     @Override
     public void onStep(Step step) {
+        PassedOver now = state;
+        if (step.fellBack()
+                && now != null
+                && step.versionBefore() == site.table().version()) {
+            checkFallback(step, now.occupancy().catalog());
+        }
+        checkEndedCuts(step);
+    }
+
+    /** A fallback uses no measurement, so each viewer's ceiling is the tier that it had. */
+    private void checkFallback(Step step, Catalog catalog) {
+        site.judge(PRIORITY);
+        PassedOver delivered = new PassedOver(
+                        new Occupancy(catalog, Viewer::place), site.table().budgetKbps())
+                .holdingBack();
+        site.table().viewers().forEach(viewer -> delivered.occupancy().count(viewer, viewer.place(), 1));
+        for (Step.Move move : step.moves()) {
+            int kbps = move.to().kbps() < move.from().kbps()
+                    ? delivered.tierKbps(move.viewer(), new Ceiling(move.from().kbps(), 0))
+                    : 0;
+            if (kbps != 0) {
+                site.report(
+                        PRIORITY,
+                        move.viewer(),
+                        step.atUs(),
+                        "at priority " + move.viewer().priority() + " a fallback lowered it from " + move.from()
+                                + " to " + move.to() + ", though it could have had " + kbps + ", "
+                                + delivered.describeLoad());
+                return;
+            }
+        }
+    }
+
+    /** A site that returns is given the net result, so nobody is lowered for a cut that is over. */
+    private void checkEndedCuts(Step step) {
         long beforeKbps = deliveredKbps;
         deliveredKbps = site.table().assignedKbps();
         PassedOver now = state;
         long leastKbps = EndedCuts.leastBudgetKbps(site, step.acceptedUs()).orElse(-1);
-        if (now == null || !step.installed() || leastKbps < beforeKbps) {
+        if (now == null || !step.installed() || site.table().fallbackNumber() != 0 || leastKbps < beforeKbps) {
             return;
         }
         site.judge(PRIORITY);
@@ -133,7 +170,11 @@ public final class PriorityRule implements Rule {
 
     @Override
     public void onTime(long atUs) {
-        PassedOver now = state;
+        // Under a fallback the ledger is out of date, and nobody is raised until it has been answered.
+        PassedOver now = site.table().fallbackNumber() == 0 ? state : null;
+        if (now == null) {
+            raising.skipTo(atUs);
+        }
         while (!heard.isEmpty() && heard.element().request.settledUs() + Site.SLACK_US < atUs) {
             HeardRefusal refusal = heard.remove();
             long sentUs = refusal.request.sentUs();
@@ -160,7 +201,7 @@ public final class PriorityRule implements Rule {
     }
 
     private PassedOver rebuild(Commit commit, Catalog catalog) {
-        PassedOver after = new PassedOver(new Occupancy(catalog), commit.budgetKbps());
+        PassedOver after = new PassedOver(new Occupancy(catalog, Viewer::committed), commit.budgetKbps());
         for (Viewer viewer : site.table().viewers()) {
             after.occupancy().count(viewer, viewer.committed(), 1);
             raising.onPlaced(viewer, after);

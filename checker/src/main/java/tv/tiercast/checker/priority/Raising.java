@@ -55,6 +55,11 @@ final class Raising {
         }
     }
 
+    /** The time until then does not count. */
+    void skipTo(long atUs) {
+        lookedUs = atUs;
+    }
+
     void forgetWaits() {
         waiting.clear();
     }

@@ -54,7 +54,7 @@ final class RequestOrders {
                                                 () -> state.hasUplinkFor(
                                                                 viewer,
                                                                 ceiling.atMost((int) tiersKbps[done]),
-                                                                PassedOver.squeezeFor(viewer))
+                                                                state.squeezeFor(viewer))
                                                         ? 1
                                                         : 0)
                                 == 1)

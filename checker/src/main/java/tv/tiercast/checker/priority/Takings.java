@@ -76,7 +76,7 @@ final class Takings {
                 .filter(claim -> !state.hasUplinkFor(
                         claim.getKey(),
                         claim.getValue(),
-                        forGood ? PassedOver.squeezeFor(claim.getKey()) : spareTakers(claim.getKey())))
+                        forGood ? state.squeezeFor(claim.getKey()) : spareTakers(claim.getKey())))
                 .map(claim -> new Loss(claim.getKey(), claim.getValue().kbps(), takers))
                 .findFirst();
     }

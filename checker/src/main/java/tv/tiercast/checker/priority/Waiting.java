@@ -33,8 +33,8 @@ final class Waiting {
     /** Ends the wait of those for whom the room has gone, however briefly. */
     void keepThoseWithRoom(PassedOver state) {
         waits.entrySet()
-                .removeIf(wait ->
-                        !state.fits(wait.getKey(), wait.getValue().tierKbps, PassedOver.squeezeFor(wait.getKey())));
+                .removeIf(
+                        wait -> !state.fits(wait.getKey(), wait.getValue().tierKbps, state.squeezeFor(wait.getKey())));
     }
 
     void forget(Viewer viewer) {

@@ -24,6 +24,8 @@ public record Commit(
         RECORD,
         /** A record that plans again what expired on its way. */
         MEND,
+        /** No record: what a fallback had done to the viewers of the mend that follows, which starts from there. */
+        FALLBACK,
         /** The net effect of an install whose records are not shown. */
         INSTALL,
         /** The net effect of a snapshot, or of a time in which the forwarder was not watched. */

@@ -28,6 +28,9 @@ final class CommitFeed {
     private long atUs;
     private long lastVersion;
 
+    /** The table was first seen under a fallback, which hides the committed one until it ends. */
+    private boolean hidden;
+
     CommitFeed(Site site, List<Rule> rules) {
         this.site = site;
         this.rules = rules;
@@ -44,9 +47,11 @@ final class CommitFeed {
         }
         for (Decision decision : delivery.getDecisionsList()) {
             if (decision.getSnapshot().getVersion() > version) {
+                hidden = false;
                 budgetKbps = decision.getBudgetKbps();
                 onSnapshot(decision.getSnapshot());
-            } else if (decision.getRecord().getVersion() == version + 1) {
+            } else if (decision.getRecord().getVersion() == version + 1 && !hidden) {
+                startFromFallback(decision.getRecord(), held);
                 budgetKbps = decision.getBudgetKbps();
                 onRecord(decision.getRecord(), held);
             }
@@ -58,7 +63,8 @@ final class CommitFeed {
         if (delivery.getVersion() <= version) {
             return;
         }
-        boolean inStep = !step.afterGap() && step.versionBefore() == version;
+        boolean inStep = !step.afterGap() && step.versionBefore() == version && !hidden;
+        hidden = delivery.getFallbackNumber() != 0;
         Kind kind = !inStep ? Kind.JUMP : delivery.getVersion() == version + 1 ? Kind.RECORD : Kind.INSTALL;
         List<Placement> placements = new ArrayList<>();
         List<Viewer> touched = inStep
@@ -69,6 +75,24 @@ final class CommitFeed {
         configVersion = delivery.getConfigVersion();
         budgetKbps = delivery.getBudgetKbps();
         commit(kind, placements, List.of());
+    }
+
+    /** A fallback never enters the ledger, but its answer is judged against what was delivered. */
+    private void startFromFallback(SiteRecord record, Function<Viewer, Place> held) {
+        if (record.getMendId() == 0 || site.table().fallbackNumber() == 0) {
+            return;
+        }
+        List<Placement> fallen = new ArrayList<>();
+        for (Change change : record.getChangesList()) {
+            Viewer viewer = site.table().viewer(change.getViewer());
+            Place place = viewer.place();
+            if (place.number() > site.table().version()
+                    && place.channel() == viewer.committed().channel()
+                    && place.kbps() < viewer.committed().kbps()) {
+                fallen.add(place(viewer, place, held.apply(viewer), false));
+            }
+        }
+        commit(Kind.FALLBACK, fallen, List.of());
     }
 
     private void onRecord(SiteRecord record, Function<Viewer, Place> held) {

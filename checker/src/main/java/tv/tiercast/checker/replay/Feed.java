@@ -48,7 +48,7 @@ final class Feed {
 
     void onDelivery(Delivery delivery) {
         long atUs = clock.toLabUs(life, delivery.getAtUs());
-        boolean older = delivery.getVersion() < table.version();
+        boolean older = table.isAheadOf(delivery);
         if (older && (delivery.getWhole() || mending == null)) {
             afterGap = true;
             site.beginGap();
@@ -85,9 +85,13 @@ final class Feed {
             site.seenAt(atUs);
         }
         List<Step.Move> moves = new ArrayList<>(holdings.size());
-        Step step =
-                new Step(atUs, atUs - delivery.getSavingUs(), table.version(), afterGap, !delivery.getWhole(), moves);
-        table.advance(delivery.getVersion(), delivery.getBudgetKbps());
+        boolean fellBack = delivery.getFallbackNumber() != 0 && delivery.getFallbackNumber() != table.fallbackNumber();
+        Step step = new Step(
+                atUs, atUs - delivery.getSavingUs(), table.version(), afterGap, !delivery.getWhole(), fellBack, moves);
+        table.advance(delivery);
+        if (step.fellBack()) {
+            site.noteFallback(atUs);
+        }
         for (Holding holding : holdings) {
             Viewer viewer = table.viewer(holding.getViewer());
             Place from = viewer.place();

@@ -76,6 +76,10 @@ public final class RunFacts {
         return history.header().getAgentsPerSite() == 1;
     }
 
+    long roundTripUs() {
+        return Math.round(history.header().getRoundTripMs() * 1_000);
+    }
+
     public double seconds(long atUs) {
         return (atUs - history.window().getStartUs()) / 1e6;
     }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Site {
     private long seenUntilUs = Long.MIN_VALUE / 2;
     private long readingKbps = Long.MAX_VALUE;
     private long readingSinceUs;
+    private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
     private final List<Cap> pastReadings = new ArrayList<>(0);
 
     Site(int id, RunFacts run, UnreadSpans unread, Findings findings) {
@@ -75,6 +78,11 @@ public final class Site {
         return run.declarations(id);
     }
 
+    /** Between the site and the controllers. */
+    public long roundTripUs() {
+        return run.roundTripUs();
+    }
+
     public int controllers() {
         return run.controllers();
     }
@@ -101,6 +109,12 @@ public final class Site {
                         Stream.of(new Cap(readingKbps, readingSinceUs, History.NEVER_US)))
                 .flatMap(caps -> caps)
                 .toList();
+    }
+
+    /** Whether a new fallback was seen between these times. */
+    public boolean fellBack(long fromUs, long untilUs) {
+        Long firstUs = fallbacksUs.ceiling(fromUs);
+        return firstUs != null && firstUs <= untilUs;
     }
 
     /** The table is known up to this time, gaps aside. */
@@ -181,6 +195,10 @@ public final class Site {
         }
         readingSinceUs = kbps == readingKbps ? readingSinceUs : atUs;
         readingKbps = kbps;
+    }
+
+    void noteFallback(long atUs) {
+        fallbacksUs.add(atUs);
     }
 
     void beginGap() {

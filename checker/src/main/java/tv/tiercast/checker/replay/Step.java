@@ -10,9 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedUs when the forwarder took it from the agent
  * @param afterGap it sums up a time when the forwarder was down, unwatched or being mended
  * @param installed it was seen as it was installed, and not found in a whole table
+ * @param fellBack it brings a fallback that is new
  */
 public record Step(
-        long atUs, long acceptedUs, long versionBefore, boolean afterGap, boolean installed, List<Move> moves) {
+        long atUs,
+        long acceptedUs,
+        long versionBefore,
+        boolean afterGap,
+        boolean installed,
+        boolean fellBack,
+        List<Move> moves) {
     /**
      * One viewer's part in a step. The places are the same if only its handoff changed.
      *

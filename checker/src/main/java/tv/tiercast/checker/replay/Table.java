@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.protocol.forwarder.Delivery;
 
 /** A site's viewers and the groups that its forwarder delivers to them. */
 public final class Table {
@@ -12,6 +13,7 @@ public final class Table {
     private final Load assigned = new Load();
     private final Load withHandoffs = new Load();
     private long version;
+    private long fallbackNumber;
     private long budgetKbps;
     private final UnreadSpans unread;
 
@@ -38,6 +40,22 @@ public final class Table {
         return version;
     }
 
+    /** 0 unless a fallback stands. The places and the budget are then the fallback's, and the version stays the ledger's. */
+    public long fallbackNumber() {
+        return fallbackNumber;
+    }
+
+    /** The highest that an assignment can have. */
+    public long number() {
+        return Math.max(version, fallbackNumber);
+    }
+
+    /** Whether a delivery lacks something of this table. Only a version above a fallback's number ends it. */
+    boolean isAheadOf(Delivery delivery) {
+        return delivery.getVersion() < version
+                || (delivery.getVersion() <= fallbackNumber && delivery.getFallbackNumber() < fallbackNumber);
+    }
+
     public long budgetKbps() {
         return budgetKbps;
     }
@@ -52,9 +70,10 @@ public final class Table {
         return withHandoffs.kbps;
     }
 
-    void advance(long nextVersion, long nextBudgetKbps) {
-        version = nextVersion;
-        budgetKbps = nextBudgetKbps;
+    void advance(Delivery delivery) {
+        version = delivery.getVersion();
+        fallbackNumber = delivery.getFallbackNumber();
+        budgetKbps = delivery.getBudgetKbps();
     }
 
     void place(Viewer viewer, Place next, int handoffKbps) {

@@ -97,7 +97,9 @@ public final class Viewer {
      * request of its own was given. {@link Commit.Placement#NOT_HELD} if that was on another channel.
      */
     int settledKbps(int channel) {
-        Place settled = requested.number() > place.number() ? requested : place;
+        // A fallback's number may be above that of a request which was held back.
+        Place settled =
+                requested.number() > place.number() || requested.sinceUs() > place.sinceUs() ? requested : place;
         return settled.channel() == channel ? settled.kbps() : Commit.Placement.NOT_HELD;
     }
 

@@ -38,8 +38,13 @@ final class DurableRule implements Rule {
                 continue;
             }
             site.judge(DURABLE);
+            // A record that a fallback held back may be numbered below it, but not for a viewer that the fallback
+            // moved.
             if (move.to().number() <= step.versionBefore()
-                    || move.to().number() > site.table().version()) {
+                    || move.to().number() > site.table().number()
+                    || (move.to().number() <= move.from().number()
+                            && !move.to().sameGroup(move.from())
+                            && move.to().isMember())) {
                 site.report(
                         DURABLE,
                         move.viewer(),

@@ -74,7 +74,7 @@ final class LedgerComparison {
     private boolean agrees(Viewer viewer, Place committed, long version) {
         Place delivered = null;
         for (Place place : viewer.delivered()) {
-            delivered = place.number() <= version ? place : delivered;
+            delivered = place.number() <= Math.min(version, site.table().version()) ? place : delivered;
         }
         if (delivered == null ? !committed.isMember() : same(delivered, committed)) {
             return true;

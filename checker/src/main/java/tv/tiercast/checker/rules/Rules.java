@@ -5,7 +5,7 @@ import tv.tiercast.checker.priority.PriorityRule;
 import tv.tiercast.checker.replay.Rule;
 import tv.tiercast.checker.replay.Site;
 
-/** One rule for each promise. */
+/** One rule for each promise, and one for the fallback, which touches several. */
 public final class Rules {
     private Rules() {}
 
@@ -17,6 +17,7 @@ public final class Rules {
                 new NeverDroppedRule(site),
                 new PriorityRule(site),
                 new FreshRule(site),
-                new CutOffRule(site));
+                new CutOffRule(site),
+                new FallbackRule(site));
     }
 }

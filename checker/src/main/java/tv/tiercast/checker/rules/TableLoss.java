@@ -30,10 +30,12 @@ final class TableLoss {
         List<FaultSpan> faults = site.outages().during(lostAtUs - SLACK_US, atUs).stream()
                 .filter(span -> span.hits(Fault.Target.FORWARDER))
                 .toList();
-        boolean failedWhileFull = faults.stream().anyMatch(FaultSpan::fullDisk)
+        // A fallback is delivered only once it is saved.
+        boolean failedWhileFull = site.table().fallbackNumber() == 0
+                && faults.stream().anyMatch(FaultSpan::fullDisk)
                 && !faults.stream().allMatch(FaultSpan::fullDisk);
         if (!failedWhileFull && faults.stream().noneMatch(FaultSpan::spoiledDisk)) {
-            report(atUs, "its forwarder went back from version " + site.table().version() + " to " + version);
+            report(atUs, "its forwarder went back from version " + site.table().number() + " to " + version);
         }
     }
 

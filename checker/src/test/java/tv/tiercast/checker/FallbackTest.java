@@ -1,0 +1,157 @@
+package tv.tiercast.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.checker.Story.holds;
+import static tv.tiercast.checker.Story.twoViewers;
+import static tv.tiercast.protocol.ledger.Reason.BUDGET;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
+import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.DeclarationAnswered;
+import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.protocol.viewer.Answer;
+
+/** What a site may lower by itself. In each test the last story is not allowed. */
+class FallbackTest {
+    @Test
+    void theControllersTakeItIntoTheLedger() {
+        assertThat(fallen().answers(holds(4, 2, 400, BUDGET)).waitsUntil(20).broken())
+                .isEmpty();
+        assertThat(fallen().fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 30)
+                        .waitsUntil(20)
+                        .broken())
+                .isEmpty();
+        assertThat(fallen().waitsUntil(20).broken()).containsExactly("durable");
+    }
+
+    @Test
+    void itNeedsALinkReadingOrADeclaration() {
+        assertThat(lowersBasic(twoViewers().declares(1, 5_000, DeclarationAnswered.Outcome.FAILED))
+                        .broken())
+                .isEmpty();
+        assertThat(lowersBasic(twoViewers().linkReads(6_000)).broken()).containsExactly("durable");
+        assertThat(lowersBasic(twoViewers()
+                                .linkReads(5_000)
+                                .at(3)
+                                .linkReads(10_000)
+                                .at(6))
+                        .broken())
+                .containsExactly("durable");
+        assertThat(twoViewers().linkReads(9_000).fallsBack(9_000).broken())
+                .as("the groups fit")
+                .containsExactly("durable");
+    }
+
+    @Test
+    void itOnlyLowersOrParks() {
+        assertThat(twoViewers()
+                        .linkReads(400)
+                        .fallsBack(400, holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET))
+                        .broken())
+                .isEmpty();
+        Story story =
+                new Story().at(1).joins(1, 1, 1_500).joins(4, 2, 4_500).at(2).linkReads(5_000);
+        assertThat(story.fallsBack(5_000, holds(1, 1, 4_500, RECOVERY), holds(4, 2, 400, BUDGET))
+                        .broken())
+                .containsExactly("durable");
+    }
+
+    @Test
+    void itKeepsPriorityWithEachCeilingAtThePresentTier() {
+        Story story = new Story()
+                .at(1)
+                .measures(4, 50_000)
+                .joins(1, 1, 4_500)
+                .joins(4, 1, 1_500)
+                .at(20)
+                .linkReads(5_000);
+        assertThat(story.fallsBack(5_000, holds(4, 1, 400, BUDGET)).broken())
+                .as("no ride upward is owed")
+                .isEmpty();
+        assertThat(twoViewers()
+                        .linkReads(5_000)
+                        .fallsBack(5_000, holds(1, 1, 400, BUDGET))
+                        .broken())
+                .containsExactly("priority");
+    }
+
+    @Test
+    void aSiteThatHasLongBeenCutOffKeepsItsAssignments() {
+        for (double atS : new double[] {2.5, 2.6, 6}) {
+            Story story = twoViewers()
+                    .fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 30)
+                    .at(atS)
+                    .linkReads(5_000);
+            assertThat(lowersBasic(story).broken()).isEqualTo(atS == 2.5 ? List.of() : List.of("cut_off"));
+        }
+    }
+
+    @Test
+    void itIsSavedBeforeAnyoneIsTold() {
+        assertThat(lowersBasic(twoViewers()
+                                .linkReads(5_000)
+                                .told(holds(4, 2, 400, BUDGET).setNumber(3))
+                                .at(2.2))
+                        .broken())
+                .containsExactly("durable");
+        Story story = fallen().fault(Fault.Kind.DEGRADE, Fault.Target.FORWARDER, "disk=full", 2)
+                .fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=kept", 0.5);
+        story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(2.5);
+        story.shows(
+                story.delivery().setWhole(true).setFallbackNumber(0).setBudgetKbps(10_000),
+                holds(1, 1, 4_500, REQUESTED).setNumber(1),
+                holds(4, 2, 4_500, REQUESTED).setNumber(2));
+        assertThat(story.verdict().toText()).contains("went back from version 3 to 2");
+    }
+
+    @Test
+    void aHeldRecordMayTrailTheFallbacksNumberButNotForAViewerThatFell() {
+        for (long viewer : new long[] {1, 4}) {
+            Story story = fallen().asks(viewer, 3)
+                    .budget(10_000)
+                    .commits(holds(viewer, 3, 400, REQUESTED))
+                    .budget(5_000);
+            (viewer == 1 ? story.answers(holds(4, 2, 400, BUDGET)) : story.answers())
+                    .hears(viewer, Answer.Outcome.ADMITTED, REQUESTED);
+            assertThat(story.broken().stream().distinct().toList())
+                    .isEqualTo(viewer == 1 ? List.of() : List.of("durable"));
+        }
+    }
+
+    @Test
+    void theAnswerIsJudgedAgainstWhatWasDelivered() {
+        assertThat(bothFell()
+                        .answers(holds(1, 1, 1_500, RECOVERY), holds(4, 2, 400, BUDGET))
+                        .broken())
+                .isEmpty();
+        assertThat(bothFell()
+                        .answers(holds(1, 1, 400, BUDGET), holds(4, 2, 1_500, RECOVERY))
+                        .broken())
+                .containsExactly("priority");
+        assertThat(bothFell()
+                        .fallsSilent(1)
+                        .at(20.5)
+                        .answers(holds(1, 1, 1_500, RECOVERY), holds(4, 2, 400, BUDGET))
+                        .broken())
+                .containsExactly("fresh");
+    }
+
+    /** Both viewers fell to 400, and the link has since come back to 2,000. */
+    private static Story bothFell() {
+        Story story = twoViewers().measures(1, 50_000).at(20).linkReads(800);
+        return story.fallsBack(800, holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET))
+                .linkReads(2_000)
+                .budget(2_000);
+    }
+
+    private static Story fallen() {
+        return lowersBasic(twoViewers().linkReads(5_000));
+    }
+
+    private static Story lowersBasic(Story story) {
+        return story.fallsBack(5_000, holds(4, 2, 400, BUDGET));
+    }
+}
