@@ -23,6 +23,8 @@ final class Figures {
     long admitted;
     long pending;
     long unfinishedRecoveries;
+    long fallbackSites;
+    long fallbackViewers;
     long moves;
     long reversals;
     long sites;
@@ -113,6 +115,8 @@ final class Figures {
         admitted += other.admitted;
         pending += other.pending;
         unfinishedRecoveries += other.unfinishedRecoveries;
+        fallbackSites += other.fallbackSites;
+        fallbackViewers += other.fallbackViewers;
         moves += other.moves;
         reversals += other.reversals;
         sites += other.sites;

@@ -14,6 +14,9 @@ final class Outages {
     /** A controller that has returned takes its share back within this time. */
     private static final long RETURN_US = 60_000_000;
 
+    /** A site may fall back for so long after it last heard from a controller. */
+    private static final long LEASE_US = 500_000;
+
     private final List<Outage> outages;
     private final int controllers;
 
@@ -51,13 +54,12 @@ final class Outages {
         return outages.size();
     }
 
-    /** Whether the site was cut off, or its forwarder or every controller was down, at some time in this span. */
+    /** Whether the site was cut off or its forwarder was down at some time in this span, or it began with the site's lease over. */
     boolean disconnected(int site, long fromUs, long untilUs) {
-        return outages.stream()
-                .filter(outage -> outage.overlaps(fromUs, untilUs))
-                .anyMatch(outage -> outage.downs(Fault.Target.CONTROLLER)
-                        ? allControllersDownAt(Math.max(fromUs, outage.fromUs))
-                        : outage.sites.get(site)
+        return (allControllersDownAt(fromUs - LEASE_US) && allControllersDownAt(fromUs))
+                || outages.stream()
+                        .filter(outage -> outage.overlaps(fromUs, untilUs))
+                        .anyMatch(outage -> outage.sites.get(site)
                                 && (outage.fault.getKind() == Fault.Kind.CUT_OFF
                                         || outage.downs(Fault.Target.FORWARDER)));
     }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Uplink;
+import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
 
 /** Plays one site's recorded events to its meters, and counts its moves and its uplink. */
@@ -19,6 +20,7 @@ final class SiteReplay {
     private final Long2LongMap lastUpUs = new Long2LongOpenHashMap();
     private final Long2LongMap lastDownUs = new Long2LongOpenHashMap();
     private boolean forwarderUp;
+    private long fallbackNumber;
     private long sinceUs = Long.MIN_VALUE;
 
     SiteReplay(int site, RunFacts run, Figures figures) {
@@ -45,6 +47,7 @@ final class SiteReplay {
             case DELIVERY -> {
                 pass(nowUs);
                 table.apply(event.getDelivery(), (id, before, after) -> onHolding(id, before, after, nowUs));
+                countFallback(event.getDelivery());
                 fit.afterDelivery(nowUs);
                 recovery.afterDelivery(nowUs);
             }
@@ -67,6 +70,18 @@ final class SiteReplay {
         requests.finish(endUs);
         fit.finish(endUs);
         recovery.finish(endUs);
+    }
+
+    /** One that is put back after a disk has lost it counts once. */
+    private void countFallback(Delivery delivery) {
+        if (delivery.getFallbackNumber() > fallbackNumber) {
+            long afterNumber = Math.max(fallbackNumber, delivery.getVersion());
+            fallbackNumber = delivery.getFallbackNumber();
+            figures.fallbackSites++;
+            figures.fallbackViewers += delivery.getHoldingsList().stream()
+                    .filter(holding -> holding.getNumber() > afterNumber)
+                    .count();
+        }
     }
 
     private void pass(long untilUs) {

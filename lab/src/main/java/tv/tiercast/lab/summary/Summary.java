@@ -63,6 +63,7 @@ public final class Summary {
         putWaits(bySource, "operator", all.timeToFitByOperator, false);
         putWaits(json, "over_budget_ms", all.overBudget, false);
         putWaits(json, "over_budget_disconnected_ms", all.overBudgetDisconnected, false);
+        json.putObject("fallbacks").put("sites", figures.fallbackSites).put("viewers", figures.fallbackViewers);
         json.put("recovery_s", round(figures.recovery.percentileMs(100) / 1_000, 3));
         json.putObject("recoveries").put("n", figures.recovery.count()).put("unfinished", figures.unfinishedRecoveries);
     }
