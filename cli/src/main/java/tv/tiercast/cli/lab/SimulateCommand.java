@@ -42,7 +42,10 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--out", paramLabel = "DIR", description = "With --seed: keeps its history, for 'tiercast check'.")
     private @Nullable Path out;
 
-    @Option(names = "--mix", paramLabel = "MIX", description = "The kind of plot: default, tight, restore or long.")
+    @Option(
+            names = "--mix",
+            paramLabel = "MIX",
+            description = "The kind of plot: default, tight, restore, long or fallback.")
     private Mix mix = Mix.DEFAULT;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")

@@ -9,5 +9,7 @@ public enum Mix {
     /** The cluster is restored from a backup while a forwarder is down or paused. */
     RESTORE,
     /** Some viewers sleep for longer than the session expiry, while agents take over from each other. */
-    LONG
+    LONG,
+    /** Links are cut with a fault timed against the fallback that follows. */
+    FALLBACK
 }

@@ -43,7 +43,7 @@ public final class Plotter {
         addSome(
                 random.nextInt(3, 10),
                 List.of(this::budget, this::budget, this::budget, this::lastMile, this::crowd, this::delayReports));
-        boolean trapped = random.nextInt(mix == Mix.TIGHT ? 15 : 5) < 2;
+        boolean trapped = random.nextInt(mix == Mix.TIGHT || mix == Mix.FALLBACK ? 15 : 5) < 2;
         if (trapped) {
             Traps.addOne(script);
         }
@@ -53,7 +53,9 @@ public final class Plotter {
             Traps.addShortage(script);
         }
         addSome(
-                trapped ? random.nextInt(3) : squeezed ? random.nextInt(2) : random.nextInt(1, 8),
+                trapped || mix == Mix.FALLBACK
+                        ? random.nextInt(3)
+                        : squeezed ? random.nextInt(2) : random.nextInt(1, 8),
                 List.of(
                         () -> "kill, node: " + script.controller() + ", disk: "
                                 + script.one("kept", "kept", "old", "empty"),
@@ -94,6 +96,7 @@ public final class Plotter {
                 twists.add(Traps.addForwarderFaultAcrossARestore(script));
             }
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
+            case FALLBACK -> FallbackTraps.addSome(script);
             case DEFAULT -> {}
         }
         if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
