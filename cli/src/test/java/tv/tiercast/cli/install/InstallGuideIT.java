@@ -16,7 +16,7 @@ import tv.tiercast.lab.fleet.Ports;
 
 /** Runs the shell blocks of the install guide, from the release archive, outside the checkout. */
 class InstallGuideIT {
-    private static final String ARCHIVE = "tiercast-0.2.0.tar.gz";
+    private static final String ARCHIVE = "tiercast-0.3.0.tar.gz";
 
     @Test
     void theGuideEndsWithAWatchingViewer(@TempDir Path home) throws Exception {
@@ -40,7 +40,7 @@ class InstallGuideIT {
                     .isTrue();
         }
         assertThat(Files.readString(output)).containsPattern("channel 2 .*kbit/s");
-        assertThat(home.resolve("tiercast-0.2.0/systemd/tiercast-agent.service"))
+        assertThat(home.resolve("tiercast-0.3.0/systemd/tiercast-agent.service"))
                 .exists();
     }
 
