@@ -7,6 +7,7 @@ public final class Outcome {
     private final Moves moves;
     long refusals;
     long linkChanges;
+    long switchingMs;
     long overBudgetTicks;
     double recoveryS;
 
@@ -22,6 +23,7 @@ public final class Outcome {
         moves.add(other.moves);
         refusals += other.refusals;
         linkChanges += other.linkChanges;
+        switchingMs += other.switchingMs;
         overBudgetTicks += other.overBudgetTicks;
         recoveryS = Math.max(recoveryS, other.recoveryS);
     }
@@ -37,6 +39,11 @@ public final class Outcome {
 
     public Moves moves() {
         return moves;
+    }
+
+    /** The picture that its moves cost, summed over viewers. */
+    public double switchingSeconds() {
+        return switchingMs / 1000.0;
     }
 
     public long refusals() {

@@ -21,6 +21,10 @@ import tv.tiercast.protocol.ledger.Reason;
 final class SiteRun implements SiteAudience.Listener {
     private static final int RETRY_TICKS = 5 * Timeline.TICKS_PER_S;
 
+    // The picture that a move costs, as decoded with key frames 1 s apart. Every rule pays the same.
+    private static final int KEY_FRAME_SWITCH_MS = 40;
+    private static final int FORCED_SWITCH_MS = 700;
+
     private final Lineup lineup;
     private final int site;
     private final Timeline timeline;
@@ -33,6 +37,7 @@ final class SiteRun implements SiteAudience.Listener {
     private final LastMileEvents[] lastMileByDevice;
     private final BitSet recovering = new BitSet();
     private final int lastRiseTick;
+    private long loadKbps;
     private int stragglersAllowed;
     private int tick = -Timeline.WARM_UP_TICKS;
 
@@ -108,6 +113,8 @@ final class SiteRun implements SiteAudience.Listener {
     public void moved(Viewer viewer, boolean up, Reason reason) {
         if (tick >= 0) {
             outcome.moves().count(viewer, up, reason, tick);
+            boolean canWait = viewer.kbps() > 0 && viewer.kbps() <= viewer.linkKbps() && (up || loadKbps <= budgetKbps());
+            outcome.switchingMs += canWait ? KEY_FRAME_SWITCH_MS : FORCED_SWITCH_MS;
         }
     }
 
@@ -148,6 +155,7 @@ final class SiteRun implements SiteAudience.Listener {
                 recovering.set(viewer.index());
             }
         }
+        loadKbps = load.kbps();
         outcome.always().carried(tick, load.kbps());
         if (sample >= 0) {
             outcome.sampled().carried(sample, load.kbps());

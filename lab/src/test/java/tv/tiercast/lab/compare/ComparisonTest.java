@@ -78,6 +78,7 @@ class ComparisonTest {
         assertThat(figure(rules, "/naive/uplink_mbps_mean")).isCloseTo(0.8 * 18 + 0.2 * 2.5, within(1e-9));
         assertThat(figure(rules, "/naive/at_goal_share/all")).isCloseTo(0.8, within(0.002));
         assertThat(figure(rules, "/naive/moves_per_viewer_hour")).isEqualTo(2 * 36);
+        assertThat(figure(rules, "/naive/lost_picture_share")).isCloseTo((0.7 + 0.04) / 100, within(1e-9));
         assertThat(figure(rules, "/naive/reversals_per_viewer_hour")).isZero();
         assertThat(figure(rules, "/optimum/uplink_mbps_mean")).isCloseTo(0.8 * 4.5 + 0.2 * 2.5, within(0.01));
     }

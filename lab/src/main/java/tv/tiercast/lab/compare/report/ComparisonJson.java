@@ -46,6 +46,9 @@ public final class ComparisonJson {
         picture(json, outcome.always(), lineup);
         json.put("below_goal_viewer_seconds", Math.round(seconds(all) * (1 - all.atGoalShare())));
         json.put("lost_viewer_seconds", Math.round(seconds(all) * (all.starvedShare() + all.darkShare())));
+        double switching = all.looks() == 0 ? 0 : outcome.switchingSeconds() / seconds(all);
+        json.put("switching_share", round(switching));
+        json.put("lost_picture_share", round(all.starvedShare() + all.darkShare() + switching));
         json.put("moves_per_viewer_hour", perHour(moves.total(), all));
         json.put("reversals_per_viewer_hour", perHour(moves.reversals(), all));
         ObjectNode movesByDevice = json.putObject("moves_by_device");
@@ -75,6 +78,7 @@ public final class ComparisonJson {
         json.put("uplink_mbps_mean", round(picture.meanUplinkMbps()));
         json.put("starved_share", round(picture.all().starvedShare()));
         json.put("dark_share", round(picture.all().darkShare()));
+        json.put("lost_picture_share", round(picture.all().starvedShare() + picture.all().darkShare()));
         json.putObject("at_goal_share");
         json.putObject("mean_score");
         viewing(json, "all", picture.all());

@@ -27,6 +27,7 @@ public final class ComparisonTable {
             Column.percent("basic", "/at_goal_share/basic"),
             Column.percent("starved", "/starved_share"),
             Column.percent("dark", "/dark_share"),
+            new Column("lost", "/lost_picture_share", "%.2f%%", 100),
             new Column("score", "/mean_score/all", "%.2f", 1),
             new Column("moves/h", "/moves_per_viewer_hour", "%.1f", 1),
             new Column("reversals/h", "/reversals_per_viewer_hour", "%.2f", 1));
@@ -81,6 +82,7 @@ public final class ComparisonTable {
         List<String> notes = new ArrayList<>();
         notes.add(
                 "Uplink is the mean per site. Shares are of viewer-seconds, judged on true links. Moves are per viewer.");
+        notes.add("Lost picture is starved, dark, and 0.7 s for each move that cannot wait for a key frame (else 0.04 s).");
         notes.add("The optimum knows every true link and moves at no cost; it is worked out at "
                 + figures.path("sampled_moments").asInt() + " moments.");
         if (figures.path("ignored_events").asInt() > 0) {
