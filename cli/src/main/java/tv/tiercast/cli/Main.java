@@ -41,6 +41,7 @@ public final class Main {
             tv.tiercast.cli.node.ControllerCommand.class,
             tv.tiercast.cli.node.AgentCommand.class,
             tv.tiercast.cli.node.ForwarderCommand.class,
+            tv.tiercast.cli.monitor.MonitorCommand.class,
 
             // Operating a cluster
             tv.tiercast.cli.operate.StatusCommand.class,

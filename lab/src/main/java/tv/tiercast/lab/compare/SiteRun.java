@@ -113,7 +113,8 @@ final class SiteRun implements SiteAudience.Listener {
     public void moved(Viewer viewer, boolean up, Reason reason) {
         if (tick >= 0) {
             outcome.moves().count(viewer, up, reason, tick);
-            boolean canWait = viewer.kbps() > 0 && viewer.kbps() <= viewer.linkKbps() && (up || loadKbps <= budgetKbps());
+            boolean canWait =
+                    viewer.kbps() > 0 && viewer.kbps() <= viewer.linkKbps() && (up || loadKbps <= budgetKbps());
             outcome.switchingMs += canWait ? KEY_FRAME_SWITCH_MS : FORCED_SWITCH_MS;
         }
     }

@@ -78,7 +78,9 @@ public final class ComparisonJson {
         json.put("uplink_mbps_mean", round(picture.meanUplinkMbps()));
         json.put("starved_share", round(picture.all().starvedShare()));
         json.put("dark_share", round(picture.all().darkShare()));
-        json.put("lost_picture_share", round(picture.all().starvedShare() + picture.all().darkShare()));
+        json.put(
+                "lost_picture_share",
+                round(picture.all().starvedShare() + picture.all().darkShare()));
         json.putObject("at_goal_share");
         json.putObject("mean_score");
         viewing(json, "all", picture.all());

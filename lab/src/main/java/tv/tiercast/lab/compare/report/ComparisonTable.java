@@ -82,7 +82,8 @@ public final class ComparisonTable {
         List<String> notes = new ArrayList<>();
         notes.add(
                 "Uplink is the mean per site. Shares are of viewer-seconds, judged on true links. Moves are per viewer.");
-        notes.add("Lost picture is starved, dark, and 0.7 s for each move that cannot wait for a key frame (else 0.04 s).");
+        notes.add(
+                "Lost picture is starved, dark, and 0.7 s for each move that cannot wait for a key frame (else 0.04 s).");
         notes.add("The optimum knows every true link and moves at no cost; it is worked out at "
                 + figures.path("sampled_moments").asInt() + " moments.");
         if (figures.path("ignored_events").asInt() > 0) {

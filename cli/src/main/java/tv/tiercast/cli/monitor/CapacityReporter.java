@@ -1,0 +1,113 @@
+package tv.tiercast.cli.monitor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkHandler;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Redialer;
+
+/**
+ * Keeps a site's forwarder told of the newest reading: at once, and again in every beat. That also keeps the code that
+ * a cut runs through warm.
+ */
+final class CapacityReporter implements LinkHandler {
+    private static final long BEAT_MS = 200;
+    private static final long SILENCE_MS = 2_000;
+
+    /** The forwarder answers only to refuse. One that has sent this many frames since has had time to. */
+    private static final int FRAMES_TO_BE_SURE = 3;
+
+    /** Completes when the forwarder has the first reading. */
+    final CompletableFuture<Void> taken = new CompletableFuture<>();
+
+    /** Completes if the forwarder is the wrong one. */
+    final CompletableFuture<OperationFailedException> refusal = new CompletableFuture<>();
+
+    private final Loop loop;
+    private final Address forwarder;
+    private final int site;
+    private volatile byte[] frame;
+    private @Nullable Link link;
+    private int framesHeard;
+
+    CapacityReporter(Platform platform, Address forwarder, int site, long kbps) {
+        this.loop = platform.newLoop("monitor");
+        this.forwarder = forwarder;
+        this.site = site;
+        this.frame = frameOf(site, kbps);
+        new Redialer(platform.network(), forwarder, loop, SILENCE_MS, this);
+        loop.every(BEAT_MS, MILLISECONDS, this::send);
+    }
+
+    /** Any thread may call it. {@link Gauge#UNLIMITED} withdraws the reading. */
+    void report(long kbps) {
+        frame = frameOf(site, kbps);
+        loop.execute(this::send);
+    }
+
+    @Override
+    public void onOpen(Link opened) {
+        if (opened.peer().role() != Identity.Role.FORWARDER) {
+            refuse("is not a forwarder, but " + opened.peer());
+            return;
+        }
+        link = opened;
+        framesHeard = 0;
+        send();
+    }
+
+    @Override
+    public void onFrame(Link from, byte[] heard) {
+        try {
+            for (ForwarderEvent event : FromForwarder.parseFrom(heard).getEventsList()) {
+                if (event.hasRejected()) {
+                    refuse("refuses readings for site " + site + ": "
+                            + event.getRejected().getDetail());
+                }
+            }
+        } catch (InvalidProtocolBufferException e) {
+            refuse("sent a malformed frame");
+        }
+        if (++framesHeard == FRAMES_TO_BE_SURE && !refusal.isDone()) {
+            taken.complete(null);
+        }
+    }
+
+    @Override
+    public void onClose(Link closed) {
+        link = null;
+    }
+
+    private void send() {
+        if (link != null) {
+            link.send(frame);
+        }
+    }
+
+    private void refuse(String why) {
+        refusal.complete(new OperationFailedException(forwarder + " " + why));
+    }
+
+    private static byte[] frameOf(int site, long kbps) {
+        LinkCapacity.Builder capacity = LinkCapacity.newBuilder();
+        return ToForwarder.newBuilder()
+                .addCalls(ForwarderCall.newBuilder()
+                        .setSite(site)
+                        .setSetCapacity(kbps == Gauge.UNLIMITED ? capacity : capacity.setKbps(kbps)))
+                .build()
+                .toByteArray();
+    }
+}

@@ -1,0 +1,175 @@
+package tv.tiercast.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.cli.Distribution;
+import tv.tiercast.cli.Distribution.Command;
+
+/** {@code monitor} against a real snmpd on loopback, and against real interfaces in a network namespace. */
+@Tag("linux")
+class MonitorIT {
+    private static final String V3 = "user: poller\nauth_password: first-secret\nprivacy_password: second-secret\n";
+
+    @TempDir
+    static Path home;
+
+    private static LocalCluster cluster;
+    private static Distribution tiercast;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new LocalCluster(home);
+        tiercast = cluster.tiercast;
+        cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aSwitchsReadingsRefitTheSiteAndOutlastItsSilence() throws Exception {
+        int port = freePort();
+        Command snmpd = snmpd(port, 9001, 3, 1);
+        Command monitor = monitor("--site=0", "--snmp", device(port, "[lag1, lag2]", V3));
+        monitor.says("2 of 2 up, at 6 Mbit/s; TV may use 5,640 kbit/s");
+        monitor.says("monitor ready");
+        Command watch = tiercast.start("watch", "--site=0");
+        watch.says("films at 4000");
+
+        end(snmpd);
+        monitor.says("does not answer.*last reading stands; TV may use 5,640");
+        snmpd = snmpd(port, 9001, 0, 1);
+        monitor.says("no speed for 'lag1'.*TV may use 5,640");
+        assertThat(watch.all()).doesNotContain("down to", "parked");
+
+        end(snmpd);
+        snmpd(port, 9101, 3, 2);
+        monitor.says("1 of 2 up, at 3 Mbit/s");
+        watch.says("down to 2400");
+
+        end(monitor);
+        assertThat(monitor("--site=0", "--withdraw").ends(0).all()).contains("no link reading");
+        watch.says("up to 4000");
+    }
+
+    @Test
+    void wrongSettingsAreNamedAtTheStart() throws Exception {
+        int port = freePort();
+        snmpd(port, 9001, 1000, 1);
+
+        monitor("--site=1", "--snmp", device(port, "lag1", "community: words")).says("1 of 1 up, at 1,000 Mbit/s");
+        assertThat(monitor("--site=1", "--snmp", device(port, "lag3", "community: words"))
+                        .ends(1)
+                        .all())
+                .contains("no interface whose ifName is 'lag3'");
+        assertThat(monitor("--site=1", "--snmp", device(port, "lag1", V3.replace("first", "wrong")))
+                        .ends(1)
+                        .all())
+                .contains("refuses the credentials")
+                .doesNotContain("secret");
+        assertThat(monitor("--site=1", "--snmp", device(port, "lag1", ""))
+                        .ends(2)
+                        .all())
+                .contains("either a community");
+        assertThat(monitor("--site=1", "--interface=none0").ends(1).all()).contains("no interface 'none0'");
+        assertThat(monitor("--interface=lo").ends(2).all()).contains("name one with --site");
+    }
+
+    @Test
+    void anInterfacesSpeedShaperAndCarrierAreFollowed() throws Exception {
+        Command monitor = tiercast.startProgram(List.of(
+                "unshare",
+                "-Urn",
+                "sh",
+                "-ec",
+                "ip link add up0 type veth peer name far0; ip link set up0 up; ip link set far0 up;"
+                        + " exec \"$0\" monitor --keys keys/monitor --site 0 --interface up0 --tv-share 0.5",
+                Distribution.ROOT.resolve("cli/target/tiercast/bin/tiercast").toString()));
+        monitor.says("up0 runs at 10,000 Mbit/s; TV may use 5,000 Mbit/s");
+
+        beside(monitor, "tc qdisc add dev up0 root tbf rate 300mbit burst 64k latency 20ms");
+        monitor.says("up0 is shaped to 300 Mbit/s; TV may use 150 Mbit/s");
+        beside(monitor, "tc qdisc replace dev up0 root handle 1: htb");
+        beside(monitor, "tc class add dev up0 parent 1: classid 1:1 htb rate 50mbit ceil 80mbit");
+        beside(monitor, "tc class add dev up0 parent 1:1 classid 1:10 htb rate 10mbit ceil 30mbit");
+        monitor.says("shaped to 80 Mbit/s");
+        beside(monitor, "tc class change dev up0 parent 1: classid 1:1 htb rate 40mbit");
+        monitor.says("shaped to 40 Mbit/s");
+        beside(monitor, "ip link set far0 down");
+        monitor.says("up0 is down; TV may use 0 Mbit/s");
+        beside(monitor, "ip link del up0");
+        monitor.says("up0 is gone");
+    }
+
+    private static void beside(Command monitor, String command) throws Exception {
+        String words = "nsenter -t " + monitor.process().pid() + " -U -n --preserve-credentials " + command;
+        tiercast.startProgram(List.of(words.split(" ", -1))).ends(0);
+    }
+
+    private static Command monitor(Object... flags) throws Exception {
+        Object[] start = {"monitor", "--keys=keys/monitor", "--forwarder", cluster.forwarder};
+        return tiercast.start(ObjectArrays.concat(start, flags, Object.class));
+    }
+
+    private static Path device(int port, String interfaces, String credentials) throws Exception {
+        return Files.writeString(
+                Files.createTempFile(home, "snmp", ".yaml"),
+                "address: 127.0.0.1:" + port + "\ninterfaces: " + interfaces + "\n" + credentials);
+    }
+
+    /** A switch with two members of an aggregate, of which the second has this {@code ifOperStatus}. */
+    private static Command snmpd(int port, int firstIndex, int mbps, int secondStatus) throws Exception {
+        StringBuilder settings = new StringBuilder("""
+                rocommunity words 127.0.0.1
+                createUser poller SHA-256 first-secret AES second-secret
+                rouser poller priv
+                """);
+        for (int i = 0; i < 2; i++) {
+            String row = "." + (firstIndex + i);
+            settings.append("override .1.3.6.1.2.1.31.1.1.1.1" + row + " octet_str lag" + (i + 1) + "\n")
+                    .append("override .1.3.6.1.2.1.31.1.1.1.15" + row + " uinteger " + mbps + "\n")
+                    .append("override .1.3.6.1.2.1.2.2.1.8" + row + " integer " + (i == 0 ? 1 : secondStatus) + "\n");
+        }
+        Path folder = Files.createTempDirectory(home, "snmpd");
+        Path file = Files.writeString(folder.resolve("settings"), settings);
+        Command snmpd = tiercast.startProgram(List.of(
+                "/usr/sbin/snmpd",
+                "-f",
+                "-Lo",
+                "-C",
+                "-c",
+                file.toString(),
+                "-m",
+                "",
+                "-I",
+                "-smux",
+                "--persistentDir=" + folder,
+                "udp:127.0.0.1:" + port));
+        snmpd.says("NET-SNMP version");
+        return snmpd;
+    }
+
+    private static void end(Command command) {
+        command.process().destroy();
+        command.process().onExit().join();
+    }
+
+    private static int freePort() throws Exception {
+        try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}
