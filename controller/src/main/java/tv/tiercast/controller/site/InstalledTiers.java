@@ -29,22 +29,19 @@ final class InstalledTiers {
         if (!trusted || budgetKbps <= mend.getUnheardCut().getCutKbps()) {
             bounded.clearUnheardCut();
         }
-        int count = Math.min(mend.getViewerCount(), mend.getChannelCount());
-        Long2IntMap staying = new Long2IntOpenHashMap(count);
-        for (int i = 0; i < count; i++) {
-            int slot = ledger.slotOf(mend.getViewer(i));
-            if (slot == Ledger.NONE || ledger.channel(slot) == mend.getChannel(i)) {
-                staying.put(mend.getViewer(i), NO_BOUND);
+        if (!trusted) {
+            int count = Math.min(mend.getViewerCount(), mend.getChannelCount());
+            Long2IntMap staying = new Long2IntOpenHashMap(count);
+            for (int i = 0; i < count; i++) {
+                int slot = ledger.slotOf(mend.getViewer(i));
+                if (slot != Ledger.NONE && ledger.channel(slot) == mend.getChannel(i)) {
+                    staying.put(mend.getViewer(i), NO_BOUND);
+                }
             }
-        }
-        if (!trusted || staying.size() < count) {
             Long2IntMap lowest = history.lowestKbpsSince(Math.max(formerVersion, mend.getTableVersion()), staying::get);
             for (int i = 0; i < count; i++) {
-                long viewer = mend.getViewer(i);
-                int slot = ledger.slotOf(viewer);
-                int committedKbps = slot == Ledger.NONE ? 0 : ledger.kbps(slot);
-                bounded.addMostKbps(
-                        trusted && staying.containsKey(viewer) ? NO_BOUND : lowest.getOrDefault(viewer, committedKbps));
+                int slot = ledger.slotOf(mend.getViewer(i));
+                bounded.addMostKbps(lowest.getOrDefault(mend.getViewer(i), slot == Ledger.NONE ? 0 : ledger.kbps(slot)));
             }
         }
         return bounded.build();

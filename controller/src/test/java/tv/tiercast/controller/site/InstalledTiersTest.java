@@ -34,6 +34,11 @@ class InstalledTiersTest {
     }
 
     @Test
+    void aViewerThatHasTrulyNeverHadItsChannelIsPlacedAsAnyNewcomer() {
+        assertThat(bound(table(1, 1, 4_500).setWitnessed(true)).getMostKbpsList()).isEmpty();
+    }
+
+    @Test
     void aRiseThatWasInstalledStands() {
         tiers.onOwnerReplaced(4, 1);
 
