@@ -77,7 +77,8 @@ final class Claims {
             } else {
                 reply(origin, ToSite.newBuilder().setError("the ledger's epoch or version is out of range"));
             }
-        } else if (host.nowMs() >= nextAskMs) {
+        } else if (host.nowMs() >= nextAskMs || message.hasAttach()) {
+            // Every claimant is asked, since only the one that is next in line may answer.
             nextAskMs = host.nowMs() + HOLD_MS / 2;
             reply(origin, ToSite.newBuilder().setWantSnapshot(true));
         }

@@ -41,7 +41,8 @@ final class InstalledTiers {
             Long2IntMap lowest = history.lowestKbpsSince(Math.max(formerVersion, mend.getTableVersion()), staying::get);
             for (int i = 0; i < count; i++) {
                 int slot = ledger.slotOf(mend.getViewer(i));
-                bounded.addMostKbps(lowest.getOrDefault(mend.getViewer(i), slot == Ledger.NONE ? 0 : ledger.kbps(slot)));
+                bounded.addMostKbps(
+                        lowest.getOrDefault(mend.getViewer(i), slot == Ledger.NONE ? 0 : ledger.kbps(slot)));
             }
         }
         return bounded.build();

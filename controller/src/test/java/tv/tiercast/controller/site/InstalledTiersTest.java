@@ -35,7 +35,8 @@ class InstalledTiersTest {
 
     @Test
     void aViewerThatHasTrulyNeverHadItsChannelIsPlacedAsAnyNewcomer() {
-        assertThat(bound(table(1, 1, 4_500).setWitnessed(true)).getMostKbpsList()).isEmpty();
+        assertThat(bound(table(1, 1, 4_500).setWitnessed(true)).getMostKbpsList())
+                .isEmpty();
     }
 
     @Test
