@@ -64,6 +64,15 @@ public final class Followers {
         sentThrough.put(id, append.getPrevious().getIndex() + append.getEntriesCount());
     }
 
+    /** From now on nothing is committed on what the follower has acknowledged so far. */
+    public void forget(int id) {
+        count.forget(id);
+        FollowerState follower = find(id);
+        if (follower != null) {
+            follower.matchIndex(0);
+        }
+    }
+
     /** Forgets how far the follower had come, and finds out afresh. */
     public void probe(int id) {
         count.forget(id);

@@ -72,6 +72,7 @@ final class Follower {
 
     /** It has restarted, and its disk may hold less than it once acknowledged. */
     void onRestarted() {
+        shard.raft.followers().forget(id); // the probe may have to wait its turn
         served = false;
         durableIndex = 0;
         healthySinceMs = NEVER;

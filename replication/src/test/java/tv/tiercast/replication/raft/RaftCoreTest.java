@@ -42,6 +42,17 @@ class RaftCoreTest {
     }
 
     @Test
+    void aForgottenFollowersCopyNoLongerCounts() {
+        RaftCore leader = elect(3);
+        long before = leader.commitIndex();
+        leader.propose(DATA);
+        deliver(Set.of(0, 1));
+        leader.followers().forget(1);
+        syncLeader();
+        assertThat(leader.commitIndex()).isEqualTo(before);
+    }
+
+    @Test
     void anEntryDoesNotWaitForTheAnswerToTheOneBefore() {
         RaftCore leader = elect(3);
         for (int i = 0; i < 3; i++) {
