@@ -43,3 +43,11 @@ Spin's own search for fair cycles needs timers that the model does not have. In 
 any state, run the start-up rule to its end, and assert that some voter can win. Its first finding was the model's own mistake:
 it sent a removal to the voter being removed, which MicroRaft does not. Features multiply states, so each search has only some.
 With an election, a restart and a move together, the search for progress did not end within 25 s, and is left out.
+
+## Three restarts
+
+With three restarts the model lost an entry to two bad disks in a row, with no leader in between. A follower acknowledged an
+entry and lost its disk, the leader committed on that word and lost its own unsynced copy, and the one disk left was then lost
+too. The model had called the first disk good once it reached its floor. The manual's limit runs until the replica serves, which
+takes a leader, so the model now waits until it has all that is committed. The search also showed that the leader forgot a
+restarted follower's copies only with its next probe, up to 100 ms later. It now does so at the question.

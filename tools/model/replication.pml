@@ -92,7 +92,7 @@ typedef Replica {
     bit mayChange            /* it has committed its last change of members, in its own term */
 };
 Replica r[N];
-byte spoiled = NOBODY; /* the one replica that has had a bad disk and has not yet caught up */
+byte spoiled = NOBODY; /* the one replica that has had a bad disk, and does not yet have all that is committed */
 byte elections, won, proposals, restarts;
 bit undone;
 byte termsLed;
@@ -207,7 +207,7 @@ inline sync(n) {
 inline noteCaughtUp(n) {
     if
     :: r[n].last != 0 && !BEHIND(r[n].synced, r[n].floor) ->
-        spoiled = (spoiled == n -> NOBODY : spoiled);
+        spoiled = (spoiled == n && HAS(entry[r[n].synced].path, committed) -> NOBODY : spoiled);
         r[n].floor = 0;
         r[n].vouchedFor = 0;
         stopAsking(n)
@@ -271,8 +271,16 @@ inline noteCaughtUp(n) {
         if :: !IGNORES(n, m) -> r[n].heard = r[n].heard | BIT(m) :: else fi; \
         if :: IS_QUORUM(r[n].heard, VOTERS(n)) -> lead(n) :: else fi }
 
+/* A leader that is asked no longer counts the asker's copies. */
+inline forgetAsker(n, m) {
+    for (i : 2 .. entries - 1) {
+        entry[i].copies = (r[m].role == LEADER && entry[i].term == r[m].term -> entry[i].copies & ~BIT(n) : entry[i].copies)
+    }
+}
+
 /* Replica m answers n's start-up question. */
 inline answer(n, m) {
+    forgetAsker(n, m);
     if
     :: IS_IN_FLIGHT && flight.from == n && flight.to == m -> endFlight()
     :: else
@@ -343,6 +351,7 @@ inline finishStarting(n) {
 #define STAYS_BEHIND(n) (r[n].role == FOLLOWER && BEHIND(r[n].last, r[n].floor))
 #define SILENT_AGAIN(n) (EVERYONE & ~r[n].heardAgain & ~BIT(n) & ~out)
 inline answerAgain(n, m) {
+    forgetAsker(n, m);
     r[n].heardAgain = r[n].heardAgain | BIT(m);
     r[n].nextFloor = (HAS(VOTERS(m), m) && BEHIND(r[n].last, r[m].last) -> LATER(r[n].nextFloor, r[m].last) : r[n].nextFloor);
     for (i : 0 .. pledges - 1) {
