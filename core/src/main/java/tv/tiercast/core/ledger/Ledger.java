@@ -327,6 +327,12 @@ public final class Ledger {
         for (int i = 0; i < record.getChangesCount(); i++) {
             applyChange(record.getChanges(i));
         }
+        for (int i = 0; i < record.getLapsedClaimsCount(); i++) {
+            int slot = slotOf(record.getLapsedClaims(i));
+            if (slot != NONE) {
+                members.endRationing(slot);
+            }
+        }
     }
 
     private void applyChange(Change change) {

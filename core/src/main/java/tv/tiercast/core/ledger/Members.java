@@ -121,6 +121,12 @@ final class Members {
         }
     }
 
+    void endRationing(int slot) {
+        count(slot, -1);
+        ints[slot * INTS + TRAITS] &= ~(1 << 10);
+        count(slot, 1);
+    }
+
     /** The last slot's viewer takes over the freed slot. */
     void remove(int slot) {
         unlink(slot);

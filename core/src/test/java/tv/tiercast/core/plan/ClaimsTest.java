@@ -194,6 +194,17 @@ class ClaimsTest {
         assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
     }
 
+    @Test
+    void aTakeoverDoesNotBringALapsedClaimBack() {
+        TestSite site = loweredPremium();
+        site.report(1, LinkState.NONE);
+        site.run(25_000);
+        site.takeOver(true);
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).isEmpty();
+    }
+
     /** Either no digests come, or the leader itself is paused. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -60,6 +60,8 @@ final class SilentViewers {
             }
         } else if (!lapsed.contains(viewer) && (rationed ? !content.contains(viewer) : wanting.contains(viewer))) {
             sinceMs.putIfAbsent(viewer, clockMs);
+        } else {
+            sinceMs.remove(viewer); // the record that lowered it was lost
         }
     }
 
@@ -70,6 +72,7 @@ final class SilentViewers {
             forget(viewer);
         }
         if (!seat.knowsGoal() && change.getRationed() && seat.rank < LOWEST_RANK && !lapsed.contains(viewer)) {
+            content.remove(viewer);
             sinceMs.putIfAbsent(viewer, clockMs);
         }
         // The ledger counts every move for budget as rationing, even an old one that a mend only makes again.

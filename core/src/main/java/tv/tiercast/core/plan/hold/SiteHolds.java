@@ -1,6 +1,7 @@
 package tv.tiercast.core.plan.hold;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.OptionalLong;
@@ -34,6 +35,9 @@ public final class SiteHolds {
     private final SilentViewers silent = new SilentViewers();
     private final RaiseTimers[] timers =
             IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
+    /** The claims that ended in this planning. Its record says so, or each successor would honour them again. */
+    private final LongList lapsedNow = new LongArrayList(0);
+
     private final double[] prices = new double[Priorities.COUNT];
     private UplinkDamper damper;
     private long nowMs;
@@ -117,7 +121,9 @@ public final class SiteHolds {
         if (changed == null || !changed.isEmpty()) {
             reviews.noteLinkChanges();
         }
-        silent.expire(lapses);
+        lapsedNow.clear();
+        silent.expire(lapsedNow::add);
+        lapsedNow.forEach(lapses);
         if (scarce || draft.ledger.parked() > 0) {
             followWaiting(draft, changed);
         } else if (draft.ledger.rationed() > 0 || !silent.isEmpty()) {
@@ -246,8 +252,11 @@ public final class SiteHolds {
         return ledger.holds().reservationsAt(nowMs);
     }
 
-    /** Whether a hold is running that the ledger cannot yet time by the new agent's clock. */
+    /** Whether a claim has ended, or a hold is running that the ledger cannot yet time by the new agent's clock. */
     public boolean mustSave(Ledger ledger) {
+        if (!lapsedNow.isEmpty()) {
+            return true;
+        }
         return scarce
                 && offsetMs != null
                 && ledger.holds().saved().hasUplink()
@@ -257,6 +266,7 @@ public final class SiteHolds {
     /** Adds to a record whatever its ledger would otherwise not know. */
     public void save(Draft draft, SiteRecord.Builder record) {
         Ledger ledger = draft.ledger;
+        lapsedNow.forEach((long viewer) -> record.addLapsedClaims(viewer));
         for (int i = 0; i < record.getChangesCount() && (scarce || !silent.isEmpty()); i++) {
             Change change = record.getChanges(i);
             silent.placed(change, draft.seatOf(change.getViewer()));
