@@ -29,7 +29,7 @@ final class ScreenEvents {
 
     record Tier(int channel, int kbps) {}
 
-    /** @param closed the groups that the site gave up in order to fit */
+    /** @param closed the groups that the site gave up in order to fit, and that nobody opened again at once */
     record FittedCut(long dueUs, Set<Tier> closed) {}
 
     final Map<Long, List<Incident>> byScreen = new HashMap<>();
@@ -58,9 +58,13 @@ final class ScreenEvents {
             table.apply(
                     event.getDelivery(), (viewer, before, after) -> onHolding(viewer, before, after, event.getAtUs()));
             if (unfitted != null && table.loadKbps() <= capacityKbps) {
-                unfitted.closed.removeAll(carried());
                 cuts.add(unfitted);
                 unfitted = null;
+            }
+            for (FittedCut cut : cuts) {
+                if (event.getAtUs() < cut.dueUs + UplinkProbe.WATCH_US) {
+                    cut.closed.removeAll(carried());
+                }
             }
         }
     }
