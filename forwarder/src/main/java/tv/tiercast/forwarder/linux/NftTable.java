@@ -14,7 +14,8 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /**
  * The forwarder's nftables table for one bridge. It counts each flow on the uplink, and keeps all IGMP from the bridge:
- * a viewer's report would bypass admission, and a new querier would stop the table for its response interval.
+ * a viewer's report would bypass admission, and a new querier would stop the table for its response interval. It
+ * also keeps a viewer from sending into its neighbours' groups.
  */
 final class NftTable implements AutoCloseable {
     private static final String RULES = """
@@ -27,6 +28,7 @@ final class NftTable implements AutoCloseable {
                 type filter hook prerouting priority -200;
                 ip protocol igmp iif @ports drop
                 iifname "%2$s" ip daddr 224.0.1.0-239.255.255.255 update @flows { ip daddr . ip saddr counter }
+                iifname != "%2$s" iif @ports ip daddr 224.0.1.0-239.255.255.255 drop
               }
               chain querying {
                 type filter hook output priority -200;

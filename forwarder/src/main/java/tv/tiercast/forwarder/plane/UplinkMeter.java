@@ -5,8 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The switch's counters, as totals that never fall, and the time at which each flow last brought something. */
+/** The switch's counters, as totals, and the time at which each flow last brought something. */
 final class UplinkMeter {
+    /** Longer than the switch keeps an idle count. */
+    private static final long IDLE_US = 60_000_000;
+
     private static final class Count {
         long bytes;
         long movedUs;
@@ -16,7 +19,9 @@ final class UplinkMeter {
     /** Each packet counts under its own source, and under any source. */
     private final Map<Flow, Count> counts = new HashMap<>();
 
-    private Map<Flow, Long> lastRead = Map.of();
+    /** A reading may miss a flow while the switch is busy, so what was read before is kept. */
+    private final Map<Flow, Long> lastRead = new HashMap<>();
+
     private long totalBytes;
 
     UplinkMeter(MulticastSwitch device) {
@@ -34,7 +39,12 @@ final class UplinkMeter {
                 add(each.getKey().fromAnySource(), more, nowUs);
             }
         }
-        lastRead = read;
+        lastRead.putAll(read);
+    }
+
+    void forgetIdle(long nowUs) {
+        counts.values().removeIf(count -> nowUs - count.movedUs > IDLE_US);
+        lastRead.keySet().retainAll(counts.keySet());
     }
 
     long totalBytes() {

@@ -162,7 +162,7 @@ final class Upstream {
 
     long bytesSinceJoining(Flow flow) {
         Demand demand = demands.get(flow);
-        return demand == null || !demand.joined ? 0 : meter.bytes(flow) - demand.bytesAtJoin;
+        return demand == null || !demand.joined ? 0 : Math.max(0, meter.bytes(flow) - demand.bytesAtJoin);
     }
 
     /** Those joined before this time. */

@@ -8,7 +8,8 @@ final class UpstreamAudit {
     /** Upstream forgets a group 260 s after the last report, so pictures outlive the forwarder by about 250 s. */
     private static final long REPORT_ALL_EVERY_US = 10_000_000;
 
-    private static final long SLOW_LEAVE_US = 500_000;
+    /** After a deep cut, the uplink's queue alone can take a second to empty. */
+    private static final long SLOW_LEAVE_US = 1_500_000;
 
     private final MulticastSwitch device;
     private final Upstream upstream;
@@ -45,6 +46,7 @@ final class UpstreamAudit {
                 .toList();
         leave(unasked, nowUs);
         upstream.forgetDrained(nowUs);
+        meter.forgetIdle(nowUs);
     }
 
     void answer(int group, long nowUs) {

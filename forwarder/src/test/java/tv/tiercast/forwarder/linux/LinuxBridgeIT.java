@@ -46,6 +46,7 @@ class LinuxBridgeIT {
                     bridge.listen(checks);
                     keepsEntriesBeyondItsOwnLife(bridge);
                     checks.findsKeyFramesAndCounts(bridge);
+                    carriesNoViewersMulticast(bridge);
                     ignoresViewersJoins(bridge);
                     checks.joinsAndLeavesUpstream(bridge);
                 }
@@ -90,6 +91,25 @@ class LinuxBridgeIT {
             assertThat(heard.poll(1, MINUTES)).isEqualTo(ONE_SOURCE);
             await(() -> bridge.receivedBytes().containsKey(ONE_SOURCE));
             assertThat(bridge.receivedBytes()).containsEntry(ONE_SOURCE, 1_316L + 12 + 42);
+        }
+
+        private static void carriesNoViewersMulticast(LinuxBridge bridge) throws Exception {
+            List<Entry> neighbour = List.of(new Entry("p1", ANY_SOURCE));
+            bridge.change(neighbour, List.of());
+            run("ip", "addr", "add", "192.0.2.10", "dev", "v0");
+            run("ip", "addr", "add", "192.0.2.11", "dev", "v1");
+            run("sysctl", "-w", "net.ipv4.conf.v1.accept_local=1", "net.ipv4.conf.v1.rp_filter=0", "net.ipv4.conf.all.rp_filter=0");
+            InetSocketAddress group = new InetSocketAddress("239.1.1.1", 5000);
+            try (DatagramChannel screen = DatagramChannel.open(StandardProtocolFamily.INET).bind(group);
+                    DatagramChannel sender = DatagramChannel.open(StandardProtocolFamily.INET)) {
+                screen.join(group.getAddress(), NetworkInterface.getByName("v1"));
+                for (String from : List.of("v0", "feed")) {
+                    sender.setOption(StandardSocketOptions.IP_MULTICAST_IF, NetworkInterface.getByName(from));
+                    sender.send(ByteBuffer.allocate(1), group);
+                }
+                assertThat(screen.receive(ByteBuffer.allocate(1))).asString().startsWith("/192.0.2.1:");
+            }
+            bridge.change(List.of(), neighbour);
         }
 
         private static void ignoresViewersJoins(LinuxBridge bridge) throws Exception {

@@ -25,6 +25,7 @@ final class TestBridge {
 
     static String runInside(Class<?> main) throws Exception {
         return run(
+"timeout", "240",
                 "unshare",
                 "--map-root-user",
                 "--net",
