@@ -98,9 +98,15 @@ class LinuxBridgeIT {
             bridge.change(neighbour, List.of());
             run("ip", "addr", "add", "192.0.2.10", "dev", "v0");
             run("ip", "addr", "add", "192.0.2.11", "dev", "v1");
-            run("sysctl", "-w", "net.ipv4.conf.v1.accept_local=1", "net.ipv4.conf.v1.rp_filter=0", "net.ipv4.conf.all.rp_filter=0");
+            run(
+                    "sysctl",
+                    "-w",
+                    "net.ipv4.conf.v1.accept_local=1",
+                    "net.ipv4.conf.v1.rp_filter=0",
+                    "net.ipv4.conf.all.rp_filter=0");
             InetSocketAddress group = new InetSocketAddress("239.1.1.1", 5000);
-            try (DatagramChannel screen = DatagramChannel.open(StandardProtocolFamily.INET).bind(group);
+            try (DatagramChannel screen =
+                            DatagramChannel.open(StandardProtocolFamily.INET).bind(group);
                     DatagramChannel sender = DatagramChannel.open(StandardProtocolFamily.INET)) {
                 screen.join(group.getAddress(), NetworkInterface.getByName("v1"));
                 for (String from : List.of("v0", "feed")) {

@@ -25,7 +25,8 @@ final class TestBridge {
 
     static String runInside(Class<?> main) throws Exception {
         return run(
-"timeout", "240",
+                "timeout",
+                "240",
                 "unshare",
                 "--map-root-user",
                 "--net",

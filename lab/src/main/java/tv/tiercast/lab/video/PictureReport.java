@@ -50,7 +50,7 @@ public final class PictureReport {
         if (untilUs + clips.keyFrameUs() >= startUs + judge.frames() * Clips.FRAME_US) {
             throw new OperationFailedException("the run took so long to start that its clips ended too soon");
         }
-        Map<Integer, ScreenEvents> sites = replay(network, history);
+        Map<Integer, ScreenEvents> sites = replay(network, history, clips.keyFrameUs());
         Map<Long, byte[]> shown = network.screens().parallelStream()
                 .collect(Collectors.toMap(Function.identity(), viewer -> judge.judge(network.recordingOf(viewer))));
         for (long viewer : network.screens()) {
@@ -105,16 +105,18 @@ public final class PictureReport {
         return String.join("\n", lines) + "\n";
     }
 
-    private static Map<Integer, ScreenEvents> replay(VideoNetwork network, History history) {
+    private static Map<Integer, ScreenEvents> replay(VideoNetwork network, History history, long keyFrameUs) {
         Map<Integer, ScreenEvents> sites = new HashMap<>();
         for (String part : history.parts()) {
             history.readPart(
                     part,
                     event -> sites.computeIfAbsent(
                                     event.getSite(),
-                                    site -> new ScreenEvents(network.screens().stream()
-                                            .filter(viewer -> ViewerProfile.siteOf(viewer) == site)
-                                            .toList()))
+                                    site -> new ScreenEvents(
+                                            network.screens().stream()
+                                                    .filter(viewer -> ViewerProfile.siteOf(viewer) == site)
+                                                    .toList(),
+                                            keyFrameUs))
                             .onEvent(event));
         }
         return sites;

@@ -36,10 +36,13 @@ final class ScreenEvents {
     final List<FittedCut> cuts = new ArrayList<>();
 
     private final DeliveryTable table = new DeliveryTable();
+    private final long cutLastsUs;
     private @Nullable FittedCut unfitted;
     private long capacityKbps = Long.MAX_VALUE;
 
-    ScreenEvents(List<Long> screens) {
+    /** @param keyFrameUs a further move before the picture can be back belongs to the cut too */
+    ScreenEvents(List<Long> screens, long keyFrameUs) {
+        cutLastsUs = keyFrameUs + 500_000;
         screens.forEach(viewer -> byScreen.put(viewer, new ArrayList<>(List.of(new Incident(Kind.DARK, 0, 0)))));
     }
 
@@ -75,7 +78,8 @@ final class ScreenEvents {
             return;
         }
         Incident last = incidents.get(incidents.size() - 1);
-        boolean inCut = unfitted != null && last.atUs == unfitted.dueUs;
+        boolean inCut = (last.kind == Kind.BYSTANDER || last.kind == Kind.FORCED_MOVE)
+                && (unfitted != null || atUs < last.atUs + cutLastsUs);
         if (after.getKbps() == 0) {
             if (inCut) {
                 incidents.remove(last);

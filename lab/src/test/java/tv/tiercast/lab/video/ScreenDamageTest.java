@@ -17,7 +17,7 @@ import tv.tiercast.protocol.forwarder.Holding;
 class ScreenDamageTest {
     private static final long S = 1_000_000;
 
-    private final ScreenEvents events = new ScreenEvents(List.of(1L, 2L, 3L));
+    private final ScreenEvents events = new ScreenEvents(List.of(1L, 2L, 3L), S);
     private final byte[] shown = new byte[25 * 60];
 
     @Test
@@ -67,6 +67,7 @@ class ScreenDamageTest {
         deliver(1, holding(1, 4_500), holding(2, 800), holding(3, 800));
         uplink(10 * S, 2_000);
         deliver(10 * S + 20_000, holding(1, 800), holding(3, 0));
+        deliver(10 * S + 60_000, holding(1, 1_100));
         uplink(15 * S, 10_000);
         deliver(20 * S, holding(1, 4_500));
     }
