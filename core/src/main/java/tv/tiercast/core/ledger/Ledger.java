@@ -86,7 +86,8 @@ public final class Ledger {
                     Members.traits(
                             snapshot.getPriority(i) - 1,
                             snapshot.getReason(i),
-                            rationed.contains(i),
+                            rationed.contains(i)
+                                    || (!snapshot.getHolds().hasUplink() && Members.isForBudget(snapshot.getReason(i))),
                             snapshot.getDevice(i)),
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
@@ -353,7 +354,11 @@ public final class Ledger {
                 change.getKbps(),
                 change.getAddress(),
                 change.getSource(),
-                Members.traits(rank, change.getReasonValue(), change.getRationed(), device),
+                Members.traits(
+                        rank,
+                        change.getReasonValue(),
+                        change.getRationed() || Members.isForBudget(change.getReasonValue()),
+                        device),
                 version,
                 requestKey);
     }

@@ -43,8 +43,12 @@ final class Members {
     }
 
     static int traits(int rank, int reason, boolean rationed, int device) {
-        boolean lowered = reason == Reason.BUDGET_VALUE || reason == Reason.PRIORITY_VALUE;
-        return device << 11 | (rationed || lowered ? 1 << 10 : 0) | (reason & 0xff) << 2 | rank;
+        return device << 11 | (rationed ? 1 << 10 : 0) | (reason & 0xff) << 2 | rank;
+    }
+
+    /** What 0.1.0 stored marks nobody as rationed, so the reason stands in for the mark. */
+    static boolean isForBudget(int reason) {
+        return reason == Reason.BUDGET_VALUE || reason == Reason.PRIORITY_VALUE;
     }
 
     static boolean isRationed(int traits) {
