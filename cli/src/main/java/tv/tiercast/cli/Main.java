@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ScopeType;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -28,49 +29,6 @@ import tv.tiercast.runtime.SiteSet;
         showDefaultValues = true,
         scope = ScopeType.INHERIT)
 public final class Main {
-    private static final List<Class<?>> COMMANDS = List.of(
-            // The lab
-            tv.tiercast.cli.lab.DemoCommand.class,
-            tv.tiercast.cli.lab.RunCommand.class,
-            tv.tiercast.cli.lab.SyntheticCommand.class,
-            tv.tiercast.cli.lab.ViewersCommand.class,
-            tv.tiercast.cli.lab.CheckCommand.class,
-            tv.tiercast.cli.lab.SimulateCommand.class,
-
-            // Nodes
-            tv.tiercast.cli.node.ControllerCommand.class,
-            tv.tiercast.cli.node.AgentCommand.class,
-            tv.tiercast.cli.node.ForwarderCommand.class,
-            tv.tiercast.cli.monitor.MonitorCommand.class,
-
-            // Operating a cluster
-            tv.tiercast.cli.operate.StatusCommand.class,
-            tv.tiercast.cli.operate.SitesCommand.class,
-            tv.tiercast.cli.operate.SiteCommand.class,
-            tv.tiercast.cli.operate.BudgetCommand.class,
-            tv.tiercast.cli.operate.WhyCommand.class,
-            tv.tiercast.cli.operate.WhatIfCommand.class,
-            tv.tiercast.cli.operate.ConfigCommand.class,
-            tv.tiercast.cli.operate.TicketCommand.class,
-            tv.tiercast.cli.operate.PriorityCommand.class,
-            tv.tiercast.cli.operate.KeysCommand.class,
-            tv.tiercast.cli.operate.InitCommand.class,
-            tv.tiercast.cli.operate.ClusterCommand.class,
-            tv.tiercast.cli.operate.BackupCommand.class,
-            tv.tiercast.cli.operate.RestoreCommand.class,
-            tv.tiercast.cli.operate.AccessCommand.class,
-            tv.tiercast.cli.operate.AuditCommand.class,
-            tv.tiercast.cli.operate.ConsoleCommand.class,
-
-            // Viewers
-            tv.tiercast.cli.viewer.WatchCommand.class,
-
-            // Offline tools
-            tv.tiercast.cli.offline.PlanCommand.class,
-            tv.tiercast.cli.offline.ScoreCommand.class,
-            tv.tiercast.cli.lab.CompareCommand.class,
-            CommandLine.HelpCommand.class);
-
     private final UnaryOperator<Platform> adapter;
 
     private Main(UnaryOperator<Platform> adapter) {
@@ -84,11 +42,11 @@ public final class Main {
 
     public static void main(String[] args) {
         // Picocli takes a tenth of a second to read every command's options, so it is given only the one named.
-        List<Class<?>> named = COMMANDS.stream()
+        List<Class<?>> named = CommandGroups.ALL.stream()
                 .filter(type -> args.length > 0 && !type.equals(CommandLine.HelpCommand.class))
-                .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
+                .filter(type -> CommandGroups.nameOf(type).equals(args[0]))
                 .toList();
-        System.exit(commandLine(UnaryOperator.identity(), named.isEmpty() ? COMMANDS : named)
+        System.exit(commandLine(UnaryOperator.identity(), named.isEmpty() ? CommandGroups.ALL : named)
                 .execute(args));
     }
 
@@ -97,12 +55,14 @@ public final class Main {
     }
 
     public static CommandLine commandLine(UnaryOperator<Platform> adapter) {
-        return commandLine(adapter, COMMANDS);
+        return commandLine(adapter, CommandGroups.ALL);
     }
 
     private static CommandLine commandLine(UnaryOperator<Platform> adapter, List<Class<?>> commands) {
         CommandLine root = new CommandLine(new Main(adapter));
         commands.forEach(root::addSubcommand);
+        root.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
+        root.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, CommandGroups::describe);
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Address.class, converter(Address::parse))
