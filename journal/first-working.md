@@ -1,7 +1,7 @@
 # The first working version
 
 Tag `first-working`, commit `9187fbc`. All later speed is measured against it; the alternating runs are in
-[the manual](../docs/performance.md#against-the-first-working-version). It already has fast succession, TLS and tickets.
+[the manual](runs-of-0.2.0.md#against-the-first-working-version). It already has fast succession, TLS and tickets.
 
 `tiercast run scenarios/storm.yaml`: 60 sites, 39,957 viewers, 10 ms round trip, the deciding controller killed 5 ms after the
 cut. One 32-core AMD EPYC virtual machine, JDK 17, busy with other work (load average 58 to 80), the run given scheduling priority.

@@ -3,7 +3,7 @@
 ## The problem
 
 The new planner, the standby agents and the stricter checker had run with 100,000 viewers at most. We ran them with 2 million on separate
-machines, in turn with 0.1.0 (`4f030bc`). [The manual](../docs/performance.md#the-full-fleet) has the method. Fleet A had 20 site machines.
+machines, in turn with 0.1.0 (`4f030bc`). [The manual](runs-of-0.2.0.md#the-full-fleet) has the method. Fleet A had 20 site machines.
 Fleet B had its own controllers, and 20 site machines at first, then 40. A loop that took 0.16 s on the quickest machine took 0.44 s on the
 slowest, and a machine's speed changed within the hour. Each fleet had one or two slow controllers. Every datagram between machines went through a
 tunnel, which spent about 5 µs of the machine's own CPU on it.

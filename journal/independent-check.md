@@ -4,7 +4,7 @@
 
 The lab, the checker and the client were written beside the product, so they can share its misunderstandings. The lab's
 viewers are well behaved in just the ways that the agent expects. `tools/outside-check` was written from the manual, the
-`.proto` files and `--help` alone. [The manual's page](../docs/independent-check.md) says what it checks.
+`.proto` files and `--help` alone. [The manual's page](../tools/outside-check/README.md) says what it checks.
 
 ## Choices
 

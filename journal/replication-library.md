@@ -33,7 +33,7 @@ We chose (2). Nothing outside that package names a MicroRaft type.
 
 This page once said that the rules whose mistakes lose data stay the library's. That was false. We set its votes, roles, match
 indexes and flushed index, so the order of syncs, who may vote and what counts towards a commit are ours;
-[the manual](../docs/replication.md#what-is-microrafts-and-what-is-ours) has the list. What is left to the library is log matching, the
+[the manual](internals/replication.md#what-is-microrafts-and-what-is-ours) has the list. What is left to the library is log matching, the
 comparison of logs in a vote, and the bookkeeping of members. That is still worth keeping: it has had no fault in any campaign, and a
 rewrite would start those campaigns from nothing.
 

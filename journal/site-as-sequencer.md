@@ -19,7 +19,7 @@ budget; no fresh reads, membership changes, simulation or model check. Each of t
 
 ## The comparison
 
-The [full fleet](../docs/performance.md#version-010-on-quicker-machines), on the same machines, with faults from 10 ms before the cut to 28 ms after. Each cell is
+The [full fleet](runs-of-0.2.0.md#version-010-on-quicker-machines), on the same machines, with faults from 10 ms before the cut to 28 ms after. Each cell is
 one run, p50 / p99 in ms. No run broke a promise.
 
 | | Succession as it was (`7d3c04c`) | Sequencer (`8f80a8b`) | Succession, shortened (`53a546f`; kept) |

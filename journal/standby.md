@@ -98,4 +98,4 @@ claim would save that refit a round trip. We had no quiet machine.
 Standing by for 100,000 viewers cost 0.30 of a core in the lanes, beside 0.66 for the whole active agent on the same loaded machine. Most was
 wake-ups and ticket checks. Check-ins now share 50 ms slots, a known ticket is not derived again, and the forwarder sends a standby's installs with
 its next frame: 0.21, beside 0.71. Collections and compiling bring the process to 0.33. That was 12% of that run's controllers, agent and
-forwarder, but controllers weigh less at full peak, where we feared that it would be over the quarter. There it added [17% to agents and forwarders](../docs/performance.md#cores); [the takeovers](full-peak.md) missed their goals.
+forwarder, but controllers weigh less at full peak, where we feared that it would be over the quarter. There it added [17% to agents and forwarders](runs-of-0.2.0.md#cores); [the takeovers](full-peak.md) missed their goals.

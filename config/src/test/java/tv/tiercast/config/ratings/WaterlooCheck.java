@@ -17,7 +17,7 @@ import tv.tiercast.core.quality.Codec;
 import tv.tiercast.core.quality.Quality;
 
 /**
- * The score against people's ratings in the Waterloo SQoE-IV database, for docs/quality-model.md. It runs only when named
+ * The score against people's ratings in the Waterloo SQoE-IV database, for docs/performance.md. It runs only when named
  * with {@code -Dtest}, and reads the folder given by {@code -Dratings}.
  */
 class WaterlooCheck {

@@ -13,7 +13,7 @@ import tv.tiercast.lab.compare.report.ComparisonTable;
 import tv.tiercast.lab.compare.rules.Contender;
 import tv.tiercast.lab.scenario.Scenario;
 
-/** The quality goals, on one site of the shipped scenarios. docs/comparison.md has them at full size. */
+/** The quality goals, on one site of the shipped scenarios. docs/performance.md has them at full size. */
 class ComparisonTest {
     @Test
     void withBudgetToSpareTiercastIsCheapAndCalm() {

@@ -1,8 +1,8 @@
 # The site protocol
 
 How site agents and controllers talk. The messages are in
-[`site.proto`](../protocol/src/main/protobuf/tiercast/site.proto) and
-[`ledger.proto`](../protocol/src/main/protobuf/tiercast/ledger.proto).
+[`site.proto`](../../protocol/src/main/protobuf/tiercast/site.proto) and
+[`ledger.proto`](../../protocol/src/main/protobuf/tiercast/ledger.proto).
 
 An agent keeps one mutual-TLS link to each controller, and sends batches for many sites on it. Its certificate lists the sites
 that it may speak for. A site belongs to shard `site % shard count`, which has three replicas and one leader.
@@ -63,7 +63,7 @@ first real storm runs on compiled code. `cuts_rehearsed_total` counts them.
 ## Owners
 
 An agent claims a site under a random `clock_id`. The leader commits a record with a higher epoch, which fences the previous owner.
-A [standby](standby.md) names the epoch that it saw fail, and is granted the site unless a later owner has it. Otherwise it asks every replica every 2 s, and
+A [standby](../../docs/standby.md) names the epoch that it saw fail, and is granted the site unless a later owner has it. Otherwise it asks every replica every 2 s, and
 is granted the site once the owner has been silent for 3 s, through two of those claims. A `clock_id` is never granted twice.
 
 An agent whose `have_version` is ahead of the cluster's, as after a restore, is asked for its ledger by the leader, which it must reach
