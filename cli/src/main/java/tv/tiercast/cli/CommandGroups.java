@@ -43,11 +43,48 @@ final class CommandGroups {
     private record Group(String heading, List<Class<?>> commands) {}
 
     private static final List<Group> GROUPS = List.of(
-            new Group("Trying it", List.of(DemoCommand.class, PlanCommand.class, ScoreCommand.class, CompareCommand.class, HelpCommand.class)),
-            new Group("Running it: setting up", List.of(KeysCommand.class, InitCommand.class, ControllerCommand.class, AgentCommand.class, ForwarderCommand.class, MonitorCommand.class, ConfigCommand.class, ClusterCommand.class, AccessCommand.class, BackupCommand.class, RestoreCommand.class)),
-            new Group("Running it: on call", List.of(StatusCommand.class, SitesCommand.class, SiteCommand.class, WhyCommand.class, WhatIfCommand.class, BudgetCommand.class, AuditCommand.class, ConsoleCommand.class)),
+            new Group(
+                    "Trying it",
+                    List.of(
+                            DemoCommand.class,
+                            PlanCommand.class,
+                            ScoreCommand.class,
+                            CompareCommand.class,
+                            HelpCommand.class)),
+            new Group(
+                    "Running it: setting up",
+                    List.of(
+                            KeysCommand.class,
+                            InitCommand.class,
+                            ControllerCommand.class,
+                            AgentCommand.class,
+                            ForwarderCommand.class,
+                            MonitorCommand.class,
+                            ConfigCommand.class,
+                            ClusterCommand.class,
+                            AccessCommand.class,
+                            BackupCommand.class,
+                            RestoreCommand.class)),
+            new Group(
+                    "Running it: on call",
+                    List.of(
+                            StatusCommand.class,
+                            SitesCommand.class,
+                            SiteCommand.class,
+                            WhyCommand.class,
+                            WhatIfCommand.class,
+                            BudgetCommand.class,
+                            AuditCommand.class,
+                            ConsoleCommand.class)),
             new Group("Connecting players", List.of(TicketCommand.class, WatchCommand.class, PriorityCommand.class)),
-            new Group("Changing it: the lab", List.of(RunCommand.class, CheckCommand.class, SimulateCommand.class, SyntheticCommand.class, ViewersCommand.class)));
+            new Group(
+                    "Changing it: the lab",
+                    List.of(
+                            RunCommand.class,
+                            CheckCommand.class,
+                            SimulateCommand.class,
+                            SyntheticCommand.class,
+                            ViewersCommand.class)));
 
     static final List<Class<?>> ALL =
             GROUPS.stream().flatMap(group -> group.commands().stream()).toList();
@@ -64,7 +101,8 @@ final class CommandGroups {
         for (Group group : GROUPS) {
             Map<String, Help> listed = new LinkedHashMap<>(help.subcommands());
             listed.keySet()
-                    .retainAll(group.commands().stream().map(CommandGroups::nameOf).toList());
+                    .retainAll(
+                            group.commands().stream().map(CommandGroups::nameOf).toList());
             if (!listed.isEmpty()) {
                 text.append(help.createHeading("%n%s:%n", group.heading())).append(help.commandList(listed));
             }

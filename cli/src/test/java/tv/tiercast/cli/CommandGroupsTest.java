@@ -12,8 +12,14 @@ class CommandGroupsTest {
     void theHelpListsEachCommandUnderItsReader() {
         assertThat(root.getUsageMessage(CommandLine.Help.Ansi.OFF))
                 .containsSubsequence(
-                        "Trying it:", "  demo ", "Running it", "  status ", "Connecting players:", "  watch ",
-                        "Changing it", "  simulate ");
+                        "Trying it:",
+                        "  demo ",
+                        "Running it",
+                        "  status ",
+                        "Connecting players:",
+                        "  watch ",
+                        "Changing it",
+                        "  simulate ");
     }
 
     @Test
