@@ -1,6 +1,6 @@
-// A site's budget against its load, over the last minutes.
+// The budget that a site has applied against its load, over the last minutes.
 
-import {badge, el, svg} from './dom.js';
+import {badge, el, muted, svg} from './dom.js';
 import {clock, rate} from './format.js';
 
 const NARROW = 560;
@@ -11,10 +11,13 @@ const BOTTOM = HEIGHT - 24;
 const STEPS = 4;
 
 /** Each sample holds until the next. A budget far above the load runs along the top, so that the load stays readable. */
-export function loadChart(series, now, room) {
+export function loadChart(series, room) {
+  if (series.length === 0) {
+    return muted('This controller has not heard yet what the site has applied.');
+  }
   const width = Math.max(2 * LEFT, room);
   const endMs = Math.max(Date.now(), ...series.map(sample => sample.wall_ms));
-  const samples = [...series, {...now, wall_ms: endMs}];
+  const samples = [...series, {...series.at(-1), wall_ms: endMs}];
   const startMs = Math.min(samples[0].wall_ms, endMs - 60_000);
   const most = key => Math.max(...samples.map(sample => sample[key]));
   const load = Math.max(most('committed_kbps'), most('sent_kbps'), 1000);
@@ -35,7 +38,7 @@ export function loadChart(series, now, room) {
       svg('path', {class: 'budget', d: from(samples[0].budget_kbps) + steps('budget_kbps')})),
     el('div', {class: 'row'},
       badge('short', most('budget_kbps') > topKbps ? 'Budget (along the top where it is off the scale)' : 'Budget'),
-      badge('key-committed', 'Committed'),
+      badge('key-committed', 'Carried'),
       badge('key-sent', 'Sent by the forwarder')),
   ];
 }

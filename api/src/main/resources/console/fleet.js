@@ -3,7 +3,7 @@
 import {call} from './api.js';
 import {alarmList} from './cluster.js';
 import {badge, card, el, link, meter, muted, show, table, tile} from './dom.js';
-import {condition, CONDITIONS, count, percent, rate, siteName} from './format.js';
+import {applied, condition, CONDITIONS, count, percent, rate, siteName} from './format.js';
 import {siteMap} from './site-map.js';
 
 const ROWS_AT_A_TIME = 50;
@@ -88,8 +88,8 @@ function siteTable(sites) {
       site.region,
       condition(site),
       count(site.viewers),
-      site.lowered ? count(site.lowered) : muted('0'),
-      site.parked ? count(site.parked) : muted('0'),
+      site.lowered || site.unheard ? applied(site, site.lowered) : muted('0'),
+      site.parked || site.unheard ? applied(site, site.parked) : muted('0'),
       rate(site.committed_kbps),
       meter(site.committed_kbps, site.budget_kbps, site.condition),
       rate(site.budget_kbps),

@@ -13,7 +13,11 @@ export const CONDITIONS = {
   ok: ['OK', '--ok'],
 };
 
-export const condition = site => badge(site.condition, CONDITIONS[site.condition][0] + (site.stale ? ' (stale)' : ''));
+export const condition = site => badge(site.condition, CONDITIONS[site.condition][0] + (site.stale ? ' (stale)' : '')
+  + (site.fallback ? ', fallen back' : ''));
+
+/** A count of viewers that is known only from what the site has applied. */
+export const applied = (site, viewers) => site.unheard ? '?' : count(viewers);
 
 export const count = value => value.toLocaleString('en-US');
 

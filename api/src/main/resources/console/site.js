@@ -4,7 +4,7 @@ import {call} from './api.js';
 import {budgetForm} from './budget.js';
 import {loadChart} from './chart.js';
 import {card, el, link, meter, muted, show, table, tile} from './dom.js';
-import {condition, count, percent, rate, siteName} from './format.js';
+import {applied, condition, count, percent, rate, siteName} from './format.js';
 
 const SHOWN_GROUPS = 25;
 
@@ -14,6 +14,7 @@ export function sitePage(caller, number) {
   const tiles = el('div', {class: 'tiles'});
   const chart = el('div', {id: 'chart'});
   const budget = budgetForm(Number(number), mayChange, refresh);
+  const caveat = el('div', {id: 'caveat'});
   const cohorts = el('div', {class: 'halves'});
   const groups = el('div', {id: 'groups'});
   const allGroups = el('button', {hidden: '', click: showAllGroups}, 'Show all');
@@ -31,8 +32,10 @@ export function sitePage(caller, number) {
     show(heading, el('h1', {}, siteName(now)), condition(now), muted(facts.filter(Boolean).join(' · ')));
     page.title = siteName(now);
     show(tiles, figures(site));
-    show(chart, loadChart(site.series, now, chart.clientWidth));
+    show(chart, loadChart(site.series, chart.clientWidth));
     budget.update(site);
+    show(caveat, now.fallback || now.unheard
+      ? el('p', {class: 'muted'}, 'The tables below show what is committed, which is not known to be what viewers hold.') : null);
     show(cohorts, card('By priority', cohortTable(site.by_priority)), card('By device', cohortTable(site.by_device)));
     show(groups, groupTable(now.site, site.groups.sort((a, b) => b.members - a.members).slice(0, shownGroups)));
     allGroups.hidden = site.groups.length <= shownGroups;
@@ -44,6 +47,7 @@ export function sitePage(caller, number) {
       heading,
       tiles,
       el('div', {class: 'wide-narrow'}, card('Budget and load', chart), card(mayChange ? 'Change the budget' : 'Try a budget', budget.node)),
+      caveat,
       cohorts,
       card('Groups, most watched first', groups, allGroups),
     ],
@@ -57,10 +61,12 @@ function figures({summary: now, sent_bytes: sentBytes}) {
   return [
     tile('Budget', rate(now.budget_kbps), `normally ${rate(now.normal_kbps)}`, now.budget_kbps < now.normal_kbps ? 'short' : ''),
     tile('Committed', rate(now.committed_kbps), `${percent(now.committed_kbps, now.budget_kbps)} of budget, ${count(now.groups)} groups`),
+    now.fallback && tile('Fallback', rate(now.fallback.load_kbps),
+      `${count(now.fallback.moved)} moved by the site ${Math.floor(now.fallback.lasted_ms / 1000)} s ago`, 'critical'),
     tile('Forwarder', rate(now.sent_kbps), `${count(Math.round(sentBytes / 1e6))} MB sent`),
-    tile('Viewers', count(now.viewers), `${count(now.lowered)} lowered for budget`),
-    tile('Parked', count(now.parked), 'on the slate', now.parked ? 'parking' : ''),
-  ];
+    tile('Viewers', count(now.viewers), `${applied(now, now.lowered)} lowered for budget`),
+    tile('Parked', applied(now, now.parked), 'on the slate', now.parked ? 'parking' : ''),
+  ].filter(Boolean);
 }
 
 function cohortTable(cohorts) {

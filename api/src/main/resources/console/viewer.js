@@ -26,8 +26,10 @@ export function viewerPage(caller, number, site) {
 function figures(place) {
   return [
     tile('Channel', place.channel_name, `number ${place.channel}`),
-    tile('Tier', place.kbps ? rate(place.kbps) : 'Parked', place.address, place.kbps ? '' : 'parking'),
-    tile('Score', place.score.toFixed(2), `goal ${place.goal.toFixed(2)}`, place.score < place.goal ? 'short' : 'ok'),
+    place.unconfirmed ? tile('Tier', 'Not known', `committed: ${place.kbps ? rate(place.kbps) : 'the slate'}`, 'unknown')
+      : tile('Tier', place.kbps ? rate(place.kbps) : 'Parked', place.address, place.kbps ? '' : 'parking'),
+    place.unconfirmed ? tile('Score', 'Not known', `goal ${place.goal.toFixed(2)}`, 'unknown')
+      : tile('Score', place.score.toFixed(2), `goal ${place.goal.toFixed(2)}`, place.score < place.goal ? 'short' : 'ok'),
     tile('Priority', place.priority, `on a ${place.device}`),
   ];
 }
@@ -48,5 +50,5 @@ function ladder(place) {
       tier.score?.toFixed(2) ?? '',
       tier.option ? meter(tier.score - 1, 4) : muted('score' in tier ? 'beyond its link' : 'cannot play'),
     ],
-    tier => tier.kbps === place.kbps ? 'current' : '');
+    tier => tier.kbps === place.kbps && !place.unconfirmed ? 'current' : '');
 }

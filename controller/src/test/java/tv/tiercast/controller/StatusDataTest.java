@@ -1,5 +1,10 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.simulator.Machine;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -55,5 +60,67 @@ class StatusDataTest {
                 .extracting(ViewerEvent::getReason)
                 .containsExactly(Reason.REQUESTED, Reason.CUT_OFF, Reason.REQUESTED);
         assertThat(cluster.<List<NodeVitals>>read(0, 0, SiteView::vitals)).isEqualTo(digest.getVitalsList());
+    }
+
+    @Test
+    void aFallbackIsShownUntilTheSiteSaysThatItHasEnded() throws Exception {
+        TestAgent agent = cluster.audience(0, 20);
+        agent.fallback = FallbackNotice.getDefaultInstance();
+        cluster.run(500);
+        assertThat(cluster.state(0, 0).hasFallback()).as("before it is delivered").isFalse();
+
+        agent.fallback = FallbackNotice.newBuilder()
+                .setNumber(agent.ledger.version() + 1)
+                .setBudgetKbps(3000)
+                .setLoadKbps(2800)
+                .setViewers(18)
+                .setParked(6)
+                .setSinceMs(agent.header().getNowMs())
+                .build();
+        cluster.run(500);
+        agent.machine.pause();
+        cluster.run(6000);
+        SiteState state = cluster.state(0, 0);
+        assertThat(state.getFallback().getLastedMs()).isBetween(6000L, 7000L);
+        assertThat(List.of(state.getParked(), state.getLowered())).containsExactly(6, 12);
+        assertThat(newestSample().getCommittedKbps()).isEqualTo(2800);
+
+        agent.fallback = null;
+        agent.machine.resume();
+        cluster.run(1000);
+        assertThat(cluster.state(0, 0).hasFallback()).isFalse();
+        assertThat(cluster.state(0, 0).getParked()).isZero();
+    }
+
+    @Test
+    void aPendingCutIsNeitherDrawnNorCountedAsMadeEvenByAControllerThatNeverHeardTheSite() throws Exception {
+        TestAgent agent = cluster.audience(0, 20);
+        cluster.run(2500);
+        agent.machine.pause();
+        cluster.declare(0, 0, TestCluster.declaration(1, 0));
+        cluster.run(4000);
+        assertThat(cluster.<List<LoadSample>>read(0, 0, SiteView::series))
+                .extracting(LoadSample::getParked)
+                .containsOnly(0);
+        assertThat(newestSample().getCommittedKbps()).isEqualTo(agent.ledger.loadKbps());
+
+        cluster.controllers.forEach(Machine::kill);
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.await("a quorum", () -> IntStream.range(0, 3).allMatch(cluster::isReady));
+        assertThat(cluster.state(0, 0).getUnheard()).isTrue();
+        assertThat(cluster.state(0, 0).getParked()).isZero();
+        cluster.run(2500);
+        assertThat(cluster.<List<LoadSample>>read(0, 0, SiteView::series)).isEmpty();
+
+        agent.machine.resume();
+        cluster.await("the cut", () -> agent.ledger.parked() == 20);
+        cluster.run(1500);
+        assertThat(cluster.state(0, 0).getParked()).isEqualTo(20);
+        assertThat(newestSample().getParked()).isEqualTo(20);
+    }
+
+    private LoadSample newestSample() {
+        List<LoadSample> series = cluster.read(0, 0, SiteView::series);
+        return series.get(series.size() - 1);
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.protocol.site.FallbackNotice;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -47,6 +48,7 @@ final class TestAgent implements LinkHandler {
     boolean standby;
     boolean tableUnread;
     Long capacityKbps;
+    FallbackNotice fallback;
 
     private final int site;
     private final Loop loop;
@@ -129,7 +131,8 @@ final class TestAgent implements LinkHandler {
     }
 
     FromSite.Builder header() {
-        return FromSite.newBuilder()
+        FromSite.Builder header = FromSite.newBuilder();
+        return (fallback == null ? header : header.setFallback(fallback))
                 .setSite(site)
                 .setClockId(clockId)
                 .setNowMs(nowMs())

@@ -1,5 +1,10 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.controller.query.Reply;
+import tv.tiercast.controller.query.Queries;
+import tv.tiercast.controller.query.Query;
+import java.util.function.BiFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
@@ -49,7 +54,7 @@ final class TestCluster {
 
     private final List<Member> members =
             IntStream.range(0, 3).mapToObj(TestCluster::member).toList();
-    private Function<SiteView, byte[]> reading = site -> new byte[0];
+    private BiFunction<ShardView, SiteView, byte[]> reading = (shard, site) -> new byte[0];
 
     TestCluster() {
         members.forEach(member -> addMachine(member.id()));
@@ -144,7 +149,17 @@ final class TestCluster {
         await(operator(0).updateSettings(SettingsEdits.withConfig(present, next)));
     }
 
+    /** The site as {@code status} would be told of it. */
+    SiteState state(int at, int site) throws InvalidProtocolBufferException {
+        byte[] query = Query.newBuilder().setState(site).build().toByteArray();
+        return Reply.parseFrom(ask(at, site, (shard, view) -> new Queries().answer(shard, query)).bytes()).getStates(0);
+    }
+
     QueryAnswer query(int at, int site, Function<SiteView, byte[]> read) {
+        return ask(at, site, (shard, view) -> read.apply(view));
+    }
+
+    private QueryAnswer ask(int at, int site, BiFunction<ShardView, SiteView, byte[]> read) {
         reading = read;
         return await(operator(at)
                 .query(site % SHARDS, ByteBuffer.allocate(4).putInt(site).array()));
@@ -188,6 +203,6 @@ final class TestCluster {
         if (site == null) {
             throw new IllegalArgumentException("no such site");
         }
-        return reading.apply(site);
+        return reading.apply(shard, site);
     }
 }

@@ -25,6 +25,9 @@ import tv.tiercast.runtime.SiteSet;
  */
 final class Alarms {
     private static final long TAKEOVER_SHOWN_MS = 600_000;
+    /** The controllers take a fallback in within milliseconds, or within a failover. */
+    private static final long FALLBACK_OVERDUE_MS = 5_000;
+
     private static final long FULL_DISK_BYTES = 16L << 20;
     private static final long LOW_SITE_DISK_BYTES = 256L << 20;
 
@@ -53,6 +56,13 @@ final class Alarms {
         sites("budget_pending", true, Condition.BUDGET_PENDING, "cut off, with a new budget not yet applied");
         sites("forwarder_down", true, Condition.FORWARDER_DOWN, "without a forwarder: viewers have no picture");
         sites("site_cut_off", true, Condition.CUT_OFF, "cut off: pictures stay, joins and channel changes are refused");
+        sites(
+                "fallback_standing",
+                true,
+                "still on a fallback that the controllers have not taken in: viewers stay lowered, and no request is settled",
+                SiteSet.of(view.sites().stream()
+                        .filter(site -> site.getFallback().getLastedMs() >= FALLBACK_OVERDUE_MS)
+                        .mapToInt(SiteSummary::getSite)));
         sites(
                 "viewers_parked",
                 true,

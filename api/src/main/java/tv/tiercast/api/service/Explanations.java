@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.operator.StandingFallback;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,22 @@ final class Explanations {
                 + Reasons.describe(committed.reason(slot)) + ").";
     }
 
+    /** Stands in for the whole explanation when the controllers cannot tell which tier the viewer holds; else null. */
+    static @Nullable String unconfirmed(SiteSummary site, int kbps) {
+        if (site.getUnheard()) {
+            return "Its tier is not known: this controller has not heard its site since it started. What is committed is "
+                    + (kbps == 0 ? "the slate" : kbps + " kbit/s") + ", but the site may not have applied that.";
+        }
+        if (!site.hasFallback() || kbps == 0) {
+            return null; // a fallback resumes nobody
+        }
+        StandingFallback fallback = site.getFallback();
+        return "Its tier is not known: " + fallback.getLastedMs() / 1_000 + " s ago its site fell back to fit "
+                + Units.mbps(fallback.getBudgetKbps()) + " Mbit/s, and lowered or parked " + fallback.getMoved()
+                + " of its " + site.getViewers() + " viewers by itself. The controllers have not taken that in, and "
+                + "cannot tell which. The tier committed for this one is " + kbps + " kbit/s.";
+    }
+
     /** Whether the assignment with this number has reached the site, and the viewer. */
     static String delivery(ViewerTrace trace, long number, boolean knownApplied) {
         if (trace.getUntold()) {
@@ -70,7 +88,8 @@ final class Explanations {
             case UNKNOWN ->
                 " Its site's shard has no quorum, so all this may be out of date. Joins and channel changes are refused meanwhile.";
             case CUT_OFF, BUDGET_PENDING ->
-                " Its site is cut off, and refuses joins and channel changes. Those refusals are listed here once the site is back.";
+                " Its site is cut off, and refuses joins and channel changes. Those refusals are listed here once the site is back."
+                        + (site.hasFallback() ? "" : " If its link shrank as it was cut off, it may have lowered viewers unheard.");
             case FORWARDER_DOWN -> " Its site's forwarder is down, so nobody there has a picture.";
             default -> "";
         };

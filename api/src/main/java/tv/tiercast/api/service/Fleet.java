@@ -87,7 +87,11 @@ public final class Fleet {
     }
 
     static SiteSummary summary(SiteConfig site, SiteState state, boolean stale) {
-        return unknown(site)
+        SiteSummary.Builder summary = unknown(site);
+        if (state.hasFallback()) {
+            summary.setFallback(state.getFallback());
+        }
+        return summary.setUnheard(state.getUnheard())
                 .setCondition(stale ? Condition.UNKNOWN : condition(state))
                 .setViewers(state.getViewers())
                 .setLowered(state.getLowered())

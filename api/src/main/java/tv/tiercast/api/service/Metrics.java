@@ -140,11 +140,25 @@ public final class Metrics {
     private static void addSites(MetricSnapshots.Builder all, List<SiteSummary> led) {
         Function<SiteSummary, Labels> labels =
                 site -> Labels.of("name", site.getName(), "region", site.getRegion(), "site", "" + site.getSite());
+        List<SiteSummary> heard = led.stream().filter(site -> !site.getUnheard()).toList();
+        List<SiteSummary> fallen = led.stream().filter(SiteSummary::hasFallback).toList();
+        all.metricSnapshot(gauges(
+                        "site_fallback_seconds",
+                        "For how long a fallback has stood that the controllers have not taken in",
+                        fallen,
+                        labels,
+                        site -> site.getFallback().getLastedMs() / 1_000))
+                .metricSnapshot(gauges(
+                        "site_fallback_load_kbps",
+                        "The groups' rates under that fallback",
+                        fallen,
+                        labels,
+                        site -> site.getFallback().getLoadKbps()));
         all.metricSnapshot(gauges("site_viewers", "Admitted viewers", led, labels, SiteSummary::getViewers))
                 .metricSnapshot(gauges(
-                        "site_viewers_lowered", "Viewers lowered for budget", led, labels, SiteSummary::getLowered))
+                        "site_viewers_lowered", "Viewers lowered for budget", heard, labels, SiteSummary::getLowered))
                 .metricSnapshot(
-                        gauges("site_viewers_parked", "Viewers on the slate", led, labels, SiteSummary::getParked))
+                        gauges("site_viewers_parked", "Viewers on the slate", heard, labels, SiteSummary::getParked))
                 .metricSnapshot(gauges("site_budget_kbps", "The budget", led, labels, SiteSummary::getBudgetKbps))
                 .metricSnapshot(
                         gauges("site_committed_kbps", "The groups' rates", led, labels, SiteSummary::getCommittedKbps))

@@ -132,12 +132,15 @@ public final class RestartSafety {
         return obstacles;
     }
 
-    private static @Nullable String ofSite(@Nullable SiteState site, Function<SiteState, @Nullable String> ofNode) {
+    static @Nullable String ofSite(@Nullable SiteState site, Function<SiteState, @Nullable String> ofNode) {
         if (site == null) {
             return "the site's shard has no leader";
         }
         if (site.getOwner().getEpoch() == 0) {
             return null; // it has never had an agent, and so has no viewers
+        }
+        if (site.hasFallback()) {
+            return "the site has fallen back, and the controllers have not taken that in";
         }
         if (!site.getConnected()) {
             return "the site is cut off";

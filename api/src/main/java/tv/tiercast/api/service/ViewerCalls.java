@@ -42,10 +42,11 @@ public final class ViewerCalls {
         SiteIndex index = backend.index();
         Found found = find(request, index);
         ViewerTrace trace = found.trace();
-        SiteSummary site = Fleet.summary(index.site(trace.getSite().getSite()), trace.getSite(), found.stale());
+        int number = trace.getSite().getSite();
+        SiteCopy copy = shards.copy(number, false).get().reply().getCopy();
+        SiteSummary site = Fleet.summary(index.site(number), copy.getState(), found.stale());
         Viewer.Builder viewer =
                 Viewer.newBuilder().setViewer(request.getViewer()).setSite(site);
-        SiteCopy copy = shards.copy(site.getSite(), false).get().reply().getCopy();
         SiteCopy held = SiteCalls.applied(copy);
         Ledger ledger = Ledger.fromSnapshot(held.getLedger());
         ViewerEvent previous = null;
@@ -66,10 +67,15 @@ public final class ViewerCalls {
                     .build();
         }
         int link = SiteCalls.linksBySlot(held, ledger)[slot];
+        Place.Builder place = place(index, ledger, slot, link);
+        String unconfirmed = Explanations.unconfirmed(site, ledger.kbps(slot));
+        if (unconfirmed != null) {
+            return viewer.setPlace(place.setUnconfirmed(true)).setExplanation(unconfirmed + context).build();
+        }
         String pending = copy.hasApplied()
                 ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
                 : "";
-        return viewer.setPlace(place(index, ledger, slot, link))
+        return viewer.setPlace(place)
                 .setExplanation(new PlaceExplanation(index.lineup(), ledger, slot, link, backend.wallMs()).words()
                         + pending
                         + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
@@ -123,7 +129,7 @@ public final class ViewerCalls {
                         .orElse(0)));
     }
 
-    private static Place place(SiteIndex index, Ledger ledger, int slot, int link) {
+    private static Place.Builder place(SiteIndex index, Ledger ledger, int slot, int link) {
         Lineup lineup = index.lineup();
         ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
         Place.Builder place = Place.newBuilder()
@@ -153,6 +159,6 @@ public final class ViewerCalls {
                         .setOption((ladder.options(device, LinkState.ceilingKbps(link)) & (1 << tier)) != 0);
             }
         }
-        return place.build();
+        return place;
     }
 }

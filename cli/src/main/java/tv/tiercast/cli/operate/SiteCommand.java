@@ -1,5 +1,6 @@
 package tv.tiercast.cli.operate;
 
+import tv.tiercast.controller.operator.StandingFallback;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -51,16 +52,26 @@ public final class SiteCommand extends ClientCommand {
                         + Screen.mbps(summary.getNormalKbps()) + ")");
         printDeclarations(site.getBudget(), screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
-                        + " groups")
-                .line("Forwarder  " + Screen.mbps(summary.getSentKbps()) + " Mbit/s lately; "
+                        + " groups");
+        if (summary.hasFallback()) {
+            StandingFallback fallback = summary.getFallback();
+            screen.line("Fallback   " + Screen.mbps(fallback.getLoadKbps()) + " Mbit/s, to fit "
+                    + Screen.mbps(fallback.getBudgetKbps()) + ": the site moved " + Screen.count(fallback.getMoved())
+                    + " viewers by itself " + fallback.getLastedMs() / 1_000 + " s ago");
+        }
+        screen.line("Forwarder  " + Screen.mbps(summary.getSentKbps()) + " Mbit/s lately; "
                         + Screen.count(site.getSentBytes()) + " bytes sent")
-                .line("Viewers    " + Screen.count(summary.getViewers()) + ", of whom "
-                        + Screen.count(summary.getLowered()) + " lowered for budget and "
-                        + Screen.count(summary.getParked()) + " parked")
-                .line("Ledger     version " + site.getVersion() + " (the site has " + site.getInstalledVersion()
-                        + "), shard " + site.getShard() + " on controller " + site.getController())
+                .line("Viewers    " + Screen.count(summary.getViewers())
+                        + (summary.getUnheard()
+                                ? "; this controller has not heard what they hold"
+                                : ", of whom " + Screen.count(summary.getLowered()) + " lowered for budget and "
+                                        + Screen.count(summary.getParked()) + " parked"))
+                .line("Ledger     version " + site.getVersion() + (summary.getUnheard() ? "" : " (the site has " + site.getInstalledVersion() + ")") + ", shard " + site.getShard() + " on controller " + site.getController())
                 .line("Agent      " + (site.getAgent().isEmpty() ? "none yet" : site.getAgent()));
         if (summary.getViewers() > 0) {
+            if (summary.hasFallback() || summary.getUnheard()) {
+                screen.gap().line("These tables show what is committed, which is not known to be what viewers hold.");
+            }
             printCohorts("PRIORITY", site.getByPriorityList(), screen);
             printCohorts("DEVICE", site.getByDeviceList(), screen);
             printGroups(site.getGroupsList(), screen);

@@ -36,16 +36,28 @@ public final class SitesCommand extends ClientCommand {
                             site.getSite(),
                             site.getName(),
                             site.getRegion(),
-                            Screen.words(site.getCondition()) + (site.getStale() ? " (no quorum)" : ""),
+                            condition(site),
                             known(site, Screen.count(site.getViewers())),
-                            known(site, Screen.count(site.getLowered())),
-                            known(site, Screen.count(site.getParked())),
+                            applied(site, site.getLowered()),
+                            applied(site, site.getParked()),
                             known(site, Screen.mbps(site.getCommittedKbps())),
                             known(site, Screen.mbps(site.getBudgetKbps()))));
             if (most > 0 && list.getSitesCount() == most) {
                 screen.line("These are the worst " + most + "; --limit 0 lists all.");
             }
         });
+    }
+
+    private static String condition(SiteSummary site) {
+        return Screen.words(site.getCondition())
+                + (site.getStale() ? " (no quorum)" : "")
+                + (site.hasFallback()
+                        ? ", fallen back to " + Screen.mbps(site.getFallback().getLoadKbps()) + " Mbit/s"
+                        : "");
+    }
+
+    private static String applied(SiteSummary site, int viewers) {
+        return site.getUnheard() ? "?" : known(site, Screen.count(viewers));
     }
 
     /** A replica without a quorum may not even have read its log yet. */

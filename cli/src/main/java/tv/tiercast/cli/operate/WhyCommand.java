@@ -40,10 +40,7 @@ public final class WhyCommand extends ClientCommand {
         if (viewer.hasPlace()) {
             screen.line("A " + Screen.words(place.getPriority()) + " " + place.getDevice() + " on "
                             + place.getChannelName()
-                            + (place.getKbps() == 0
-                                    ? ", parked"
-                                    : " at " + Screen.count(place.getKbps()) + " kbit/s (" + place.getAddress() + ")")
-                            + ": score " + Screen.score(place.getScore()) + ", goal " + Screen.score(place.getGoal()))
+                            + tier(place))
                     .line("Link: " + place.getLink());
         }
         screen.line(viewer.getExplanation());
@@ -72,9 +69,19 @@ public final class WhyCommand extends ClientCommand {
         }
     }
 
+    private static String tier(Place place) {
+        if (place.getUnconfirmed()) {
+            return "";
+        }
+        return (place.getKbps() == 0
+                        ? ", parked"
+                        : " at " + Screen.count(place.getKbps()) + " kbit/s (" + place.getAddress() + ")")
+                + ": score " + Screen.score(place.getScore()) + ", goal " + Screen.score(place.getGoal());
+    }
+
     private static String note(Tier tier, Place place) {
         if (tier.getKbps() == place.getKbps()) {
-            return "<- now";
+            return place.getUnconfirmed() ? "<- committed" : "<- now";
         }
         return !tier.hasScore() ? "its device cannot play this" : tier.getOption() ? "" : "beyond its link";
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.operator;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
@@ -19,6 +20,11 @@ public interface SiteView {
     /** Whether the agent keeps repeating this viewer's assignment, unconfirmed. */
     default boolean isUntold(long viewer) {
         return false;
+    }
+
+    /** The fallback that stood when the site was last heard. Viewers then hold less than any ledger shows. */
+    default @Nullable StandingFallback fallback() {
+        return null;
     }
 
     /** They count only while {@code isFresh(ledger().owner().getClockId(), siteNowMs())}. */

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.query;
 
+import tv.tiercast.controller.operator.StandingFallback;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -195,13 +196,11 @@ public final class Queries implements QueryHandler {
                 .filter(reading -> !reading.getWithdrawn() && reading.getOverdueWallMs() != 0)
                 .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
                 .ifPresent(state::setReadingDueFirst);
+        countShortage(site, shortage, state);
         return state.setSite(ledger.site())
                 .setOwner(ledger.owner())
                 .setVersion(ledger.version())
                 .setViewers(ledger.size())
-                .setParked(site.appliedLedger().parked())
-                .setLowered(shortage.lowered())
-                .setRecovering(shortage.lowered() > 0 && !shortage.binding())
                 .setGroups(ledger.groups().carried())
                 .setBudgetKbps(ledger.budgetKbps())
                 .setCommittedKbps(ledger.loadKbps())
@@ -214,5 +213,23 @@ public final class Queries implements QueryHandler {
                 .setInstalledVersion(contact.installedVersion())
                 .addAllVitals(site.vitals())
                 .build();
+    }
+
+    /** Counts only what the site is known to have applied. */
+    private static void countShortage(SiteView site, Shortage shortage, SiteState.Builder state) {
+        SiteView.Contact contact = site.contact();
+        StandingFallback fallback = site.fallback();
+        int parked = site.appliedLedger().parked();
+        if (fallback != null) {
+            // Those who were lowered before may be among the moved, so this is the least that it can be.
+            int lowered = Math.max(shortage.lowered(), fallback.getMoved()) - (fallback.getParked() - parked);
+            state.setFallback(fallback).setParked(fallback.getParked()).setLowered(Math.max(0, lowered));
+        } else if (contact.budgetPending() && !contact.connected() && contact.installedVersion() == 0) {
+            state.setUnheard(true);
+        } else {
+            state.setParked(parked)
+                    .setLowered(shortage.lowered())
+                    .setRecovering(shortage.lowered() > 0 && !shortage.binding());
+        }
     }
 }

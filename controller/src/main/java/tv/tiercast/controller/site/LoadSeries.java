@@ -1,25 +1,39 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.controller.operator.StandingFallback;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 
-/** A site's budget and load over the last few minutes: a sample every two seconds, and at each new budget. */
+/** The budget and load that a site has applied over the last few minutes: a sample every two seconds, and at each new budget. */
 final class LoadSeries {
     static final long PERIOD_MS = 2000;
     private static final int SAMPLES = 300;
+    private static final long NONE = -1;
 
     private final RowRing rows = new RowRing();
+    private long rates = NONE;
+    private long viewers;
 
     void sample(long wallMs, Ledger ledger, long sentKbps) {
-        rows.add(
-                SAMPLES,
-                wallMs,
-                RowRing.pair(ledger.budgetKbps(), ledger.loadKbps()),
-                sentKbps,
-                RowRing.pair(ledger.size(), parked(ledger.groups())));
+        rates = RowRing.pair(ledger.budgetKbps(), ledger.loadKbps());
+        viewers = RowRing.pair(ledger.size(), parked(ledger.groups()));
+        rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
+    }
+
+    void sample(long wallMs, StandingFallback fallback, int members, long sentKbps) {
+        rates = RowRing.pair(fallback.getBudgetKbps(), fallback.getLoadKbps());
+        viewers = RowRing.pair(members, fallback.getParked());
+        rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
+    }
+
+    /** The site has applied nothing new since the last sample, if there is one. */
+    void repeat(long wallMs, long sentKbps) {
+        if (rates != NONE) {
+            rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
+        }
     }
 
     List<LoadSample> samples() {
@@ -37,7 +51,7 @@ final class LoadSeries {
         return inOrder(samples);
     }
 
-    /** A replica that is catching up samples old records after the present. What it took for the present was wrong. */
+    /** Drops what was sampled by a clock that has been set back since. */
     private static List<LoadSample> inOrder(List<LoadSample> taken) {
         List<LoadSample> kept = new ArrayList<>();
         for (LoadSample sample : taken) {

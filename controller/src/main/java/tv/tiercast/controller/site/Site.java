@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.controller.operator.StandingFallback;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -38,6 +40,7 @@ public final class Site implements SiteView {
     private final SiteReports reports = new SiteReports();
     private final UnappliedMoves unapplied = new UnappliedMoves();
     private long nextSampleMs;
+    private long sampledBudgetVersion;
 
     public Site(SiteLog log, SiteHost host) {
         this.log = log;
@@ -61,6 +64,9 @@ public final class Site implements SiteView {
         if (log.isOwner(message.getClockId())) {
             session.onMessage(origin, message, withStates);
             reports.onMessage(message, host.node().wallMs().getAsLong());
+            if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
+                sample();
+            }
             declarations.settle(log, session.contact, host);
         } else {
             claims.onStranger(origin, message, session.silentMs());
@@ -101,7 +107,6 @@ public final class Site implements SiteView {
             if (!host.isLeading() && !capacity.equals(capacityBefore)) {
                 session.contact.onCapacityCommitted(capacity, record.getVersion());
             }
-            series.sample(record.getWallMs(), ledger(), session.contact.sentKbps());
             declarations.settle(log, session.contact, host);
         }
         // Followers send budgets too, in case the leader is gone or cannot reach the site.
@@ -119,8 +124,7 @@ public final class Site implements SiteView {
         }
         if (host.nowMs() >= nextSampleMs) {
             nextSampleMs += ((host.nowMs() - nextSampleMs) / LoadSeries.PERIOD_MS + 1) * LoadSeries.PERIOD_MS;
-            long sentKbps = isConnected() ? session.contact.sentKbps() : 0;
-            series.sample(host.node().wallMs().getAsLong(), ledger(), sentKbps);
+            sample();
             log.declared.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
         }
     }
@@ -157,6 +161,21 @@ public final class Site implements SiteView {
         unapplied.onInstalled(session.contact.installedVersion());
         Ledger held = unapplied.held(host.nowMs() - (isConnected() ? HeldDeclarations.CONFIRM_MS : 0));
         return held == null ? ledger() : held;
+    }
+
+    @Override
+    public @Nullable StandingFallback fallback() {
+        FallbackNotice notice = session.contact.fallback();
+        if (notice == null || notice.getNumber() == 0) {
+            return null;
+        }
+        return StandingFallback.newBuilder()
+                .setBudgetKbps(notice.getBudgetKbps())
+                .setLoadKbps(notice.getLoadKbps())
+                .setMoved(notice.getViewers())
+                .setParked(notice.getParked())
+                .setLastedMs(Math.max(0, siteNowMs() - notice.getSinceMs()))
+                .build();
     }
 
     @Override
@@ -205,6 +224,24 @@ public final class Site implements SiteView {
     @Override
     public List<LoadSample> series() {
         return series.samples();
+    }
+
+    private boolean hasAppliedBudget() {
+        return session.contact.isHeard() && session.contact.installedVersion() >= log.budgetVersion();
+    }
+
+    private void sample() {
+        long wallMs = host.node().wallMs().getAsLong();
+        long sentKbps = isConnected() ? session.contact.sentKbps() : 0;
+        StandingFallback fallback = fallback();
+        if (fallback != null) {
+            series.sample(wallMs, fallback, ledger().size(), sentKbps);
+        } else if (hasAppliedBudget()) {
+            sampledBudgetVersion = log.budgetVersion();
+            series.sample(wallMs, ledger(), sentKbps);
+        } else if (session.contact.isHeard()) {
+            series.repeat(wallMs, sentKbps);
+        }
     }
 
     private void keepIfItMayPend(SiteRecord record) {

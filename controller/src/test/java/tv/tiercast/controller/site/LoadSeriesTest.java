@@ -9,7 +9,7 @@ import tv.tiercast.core.ledger.Ledger;
 
 class LoadSeriesTest {
     @Test
-    void timeNeverRunsBackwardsAfterAReplicaHasCaughtUp() {
+    void timeNeverRunsBackwardsWhenTheClockIsSetBack() {
         LoadSeries series = new LoadSeries();
         List.of(9000, 1000, 5000, 11_000).forEach(wallMs -> series.sample(wallMs, new Ledger(0), 0));
         assertThat(series.samples()).extracting(LoadSample::getWallMs).containsExactly(1000L, 5000L, 11_000L);
