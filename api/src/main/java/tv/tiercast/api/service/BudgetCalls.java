@@ -6,14 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetOutcome.State;
 import tv.tiercast.api.model.BudgetRequest;
 import tv.tiercast.api.model.Reading;
 import tv.tiercast.api.model.ReadingsRequest;
-import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.core.ledger.Budgets;
@@ -23,7 +21,6 @@ import tv.tiercast.runtime.BadInputException;
 
 /** Declared budgets and pushed link readings. A cut's path: nothing here waits for anything but the shards. */
 public final class BudgetCalls {
-    private static final Pattern SOURCE = Pattern.compile("[\\w.:@/-]{1,64}");
     private static final long LONGEST_S = TimeUnit.DAYS.toSeconds(366);
     private static final long READING_VALID_S = 120;
 
@@ -50,14 +47,9 @@ public final class BudgetCalls {
         Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();
         BudgetTargets.resolve(request.getBudgetsList(), index).forEach((site, kbps) -> {
-            long uplinkKbps = index.site(site).getUplinkKbps();
-            if (kbps.orElse(0) > uplinkKbps) {
-                outcomes.put(
-                        site,
-                        refused(
-                                site,
-                                Units.mbps(kbps.orElse(0)) + " Mbit/s is more than the site's uplink of "
-                                        + Units.mbps(uplinkKbps) + " Mbit/s"));
+            String objection = BudgetTargets.objection(index.site(site), kbps);
+            if (objection != null) {
+                outcomes.put(site, refused(site, objection));
                 return;
             }
             outcomes.put(
@@ -126,9 +118,7 @@ public final class BudgetCalls {
     }
 
     private Declaration common(String source, String usualSource, long sequence, long lastsS) {
-        if (!source.isEmpty() && !SOURCE.matcher(source).matches()) {
-            throw new BadInputException("'source' must be 1 to 64 letters, digits and any of _ . : @ / -");
-        }
+        BudgetTargets.checkSource(source);
         if (lastsS < 0 || lastsS > LONGEST_S) {
             throw new BadInputException("an expiry is at most " + LONGEST_S + " s away");
         }

@@ -1,5 +1,8 @@
 package tv.tiercast.api.service;
 
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.wire.Units;
+import java.util.regex.Pattern;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +15,23 @@ import tv.tiercast.runtime.BadInputException;
 
 /** Turns entries for sites and regions into one figure for each site. */
 final class BudgetTargets {
+    private static final Pattern SOURCE = Pattern.compile("[\\w.:@/-]{1,64}");
+
     private BudgetTargets() {}
+
+    static void checkSource(String source) {
+        if (!source.isEmpty() && !SOURCE.matcher(source).matches()) {
+            throw new BadInputException("'source' must be 1 to 64 letters, digits and any of _ . : @ / -");
+        }
+    }
+
+    /** Why this figure cannot be declared at the site; null if it can. */
+    static @Nullable String objection(SiteConfig site, OptionalLong kbps) {
+        return kbps.orElse(0) > site.getUplinkKbps()
+                ? Units.mbps(kbps.orElse(0)) + " Mbit/s is more than the site's uplink of "
+                        + Units.mbps(site.getUplinkKbps()) + " Mbit/s"
+                : null;
+    }
 
     /** Keeps the order given. An empty figure is a withdrawal. */
     static Map<Integer, OptionalLong> resolve(List<BudgetEntry> entries, SiteIndex index) {

@@ -61,6 +61,13 @@ public final class Replanner {
         if (figures.isEmpty()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
+        BudgetTargets.checkSource(request.getSource());
+        figures.forEach((site, kbps) -> {
+            String objection = BudgetTargets.objection(index.site(site), kbps);
+            if (objection != null && !request.getSource().isEmpty()) {
+                throw new BadInputException("site " + site + ": " + objection);
+            }
+        });
         NextBudget budget = (site, present) -> {
             OptionalLong kbps = figures.getOrDefault(site, OptionalLong.empty());
             Budget beside = request.getSource().isEmpty() ? Budgets.of(present.getBaseKbps()) : present;
