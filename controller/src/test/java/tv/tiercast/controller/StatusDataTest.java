@@ -1,22 +1,22 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.protocol.site.FallbackNotice;
-import tv.tiercast.controller.query.SiteState;
-import tv.tiercast.controller.operator.LoadSample;
-import tv.tiercast.simulator.Machine;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.operator.HealthCheck;
+import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.simulator.Machine;
 
 /** What controllers gather for {@code status} and {@code why}. */
 class StatusDataTest {
@@ -67,7 +67,9 @@ class StatusDataTest {
         TestAgent agent = cluster.audience(0, 20);
         agent.fallback = FallbackNotice.getDefaultInstance();
         cluster.run(500);
-        assertThat(cluster.state(0, 0).hasFallback()).as("before it is delivered").isFalse();
+        assertThat(cluster.state(0, 0).hasFallback())
+                .as("before it is delivered")
+                .isFalse();
 
         agent.fallback = FallbackNotice.newBuilder()
                 .setNumber(agent.ledger.version() + 1)

@@ -1,6 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.protocol.site.FallbackNotice;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -17,6 +16,7 @@ import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.SiteRequest;

@@ -1,10 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.controller.query.SiteState;
-import tv.tiercast.controller.query.Reply;
-import tv.tiercast.controller.query.Queries;
-import tv.tiercast.controller.query.Query;
-import java.util.function.BiFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
@@ -14,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -26,6 +22,10 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.query.Queries;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.Reply;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -152,7 +152,9 @@ final class TestCluster {
     /** The site as {@code status} would be told of it. */
     SiteState state(int at, int site) throws InvalidProtocolBufferException {
         byte[] query = Query.newBuilder().setState(site).build().toByteArray();
-        return Reply.parseFrom(ask(at, site, (shard, view) -> new Queries().answer(shard, query)).bytes()).getStates(0);
+        return Reply.parseFrom(ask(at, site, (shard, view) -> new Queries().answer(shard, query))
+                        .bytes())
+                .getStates(0);
     }
 
     QueryAnswer query(int at, int site, Function<SiteView, byte[]> read) {

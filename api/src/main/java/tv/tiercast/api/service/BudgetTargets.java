@@ -1,13 +1,13 @@
 package tv.tiercast.api.service;
 
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.api.wire.Units;
-import java.util.regex.Pattern;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetEntry;
+import tv.tiercast.api.wire.Units;
 import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.config.SiteConfig;

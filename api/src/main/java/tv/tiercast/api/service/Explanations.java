@@ -1,11 +1,11 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.api.wire.Units;
-import tv.tiercast.controller.operator.StandingFallback;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.core.ledger.Ledger;
@@ -89,7 +89,9 @@ final class Explanations {
                 " Its site's shard has no quorum, so all this may be out of date. Joins and channel changes are refused meanwhile.";
             case CUT_OFF, BUDGET_PENDING ->
                 " Its site is cut off, and refuses joins and channel changes. Those refusals are listed here once the site is back."
-                        + (site.hasFallback() ? "" : " If its link shrank as it was cut off, it may have lowered viewers unheard.");
+                        + (site.hasFallback()
+                                ? ""
+                                : " If its link shrank as it was cut off, it may have lowered viewers unheard.");
             case FORWARDER_DOWN -> " Its site's forwarder is down, so nobody there has a picture.";
             default -> "";
         };

@@ -140,7 +140,8 @@ public final class Metrics {
     private static void addSites(MetricSnapshots.Builder all, List<SiteSummary> led) {
         Function<SiteSummary, Labels> labels =
                 site -> Labels.of("name", site.getName(), "region", site.getRegion(), "site", "" + site.getSite());
-        List<SiteSummary> heard = led.stream().filter(site -> !site.getUnheard()).toList();
+        List<SiteSummary> heard =
+                led.stream().filter(site -> !site.getUnheard()).toList();
         List<SiteSummary> fallen = led.stream().filter(SiteSummary::hasFallback).toList();
         all.metricSnapshot(gauges(
                         "site_fallback_seconds",

@@ -70,7 +70,9 @@ public final class ViewerCalls {
         Place.Builder place = place(index, ledger, slot, link);
         String unconfirmed = Explanations.unconfirmed(site, ledger.kbps(slot));
         if (unconfirmed != null) {
-            return viewer.setPlace(place.setUnconfirmed(true)).setExplanation(unconfirmed + context).build();
+            return viewer.setPlace(place.setUnconfirmed(true))
+                    .setExplanation(unconfirmed + context)
+                    .build();
         }
         String pending = copy.hasApplied()
                 ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())

@@ -270,7 +270,8 @@ class ApiServerTest {
         String preview = "{'source': '%s', 'budgets': [{'site': 0, 'kbps': 250000000}]}";
         assertThat(cluster.call("POST", "/v1/whatif", preview.formatted("typo")).body())
                 .contains("site 0: " + answer.at("/sites/0/error").asText());
-        assertThat(cluster.call("POST", "/v1/whatif", preview.formatted("")).status()).isEqualTo(200);
+        assertThat(cluster.call("POST", "/v1/whatif", preview.formatted("")).status())
+                .isEqualTo(200);
         assertThat(budgetKbps(0)).isEqualTo(1_600_000);
         assertThat(cluster.get("/v1/audit").body()).doesNotContain("typo");
     }

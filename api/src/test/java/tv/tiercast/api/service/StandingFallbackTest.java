@@ -31,7 +31,8 @@ class StandingFallbackTest {
         assertThat(Explanations.unconfirmed(summary(1, 6_000), 4_000))
                 .contains("Its tier is not known: 6 s ago", "to fit 3 Mbit/s", "18 of its 20 viewers");
         assertThat(Explanations.unconfirmed(summary(1, 6_000), 0)).isNull();
-        assertThat(Explanations.unconfirmed(SiteSummary.getDefaultInstance(), 4_000)).isNull();
+        assertThat(Explanations.unconfirmed(SiteSummary.getDefaultInstance(), 4_000))
+                .isNull();
     }
 
     private static SiteSummary summary(int site, long lastedMs) {
@@ -39,7 +40,8 @@ class StandingFallbackTest {
     }
 
     private static SiteState state(long lastedMs) {
-        SiteState.Builder state = SiteState.newBuilder().setAgent("here:1").setConnected(true).setViewers(20);
+        SiteState.Builder state =
+                SiteState.newBuilder().setAgent("here:1").setConnected(true).setViewers(20);
         state.getOwnerBuilder().setEpoch(1);
         state.getFallbackBuilder().setBudgetKbps(3_000).setMoved(18).setLastedMs(lastedMs);
         return state.build();

@@ -1,6 +1,5 @@
 package tv.tiercast.cli.operate;
 
-import tv.tiercast.controller.operator.StandingFallback;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -14,6 +13,7 @@ import tv.tiercast.api.model.SiteRequest;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
+import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -52,7 +52,7 @@ public final class SiteCommand extends ClientCommand {
                         + Screen.mbps(summary.getNormalKbps()) + ")");
         printDeclarations(site.getBudget(), screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
-                        + " groups");
+                + " groups");
         if (summary.hasFallback()) {
             StandingFallback fallback = summary.getFallback();
             screen.line("Fallback   " + Screen.mbps(fallback.getLoadKbps()) + " Mbit/s, to fit "
@@ -66,7 +66,9 @@ public final class SiteCommand extends ClientCommand {
                                 ? "; this controller has not heard what they hold"
                                 : ", of whom " + Screen.count(summary.getLowered()) + " lowered for budget and "
                                         + Screen.count(summary.getParked()) + " parked"))
-                .line("Ledger     version " + site.getVersion() + (summary.getUnheard() ? "" : " (the site has " + site.getInstalledVersion() + ")") + ", shard " + site.getShard() + " on controller " + site.getController())
+                .line("Ledger     version " + site.getVersion()
+                        + (summary.getUnheard() ? "" : " (the site has " + site.getInstalledVersion() + ")")
+                        + ", shard " + site.getShard() + " on controller " + site.getController())
                 .line("Agent      " + (site.getAgent().isEmpty() ? "none yet" : site.getAgent()));
         if (summary.getViewers() > 0) {
             if (summary.hasFallback() || summary.getUnheard()) {

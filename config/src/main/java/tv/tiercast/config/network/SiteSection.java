@@ -52,15 +52,19 @@ final class SiteSection {
         if (rows.isEmpty()) {
             throw table.error("the table has no sites");
         }
-        List<Row> withoutShare = rows.stream()
-                .filter(row -> !row.has("tv_share") && table.columns().contains("tv_share"))
-                .toList();
-        if (!withoutShare.isEmpty()) {
-            warnings.accept(String.valueOf(withoutShare
+        List<Row> withoutShare =
+                rows.stream().filter(row -> !row.has("tv_share")).toList();
+        if (!withoutShare.isEmpty() && withoutShare.size() < rows.size()) {
+            throw withoutShare
                     .get(0)
-                    .error("TV may use the whole uplink where tv_share is empty: here, and in "
-                            + (withoutShare.size() - 1) + " more rows")
-                    .getMessage()));
+                    .error("tv_share is empty here"
+                            + (withoutShare.size() == 1 ? "" : " and in " + (withoutShare.size() - 1) + " more rows")
+                            + ", while other sites have one; write 1 where TV may use the whole uplink");
+        }
+        if (!withoutShare.isEmpty() && table.columns().contains("tv_share")) {
+            warnings.accept(
+                    String.valueOf(table.error("tv_share is empty in every row, so TV may use each whole uplink")
+                            .getMessage()));
         }
     }
 

@@ -166,10 +166,12 @@ class NetworkFileTest extends NetworkFolder {
     }
 
     @Test
-    void aGapInTheSharesGetsAWarning() {
+    void aGapInTheSharesIsRefused() {
         write("s.csv", "site,uplink_mbps,tv_share\n0,1000,0.4\n1,1000,\n");
+        refused("sites: s.csv\ncatalog: built-in", "s.csv:3: tv_share is empty here, while other sites have one");
+        write("s.csv", "site,uplink_mbps,tv_share\n0,1000,\n1,1000,\n");
         read("sites: s.csv\ncatalog: built-in");
-        assertThat(warnings).singleElement().asString().contains("s.csv:3: TV may use the whole uplink");
+        assertThat(warnings).singleElement().asString().contains("tv_share is empty in every row");
     }
 
     @Test

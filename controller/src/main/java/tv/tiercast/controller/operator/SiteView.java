@@ -1,8 +1,8 @@
 package tv.tiercast.controller.operator;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Declaration;

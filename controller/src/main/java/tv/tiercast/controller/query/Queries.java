@@ -1,6 +1,5 @@
 package tv.tiercast.controller.query;
 
-import tv.tiercast.controller.operator.StandingFallback;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.function.ToIntFunction;
 import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;

@@ -1,9 +1,9 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.controller.operator.StandingFallback;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 

@@ -1,7 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.protocol.site.FallbackNotice;
-import tv.tiercast.controller.operator.StandingFallback;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -10,6 +8,7 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.core.ledger.Budgets;
@@ -18,6 +17,7 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
