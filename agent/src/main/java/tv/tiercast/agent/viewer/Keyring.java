@@ -92,7 +92,11 @@ public final class Keyring {
             return null;
         }
         return new Credential(
-                DatagramKey.of(key.secretFor(claimBytes)), claims.getPriority(), key.id(), claims.getExpiresS());
+                DatagramKey.of(key.secretFor(claimBytes)),
+                claims.getPriority(),
+                key.id(),
+                claims.getExpiresS(),
+                claims.getPort());
     }
 
     PriorityOverrides overrides() {

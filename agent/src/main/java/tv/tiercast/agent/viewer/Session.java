@@ -68,6 +68,15 @@ public final class Session {
     long reminderOrder;
 
     boolean requestUnderWay;
+
+    // For the division of a shared line. The port is its ticket's, if that names one.
+    @Nullable
+    String port;
+
+    String device = "";
+    int askedChannel;
+    int askedKbps;
+
     int digestedLink;
 
     Session(long viewer, long runningMs, Consumer<Session> onNewTicket) {
@@ -149,6 +158,7 @@ public final class Session {
         if (newTicket) {
             offered = credential;
             credential = ticket;
+            port = ticket.port().isEmpty() ? null : ticket.port();
             k0 = ticket.key().k0();
             k1 = ticket.key().k1();
         }

@@ -214,6 +214,7 @@ final class Sessions {
     private void place(Ledger ledger, int slot, long nowMs) {
         Session session = findOrAdd(ledger.viewer(slot));
         session.rank = (byte) ledger.rank(slot);
+        session.device = ledger.device(slot);
         if (session.number == ledger.number(slot)) {
             return;
         }

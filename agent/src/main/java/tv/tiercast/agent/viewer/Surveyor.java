@@ -10,9 +10,11 @@ import tv.tiercast.protocol.site.SiteRequest;
 final class Surveyor {
     private final LinkSurvey survey = new LinkSurvey();
     private final Ladders ladders;
+    private final PortLines lines;
 
     Surveyor(Ladders ladders) {
         this.ladders = ladders;
+        this.lines = new PortLines(ladders);
     }
 
     void doubtUplink(long nowMs) {
@@ -22,6 +24,7 @@ final class Surveyor {
     /** Lists the viewers whose state has changed since the last call, and dates the digest. */
     void listChanges(List<Session> sessions, boolean blind, long nowMs, Digest.Builder digest) {
         survey.begin(nowMs);
+        lines.clear();
         for (Session session : sessions) {
             survey.prefetch(session.filter);
         }
@@ -31,12 +34,19 @@ final class Surveyor {
             int link = ladder == null
                     ? LinkState.NONE
                     : survey.survey(session.filter, session.channel, ladder, session.kbps);
-            if (link != session.digestedLink) {
-                session.digestedLink = link;
-                digest.addViewer(session.viewer).addLink(link);
+            if (!lines.add(session, link)) {
+                listIfChanged(session, link, digest);
             }
         }
+        lines.divide(nowMs, (session, link) -> listIfChanged(session, link, digest));
         digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
+    }
+
+    private static void listIfChanged(Session session, int link, Digest.Builder digest) {
+        if (link != session.digestedLink) {
+            session.digestedLink = link;
+            digest.addViewer(session.viewer).addLink(link);
+        }
     }
 
     /** Lists every state of the last survey, for a replica that has missed some. */
@@ -62,8 +72,9 @@ final class Surveyor {
                 .setDevice(ask.device);
         int[] ladder = ladders.of(ask.channel);
         if (ladder != null) {
-            request.setLink(survey.forRequest(session.filter, ladder, session.kbps, nowMs))
-                    .setOldestMeasurementMs(session.filter.oldestMeasurementMs(nowMs));
+            request.setLink(lines.forRequest(
+                            ask, survey.forRequest(session.filter, ladder, session.kbps, nowMs), nowMs))
+                    .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));
         }
         return request.build();
     }

@@ -101,7 +101,8 @@ public final class ViewerBriefs {
                 new DatagramKey(contact.getKey0(), contact.getKey1()),
                 contact.getPriority(),
                 contact.getKeyId(),
-                contact.getExpiresS());
+                contact.getExpiresS(),
+                contact.getTicketPort());
         session.settleAt(ticket, lane.door().endpoint(address, site, session.viewer, ticket));
         session.away = true;
     }
@@ -128,7 +129,8 @@ public final class ViewerBriefs {
                     .setKey1(ticket.key().k1())
                     .setPriority(ticket.priority())
                     .setKeyId(ticket.keyId())
-                    .setExpiresS(ticket.expiresS());
+                    .setExpiresS(ticket.expiresS())
+                    .setTicketPort(ticket.port());
         }
         return brief.build();
     }

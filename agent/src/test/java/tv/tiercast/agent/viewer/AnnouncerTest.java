@@ -97,7 +97,7 @@ class AnnouncerTest {
     private Session watching(long viewer) {
         Session session = new Session(viewer, 0, ticketed -> {});
         session.channel = 1;
-        session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0), new Endpoint() {
+        session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, ""), new Endpoint() {
             @Override
             public void send(ToViewer message) {
                 told.add(viewer);

@@ -62,7 +62,7 @@ public final class TicketCalls {
         }
         long expiresS = request.getExpiresInS() == 0 ? 0 : Instant.now().getEpochSecond() + request.getExpiresInS();
         Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
-                .issue(request.getViewer(), priority, expiresS);
+                .issue(request.getViewer(), priority, expiresS, request.getPort());
         SiteState state = stateOf(site);
         return IssuedTicket.newBuilder()
                 .setTicket(ticket.toText())

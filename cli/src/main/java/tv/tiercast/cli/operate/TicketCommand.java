@@ -46,11 +46,18 @@ public final class TicketCommand extends ClientCommand {
             description = "Expire after this long, such as 12h or 30d. Default: when its key is retired.")
     private @Nullable String lasts;
 
+    @Option(
+            names = "--port",
+            paramLabel = "NAME",
+            description = "Its port at the site. Screens with the same one share a line.")
+    private @Nullable String port;
+
     @Override
     int run(OperatorClient client) {
         TicketRequest request = TicketRequest.newBuilder()
                 .setViewer(viewer)
                 .setSite(site)
+                .setPort(port == null ? "" : port)
                 .setPriority(Priority.valueOf(priority.name()))
                 .setExpiresInS(Durations.seconds(lasts))
                 .build();

@@ -61,6 +61,34 @@ class ViewersIT {
     }
 
     @Test
+    void screensWhoseTicketsNameOnePortShareItsLine() throws Exception {
+        Distribution.Command basic = watchBehindPort(21, "basic", 3);
+        basic.says("channel 3 at 4000");
+
+        Distribution.Command critical = watchBehindPort(22, "critical", 2);
+
+        basic.says("down to \\d+ kbit/s .*: its own link");
+        critical.says("up to");
+        basic.process().destroy();
+        critical.process().destroy();
+        assertThat(tiercast.start("ticket", 23, "--site=1", "--port=a b")
+                        .ends(2)
+                        .all())
+                .contains("no spaces");
+    }
+
+    private static Distribution.Command watchBehindPort(int viewer, String priority, int channel) throws Exception {
+        JsonNode issued = tiercast.run("ticket", viewer, "--site=1", "--port=p1", "--priority", priority, "--json")
+                .json();
+        return tiercast.start(
+                "watch",
+                "--ticket=" + issued.get("ticket").asText(),
+                "--agent=" + cluster.agent,
+                "--channel=" + channel,
+                "--bandwidth-kbps=6000");
+    }
+
+    @Test
     void watchSaysWhyItCannotJoin() throws Exception {
         assertThat(tiercast.start("watch", "--site=1", "--channel=99").ends(1).all())
                 .contains("refused: unknown channel");

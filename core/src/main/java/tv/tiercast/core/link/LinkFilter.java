@@ -57,6 +57,9 @@ public final class LinkFilter extends ReportWindow {
     private static final int SAVED_LENGTH = 8;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
+    /** What all the screens of its {@link SharedLine} held at the last survey; 0 on a line of its own. */
+    int lineLoadKbps;
+
     // All that is remembered beyond the window is about moves.
     private long droppedMs = LONG_AGO;
     private long raisedMs = LONG_AGO;
@@ -95,7 +98,11 @@ public final class LinkFilter extends ReportWindow {
         // What a stream loses by not fitting its link says nothing about how a lower tier would fare.
         int eventsPpm = Math.min(1_000_000, Math.max(0, lossPpm)) / Math.max(1, burstPackets);
         if (bandwidthKbps >= 0) {
-            return add(measuredMs, CAPACITY, bandwidthKbps, bandwidthKbps < tierKbps ? 0 : eventsPpm);
+            return add(
+                    measuredMs,
+                    CAPACITY,
+                    bandwidthKbps,
+                    bandwidthKbps < Math.max(tierKbps, lineLoadKbps) ? 0 : eventsPpm);
         }
         if (receivedKbps == 0) {
             return add(measuredMs, 0, 0, 0); // the stream has stopped, and no tier would mend that
@@ -226,6 +233,7 @@ public final class LinkFilter extends ReportWindow {
     /** The state for a digest. With {@code upstream}, whatever the viewer loses is not its own link's doing. */
     int state(int[] ladderKbps, int presentKbps, boolean upstream, int count, long nowMs) {
         tierKbps = presentKbps;
+        lineLoadKbps = 0;
         int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, upstream, count, nowMs);
         lossLevel = LinkState.isFresh(state) ? (byte) LinkState.lossLevel(state) : lossLevel;
         return state;
@@ -236,7 +244,7 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.of(snap(ladderKbps, tierKbps), 0, upstream ? 0 : LinkState.THIN);
         }
         if (!isEnough(count)) {
-            double offerKbps = corroborated(ladderKbps, leastKbps(count, 0) / THIN_HEADROOM, count);
+            double offerKbps = corroborated(ladderKbps, offerKbps(count), count);
             return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), 0, count) | (count == 1 ? LinkState.THIN : 0);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
@@ -248,7 +256,7 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.of(snap(ladderKbps, tierKbps - 1), 0, LinkState.LOSSY);
         }
         double offerKbps = has(0, CAPACITY)
-                ? corroborated(ladderKbps, sureKbps(count), count)
+                ? corroborated(ladderKbps, offerKbps(count), count)
                 : trialKbps(ladderKbps, count, nowMs);
         return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), lossPpm, count);
     }
@@ -261,9 +269,19 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.NONE;
         }
         int lossPpm = droppedForLoss ? leastLossPpm(count) : 0; // any other loss may be upstream
-        double offerKbps =
-                has(0, CAPACITY) ? leastKbps(count, blipKbps(count)) / HEADROOM : trialKbps(ladderKbps, count, nowMs);
+        double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, count, nowMs);
         return held(ladderKbps, offerKbps, allowedOnAnyChannelKbps(nowMs), lossPpm, count);
+    }
+
+    /** What the link probably carries, less headroom; 0 if no fresh report says. */
+    int bestGuessKbps(long nowMs) {
+        int count = count(nowMs);
+        return count > 0 && has(0, CAPACITY) ? (int) (leastKbps(count, blipKbps(count)) / HEADROOM) : 0;
+    }
+
+    /** The most that reports of capacity support a move up to. */
+    double offerKbps(int count) {
+        return isEnough(count) ? sureKbps(count) : leastKbps(count, 0) / THIN_HEADROOM;
     }
 
     /** Whether every fresh report is below the present tier, and a move down would help. */

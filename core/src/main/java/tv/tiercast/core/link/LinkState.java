@@ -70,6 +70,11 @@ public final class LinkState {
         return FRESH | (flags & FLAGS) | levelOf(lossPpm) << LOSS_SHIFT | ceiling << CEILING_SHIFT;
     }
 
+    /** A fresh state with a lower ceiling. */
+    static int withCeiling(int state, int ceilingKbps) {
+        return (state & ((1 << CEILING_SHIFT) - 1)) | ceilingKbps << CEILING_SHIFT;
+    }
+
     public static boolean isFresh(int state) {
         return (state & FRESH) != 0;
     }

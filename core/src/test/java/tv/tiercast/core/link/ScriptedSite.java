@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
@@ -43,6 +44,8 @@ final class ScriptedSite {
     static final class Tv {
         final List<Move> moves = new ArrayList<>();
         int kbps;
+        int state;
+        Priority priority = Priority.STANDARD;
 
         private final LinkFilter filter = new LinkFilter();
         private final int channel;
@@ -62,6 +65,9 @@ final class ScriptedSite {
     private final List<Tv> tvs = new ArrayList<>();
     private long nowMs;
 
+    /** Whether all its TVs are behind one port. */
+    boolean oneLine;
+
     ScriptedSite(Lineup lineup) {
         this.lineup = lineup;
         ledger.apply(SiteRecord.newBuilder()
@@ -73,17 +79,29 @@ final class ScriptedSite {
     }
 
     Tv join(int channel, Line line) {
+        return join(channel, Priority.STANDARD, line);
+    }
+
+    /** The rates of the groups that its TVs hold, each once. */
+    int loadKbps() {
+        return (int) ledger.loadKbps();
+    }
+
+    Tv join(int channel, Priority priority, Line line) {
+        SharedLine others = new SharedLine(oneLine ? screens() : List.of(), nowMs);
         Tv tv = new Tv(channel, line);
+        tv.priority = priority;
         tvs.add(tv);
         report(tv);
+        tv.state = survey.forRequest(tv.filter, rates(tv), 0, nowMs);
         plan(Work.of(List.of(SiteRequest.newBuilder()
                 .setSeq(tvs.size())
                 .setViewer(tvs.size())
                 .setRequestKey(tvs.size())
                 .setChannel(channel)
-                .setPriority(Priority.STANDARD)
+                .setPriority(priority)
                 .setDevice("tv")
-                .setLink(survey.forRequest(tv.filter, rates(tv), 0, nowMs))
+                .setLink(others.forRequest(screen(tv)))
                 .setOldestMeasurementMs(nowMs)
                 .build())));
         return tv;
@@ -116,9 +134,13 @@ final class ScriptedSite {
     private void digest() {
         Digest.Builder digest = Digest.newBuilder().setSeq(nowMs).setFull(true);
         survey.begin(nowMs);
+        tvs.forEach(tv -> tv.state = survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
+        List<LineScreen> screens = screens();
+        if (oneLine) {
+            new SharedLine(screens, nowMs).divide();
+        }
         for (int i = 0; i < tvs.size(); i++) {
-            Tv tv = tvs.get(i);
-            digest.addViewer(i + 1L).addLink(survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
+            digest.addViewer(i + 1L).addLink(screens.get(i).state());
         }
         measurements.accept(
                 1, digest.setOldestMeasurementMs(survey.oldestMeasurementMs()).build());
@@ -139,6 +161,21 @@ final class ScriptedSite {
                 tv.moves.add(new Move((int) (nowMs / 1000), tv.kbps, change.getReason()));
             }
         }
+    }
+
+    private List<LineScreen> screens() {
+        return tvs.stream().map(this::screen).toList();
+    }
+
+    private LineScreen screen(Tv tv) {
+        return new LineScreen(
+                tv.filter,
+                lineup,
+                lineup.ladder(tv.channel),
+                lineup.device("tv"),
+                Priorities.rank(tv.priority),
+                tv.kbps,
+                tv.state);
     }
 
     private int[] rates(Tv tv) {

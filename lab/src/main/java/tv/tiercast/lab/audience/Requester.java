@@ -238,6 +238,7 @@ final class Requester implements SessionHost, Runnable {
                         .setDueUs(wish.dueUs)
                         .setPriority(Priorities.ofRank(viewer.rank))
                         .setDevice(device)
+                        .setPort(lane().population.port(viewer.id))
                         .setJoin(heardChannel == 0 && wish.channel != LEAVE)));
     }
 

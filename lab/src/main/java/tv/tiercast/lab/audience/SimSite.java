@@ -117,7 +117,8 @@ final class SimSite {
     }
 
     private SimViewer add(ViewerProfile profile) {
-        SimViewer viewer = new SimViewer(this, profile, key.issue(profile.id(), profile.priority(), 0));
+        SimViewer viewer = new SimViewer(
+                this, profile, key.issue(profile.id(), profile.priority(), 0, lane.population.port(profile.id())));
         viewers.add(viewer);
         return viewer;
     }

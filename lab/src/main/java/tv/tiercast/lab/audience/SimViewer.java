@@ -2,6 +2,8 @@ package tv.tiercast.lab.audience;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.Measurement;
@@ -14,6 +16,7 @@ import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.population.Habits;
 import tv.tiercast.lab.population.LastMileEvents;
+import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.Address;
@@ -37,6 +40,7 @@ final class SimViewer {
 
     private final int device;
     private final boolean paced;
+    private final boolean sharesLine;
     private final ViewerLink link;
     private final Requester requester;
     private final ViewerSession session;
@@ -67,6 +71,7 @@ final class SimViewer {
         this.rank = Priorities.rank(profile.priority());
         this.device = site.lane.population.lineup().device(profile.device());
         this.paced = profile.paced();
+        this.sharesLine = site.lane.population.scenario().sites().screensPerLine() > 1;
         this.link = profile.link();
         this.agents = site.agents;
         this.requester = new Requester(this, ticket, profile);
@@ -263,7 +268,9 @@ final class SimViewer {
         LastMileEvents events = site.lastMile[device];
         int bandwidthKbps = events.bandwidthKbps(link.bandwidthKbps(second));
         int ownLossPpm = events.lossPpm(link.lossPpm(second));
-        int lossPpm = ViewerLink.lossOnTierPpm(heldKbps, bandwidthKbps, ownLossPpm);
+        int loadKbps = sharesLine ? lineLoadKbps() : heldKbps;
+        int receivedKbps = loadKbps <= bandwidthKbps ? heldKbps : (int) ((long) heldKbps * bandwidthKbps / loadKbps);
+        int lossPpm = ViewerLink.lossOnTierPpm(heldKbps == 0 ? 0 : loadKbps, bandwidthKbps, ownLossPpm);
         boolean dropped = false;
         if (heldKbps > 0 && site.uplink.overloadedBefore(atUs)) {
             int precedence = site.table.precedence(heldChannel, heldKbps);
@@ -272,16 +279,16 @@ final class SimViewer {
         }
         int reportedKbps = paced ? Measurement.UNKNOWN : bandwidthKbps;
         measuredUs = atUs;
-        session.measured(atUs - sleptUs, reportedKbps, Math.min(heldKbps, bandwidthKbps), lossPpm, link.burstPackets());
+        session.measured(atUs - sleptUs, reportedKbps, receivedKbps, lossPpm, link.burstPackets());
         int delayMs = AgentPort.LOST;
         if (watched) {
-            site.lane.counts.countSecond(rank, picture(bandwidthKbps, ownLossPpm, dropped));
+            site.lane.counts.countSecond(rank, picture(bandwidthKbps - (loadKbps - heldKbps), ownLossPpm, dropped));
             int length = session.writeReport(site.lane.buffer);
             if (length > 0) {
                 delayMs = site.port.sendReport(agents.agent(), length, atUs, events.reportDelayMs());
             }
         }
-        ReportTrail.put(trail, atUs, paced ? Math.min(heldKbps, bandwidthKbps) : bandwidthKbps, lossPpm, delayMs);
+        ReportTrail.put(trail, atUs, paced ? receivedKbps : bandwidthKbps, lossPpm, delayMs);
         if (watched) {
             recordBounds();
         }
@@ -292,8 +299,22 @@ final class SimViewer {
         }
     }
 
+    /** The groups that the screens on its line hold, each once. */
+    private int lineLoadKbps() {
+        Population population = site.lane.population;
+        int first = population.firstOnLine(ViewerProfile.indexOf(id));
+        return IntStream.range(first, first + population.scenario().sites().screensPerLine())
+                .mapToObj(index -> site.viewer(ViewerProfile.id(site.number, index)))
+                .filter(Objects::nonNull)
+                .map(screen -> List.of(screen.heldChannel, screen.heldKbps))
+                .distinct()
+                .mapToInt(group -> group.get(1))
+                .sum();
+    }
+
     private void recordBounds() {
-        long next = TrailBounds.next(bounds, trail, measuredUs, paced, heldEnough ? heldKbps : TrailBounds.SHORT);
+        long next = TrailBounds.next(
+                bounds, trail, measuredUs, paced, heldEnough && !sharesLine ? heldKbps : TrailBounds.SHORT);
         if (next != bounds) {
             bounds = next;
             // It may wait behind arrivals that record newer bounds, and must not then put older ones back.

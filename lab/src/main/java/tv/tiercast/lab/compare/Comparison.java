@@ -16,6 +16,7 @@ import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.optimum.Optimum;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.runtime.BadInputException;
 
 /** Plays rules on the same audience and links in simulated time, beside the optimum at sampled moments. */
 public final class Comparison {
@@ -31,6 +32,9 @@ public final class Comparison {
     private final double[] budgetMbps;
 
     private Comparison(Scenario scenario, Set<Contender> contenders) {
+        if (scenario.sites().screensPerLine() > 1) {
+            throw new BadInputException("compare gives each viewer a line of its own; leave out 'screens_per_line'");
+        }
         population = new Population(scenario);
         timeline = new Timeline(population);
         int devices = population.lineup().deviceCount();

@@ -10,6 +10,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.lab.link.Normal;
+import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.optimum.Optimum;
 import tv.tiercast.lab.scenario.Action;
@@ -90,13 +91,27 @@ public final class Population {
         long id = ViewerProfile.id(site, index);
         SplittableRandom random = random("viewer", id);
         String device = devices.draw(random);
+        Priority priority = priorities.draw(random);
+        int channel = habits.popularChannel(random);
+        ViewerLink link = Objects.requireNonNull(scenario.links().get(device)).draw(random);
+        int first = firstOnLine(index);
         return new ViewerProfile(
                 id,
                 device,
-                priorities.draw(random),
-                habits.popularChannel(random),
-                Objects.requireNonNull(scenario.links().get(device)).draw(random),
+                priority,
+                channel,
+                first == index ? link : viewer(site, first).link(),
                 random.nextDouble() < scenario.reports().paced());
+    }
+
+    /** Viewers with neighbouring indexes share the link of the first of them. */
+    public int firstOnLine(int index) {
+        return index - index % scenario.sites().screensPerLine();
+    }
+
+    /** What the viewer's ticket names; empty if every viewer has a line of its own. */
+    public String port(long viewer) {
+        return scenario.sites().screensPerLine() == 1 ? "" : "line" + firstOnLine(ViewerProfile.indexOf(viewer));
     }
 
     public List<ViewerProfile> firstAudience(int site) {

@@ -53,7 +53,8 @@ public record Scenario(
      * @param viewers the mean over sites
      * @param spread the log-normal sigma of a site's size
      */
-    public record Sites(int count, double viewers, double spread, double minUplinkMbps, double maxUplinkMbps) {}
+    public record Sites(
+            int count, double viewers, double spread, double minUplinkMbps, double maxUplinkMbps, int screensPerLine) {}
 
     /** Channel n, from 1, draws viewers in proportion to n to the power of minus {@code zipf}. */
     public record Channels(int count, double zipf) {}
@@ -110,7 +111,8 @@ public record Scenario(
             throw new BadInputException(
                     "the number of sites must be from 1 to " + (SiteSet.MAX_SITE + 1) + ", not " + count);
         }
-        Sites fleet = new Sites(count, sites.viewers, sites.spread, sites.minUplinkMbps, sites.maxUplinkMbps);
+        Sites fleet = new Sites(
+                count, sites.viewers, sites.spread, sites.minUplinkMbps, sites.maxUplinkMbps, sites.screensPerLine);
         return with(seed, durationS, fleet, links, script);
     }
 

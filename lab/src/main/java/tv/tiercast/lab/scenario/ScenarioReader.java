@@ -123,7 +123,7 @@ final class ScenarioReader {
     }
 
     private static Scenario.Sites sites(YamlMap sites) {
-        sites.allow("count", "viewers", "spread", "uplink_mbps");
+        sites.allow("count", "viewers", "spread", "uplink_mbps", "screens_per_line");
         List<Double> uplink = sites.get("uplink_mbps")
                 .map(range -> range.oneOrMore().stream()
                         .map(end -> end.number(0.001, MAX_MBPS))
@@ -137,7 +137,8 @@ final class ScenarioReader {
                 sites.number("viewers", 667, 0, 100_000),
                 sites.number("spread", 0.4, 0, 2),
                 uplink.get(0),
-                uplink.get(uplink.size() - 1));
+                uplink.get(uplink.size() - 1),
+                sites.integer("screens_per_line", 1, 1, 32));
     }
 
     private static Scenario.Reports reports(YamlMap reports) {

@@ -11,5 +11,7 @@ public enum Mix {
     /** Some viewers sleep for longer than the session expiry, while agents take over from each other. */
     LONG,
     /** Links are cut with a fault timed against the fallback that follows. */
-    FALLBACK
+    FALLBACK,
+    /** Three screens share each line, which is often too narrow for them. */
+    LINES
 }

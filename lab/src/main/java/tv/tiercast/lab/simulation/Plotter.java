@@ -97,7 +97,7 @@ public final class Plotter {
             }
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
             case FALLBACK -> FallbackTraps.addSome(script);
-            case DEFAULT -> {}
+            case DEFAULT, LINES -> {}
         }
         if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
             twists.removeIf(twist -> NOT_WITH_A_RESTORE.contains(twist.kind()));
@@ -143,10 +143,10 @@ public final class Plotter {
                 agents_per_site: %d
                 round_trip_ms: %d
                 controller_round_trip_ms: %d
-                sites: {count: %d, viewers: %d, uplink_mbps: %d}
+                sites: {count: %d, viewers: %d, uplink_mbps: %d%s}
                 channels: {count: %d}
                 priorities: {critical: 1, premium: 2, standard: 3, basic: 3}
-                links: {phone: %s, tablet: %s, tv: fiber}
+                links: {phone: %s, tablet: %s, tv: %s}
                 zaps_per_hour: %d
                 turnover_per_hour: %d
                 reports: {lost: %s, duplicated: 0.05, late: %s, late_max_s: 12, paced: %s}
@@ -163,9 +163,11 @@ public final class Plotter {
                 script.sites,
                 viewers,
                 uplinkMbps,
+                mix == Mix.LINES ? ", screens_per_line: 3" : "",
                 channels,
                 script.one("wifi", "fiber"),
                 script.one("cellular", "fiber"),
+                mix == Mix.LINES ? script.one("wifi", "cellular") : "fiber",
                 zapsPerHour,
                 script.one(0, 30, 200),
                 script.one(0.0, 0.01, 0.2),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.regex.Pattern;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
@@ -13,6 +14,8 @@ import tv.tiercast.runtime.BadInputException;
 
 /** Makes and checks the tickets of one site. An agent holds only these, so it cannot vouch for another site. */
 public final class SiteKey {
+    private static final Pattern PORT = Pattern.compile("\\p{Graph}{0,32}");
+
     private final int site;
     private final TicketKey key;
     private final HashFunction hmac;
@@ -44,12 +47,21 @@ public final class SiteKey {
 
     /** Makes a ticket that lasts until a Unix time, or for 0 as long as its key. */
     public Ticket issue(long viewer, Priority priority, long expiresS) {
+        return issue(viewer, priority, expiresS, "");
+    }
+
+    /** The same for one of the screens that share the line behind a port. */
+    public Ticket issue(long viewer, Priority priority, long expiresS, String port) {
+        if (!PORT.matcher(port).matches()) {
+            throw new BadInputException("a port's name has at most 32 printable ASCII characters, and no spaces");
+        }
         TicketClaims claims = TicketClaims.newBuilder()
                 .setViewer(viewer)
                 .setSite(site)
                 .setPriority(priority)
                 .setExpiresS(expiresS)
                 .setKeyId(id())
+                .setPort(port)
                 .build();
         if (!Ticket.wellFormed(claims)) {
             throw new BadInputException("a ticket needs a priority and a viewer from 1 to " + Ticket.MAX_VIEWER);

@@ -1,0 +1,81 @@
+package tv.tiercast.core.link;
+
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+
+/** One of the screens on a {@link SharedLine}, for the length of one survey. */
+public final class LineScreen {
+    final LinkFilter filter;
+    final Ladder ladder;
+    final int device;
+    final int rank;
+    final int heldKbps;
+    final double minScore;
+    int state;
+
+    /** What it holds, or what it will be lowered to for its own link. */
+    int baseKbps;
+
+    /** What it would take of an ample line. */
+    int wantedKbps;
+
+    int shareKbps;
+
+    /**
+     * Takes a screen as it would be on a line of its own.
+     *
+     * @param device the lineup's index
+     * @param heldKbps 0 if it is parked
+     * @param state from {@link LinkSurvey#survey}. With {@link LinkState#NONE} it keeps {@code heldKbps} of the line.
+     */
+    public LineScreen(LinkFilter filter, Lineup lineup, Ladder ladder, int device, int rank, int heldKbps, int state) {
+        this.filter = filter;
+        this.ladder = ladder;
+        this.device = device;
+        this.rank = rank;
+        this.heldKbps = heldKbps;
+        this.minScore = lineup.minScore(rank);
+        this.state = state;
+    }
+
+    /** Once the line is divided, the state for the digest. */
+    public int state() {
+        return state;
+    }
+
+    /** The tier that it is likely to be given with this state; 0 if it can play none. */
+    public int likelyKbps(int withState) {
+        return canPlay() ? goalKbps(LinkState.ceilingKbps(withState)) : 0;
+    }
+
+    boolean isMeasured() {
+        return LinkState.isFresh(state) && canPlay();
+    }
+
+    private boolean canPlay() {
+        return device >= 0 && ladder.playable(device) != 0;
+    }
+
+    /** Its best tier up to a rate, or its lowest. */
+    int tierUpTo(long kbps) {
+        return 31 - Integer.numberOfLeadingZeros(ladder.options(device, kbps));
+    }
+
+    int kbpsUpTo(long kbps) {
+        return ladder.kbps(tierUpTo(kbps));
+    }
+
+    double scoreUpTo(long kbps) {
+        return ladder.score(device, tierUpTo(kbps));
+    }
+
+    /** The cheapest tier that reaches its goal under a ceiling. */
+    int goalKbps(int ceilingKbps) {
+        int options = ladder.options(device, ceilingKbps);
+        double goal = ladder.goal(device, options, 0, minScore);
+        while (ladder.score(device, Integer.numberOfTrailingZeros(options)) < goal) {
+            options &= options - 1;
+        }
+        return ladder.kbps(Integer.numberOfTrailingZeros(options));
+    }
+}

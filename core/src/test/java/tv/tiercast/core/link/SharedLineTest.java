@@ -1,0 +1,113 @@
+package tv.tiercast.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.ScriptedSite.Line;
+import tv.tiercast.core.link.ScriptedSite.Reading;
+import tv.tiercast.core.link.ScriptedSite.Tv;
+import tv.tiercast.protocol.config.NetworkConfig;
+
+/** TVs behind one port. On each of the three channels a TV is at goal on 4,500 kbit/s. */
+class SharedLineTest {
+    private final ScriptedSite site = new ScriptedSite(threeLikeChannels());
+
+    SharedLineTest() {
+        site.oneLine = true;
+    }
+
+    @Test
+    void aNarrowLineIsDividedByPriorityAndNeverOverflows() {
+        Line line = line(second -> 10_000, false);
+        List<Tv> tvs = List.of(site.join(1, BASIC, line), site.join(2, STANDARD, line), site.join(3, CRITICAL, line));
+
+        for (int second = 0; second <= 120; second++) {
+            site.runUntil(second);
+            assertThat(site.loadKbps()).isLessThanOrEqualTo(10_000);
+        }
+
+        assertThat(tvs).extracting(tv -> tv.kbps).containsExactly(1500, 2500, 4500);
+        assertThat(tvs).allSatisfy(tv -> assertThat(tv.moves).hasSizeLessThanOrEqualTo(2));
+    }
+
+    @Test
+    void equalsGetAboutTheSamePicture() {
+        Line line = line(second -> 9_000, false);
+        List<Tv> tvs = List.of(site.join(1, line), site.join(2, line), site.join(3, line));
+
+        site.runUntil(120);
+
+        assertThat(tvs).extracting(tv -> tv.kbps).containsOnly(2500);
+    }
+
+    @Test
+    void aSharedGroupCountsOnce() {
+        Line line = line(second -> 6_000, false);
+        List<Tv> tvs = List.of(site.join(1, line), site.join(1, BASIC, line), site.join(1, line));
+
+        site.runUntil(120);
+
+        assertThat(tvs).allSatisfy(tv -> assertThat(tv.moves).isEmpty()).allMatch(tv -> tv.kbps == 4500);
+    }
+
+    /** Every screen loses packets, and a paced one cannot even say how fast the line is. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLineThatShrinksLowersTheLowestPriorityAlone(boolean paced) {
+        Line line = line(second -> second >= 30 && second < 90 ? 6_200 : 30_000, paced);
+        Tv critical = site.join(1, CRITICAL, line);
+        Tv basic = site.join(2, BASIC, line);
+
+        site.runUntil(40);
+        assertThat(site.loadKbps()).isLessThanOrEqualTo(6_200);
+        site.runUntil(200);
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(basic.kbps).isEqualTo(4500);
+    }
+
+    @Test
+    void aScreenOnWeakWifiDoesNotSpeakForTheLine() {
+        Tv weak = site.join(1, CRITICAL, (second, tier) -> Reading.of(2_000, 0));
+        Tv wired = site.join(2, BASIC, line(second -> 20_000, false));
+
+        site.runUntil(60);
+
+        assertThat(List.of(weak.kbps, wired.kbps)).containsExactly(1500, 4500);
+    }
+
+    @Test
+    void noiseAndShortOutagesMoveHardlyAnyone() {
+        Line line = line(second -> second % 21 >= 18 ? 0 : new SplittableRandom(second).nextInt(10_000, 12_500), false);
+        List<Tv> tvs = List.of(site.join(1, line), site.join(2, line), site.join(3, line));
+
+        site.runUntil(1200);
+
+        assertThat(tvs).allSatisfy(tv -> assertThat(tv.moves).hasSizeLessThanOrEqualTo(3));
+    }
+
+    private Line line(IntUnaryOperator kbpsAt, boolean paced) {
+        return (second, tier) -> {
+            double carried = Math.min(1, kbpsAt.applyAsInt(second) / Math.max(1.0, site.loadKbps()));
+            int lossPpm = tier == 0 ? 0 : (int) (1e6 * (1 - carried));
+            return new Reading(paced ? LinkFilter.ABSENT : kbpsAt.applyAsInt(second), (int) (tier * carried), lossPpm);
+        };
+    }
+
+    private static Lineup threeLikeChannels() {
+        NetworkConfig.Builder network = BuiltIn.network(3).toBuilder();
+        network.getChannelsBuilderList()
+                .forEach(channel -> channel.setComplexity(network.getChannels(0).getComplexity()));
+        return Lineup.of(network.build());
+    }
+}
