@@ -56,6 +56,9 @@ final class Story {
 
     long configVersion = 1;
 
+    /** What the tickets of those who ask from now on name. */
+    String port = "";
+
     /** How long the history goes on after the window. */
     int settlingS;
 
@@ -171,6 +174,7 @@ final class Story {
                         .setId(++requestId)
                         .setChannel(channel)
                         .setDevice("tv")
+                        .setPort(port)
                         .setPriority(Priority.forNumber((int) viewer % 10))));
     }
 

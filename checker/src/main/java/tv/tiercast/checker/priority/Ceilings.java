@@ -12,8 +12,6 @@ import tv.tiercast.checker.replay.Viewer;
  * docs/damping.md. Wherever those leave the filter a choice, it assumes the lower ceiling.
  */
 final class Ceilings {
-    private static final double HEADROOM = 1.33;
-    private static final double THIN_HEADROOM = 2;
 
     /** With no more missing of any three, a filter always has the two reports that a rise needs. */
     private static final int MOST_MISSED = 1;
@@ -55,7 +53,8 @@ final class Ceilings {
             past.raisedUs = move.to().sinceUs();
         }
         if ((unseen || toKbps < fromKbps)
-                && reported(move.viewer(), commit).showTroubleAt(unseen ? Integer.MAX_VALUE : fromKbps)) {
+                && (reported(move.viewer(), commit).showTroubleAt(unseen ? Integer.MAX_VALUE : fromKbps)
+                        || move.viewer().lineSpareKbps(commit.decidedAfterUs(), commit.acceptedUs()) < fromKbps)) {
             boolean failedTry = past.raisedUs > past.droppedUs && commit.decidedAfterUs() - past.raisedUs < TRY_US;
             past.strikes = Math.min(MOST_STRIKES, past.strikes + (failedTry ? 1 : 0));
             past.droppedUs = move.to().sinceUs();
@@ -64,12 +63,17 @@ final class Ceilings {
 
     /** Measured or not, a viewer may keep its present tier unless a report speaks against it. */
     Ceiling toKeep(Placement move, Commit commit) {
+        return toKeepAlone(move, commit)
+                .atMost(move.viewer().lineShareKbps(commit.decidedAfterUs(), commit.acceptedUs()));
+    }
+
+    private Ceiling toKeepAlone(Placement move, Commit commit) {
         LinkBounds link = reported(move.viewer(), commit);
         int presentKbps = commit.presentKbps(move);
         // A mend places a measured viewer that does not receive its tier as it would a newcomer, which takes headroom.
         if (commit.kind() == Commit.Kind.MEND && move.heldKbps() == Placement.NOT_HELD && link.mayBeMeasured()) {
             boolean doubtful = link.paced()
-                    || link.showTroubleAt((long) (THIN_HEADROOM * presentKbps))
+                    || link.showTroubleAt((long) (LinkBounds.THIN_HEADROOM * presentKbps))
                     || commit.decidedAfterUs() < heldDownUntilUs(move.viewer());
             return doubtful ? Ceiling.LOWEST : new Ceiling(presentKbps, 0);
         }
@@ -84,6 +88,10 @@ final class Ceilings {
 
     /** How far a viewer could be raised at any moment between these times, if its reports reached the planner. */
     Ceiling toRise(Viewer viewer, long fromUs, long untilUs) {
+        return toRiseAlone(viewer, fromUs, untilUs).atMost(viewer.lineShareKbps(fromUs, untilUs));
+    }
+
+    private Ceiling toRiseAlone(Viewer viewer, long fromUs, long untilUs) {
         LinkBounds link = viewer.link().between(fromUs - DIGEST_US, untilUs);
         if (link.lossPpm() >= HEAVY_LOSS_PPM || !isMeasured(viewer, fromUs, untilUs)) {
             return Ceiling.LOWEST;
@@ -102,7 +110,7 @@ final class Ceilings {
                     && fromUs >= heldDownUntilUs + PACED_CAUTION_US;
             return dueATrial ? new Ceiling(Integer.MAX_VALUE, 0) : Ceiling.LOWEST;
         }
-        return new Ceiling((int) (link.leastKbps() / (link.missed() == 0 ? HEADROOM : THIN_HEADROOM)), link.lossPpm());
+        return new Ceiling(link.sureKbps(), link.lossPpm());
     }
 
     /** Whether its filter had a state for it throughout, if its reports reached the agent. */

@@ -147,8 +147,9 @@ public final class PriorityRule implements Rule {
                 .filter(move -> uncut.tierKbps(
                                 move.viewer(),
                                 Ceilings.toKeep(
-                                        move.settledKbps(),
-                                        move.viewer().link().between(decidedAfterUs, step.acceptedUs())))
+                                                move.settledKbps(),
+                                                move.viewer().link().between(decidedAfterUs, step.acceptedUs()))
+                                        .atMost(move.viewer().lineShareKbps(decidedAfterUs, step.acceptedUs())))
                         != 0)
                 .findFirst()
                 .ifPresent(move -> site.report(

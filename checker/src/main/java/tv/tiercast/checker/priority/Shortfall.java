@@ -34,6 +34,8 @@ final class Shortfall {
                 .between(Math.min(lastSureUs, commit.decidedAfterUs() - Ceilings.DIGEST_US), commit.acceptedUs());
         return forBudget && silentUs <= SILENT_US && link.lossPpm() == 0
                 ? lastSure.atMost(link.leastKbps() / SURE_HEADROOM)
+                        .atMost(viewer.lineShareKbps(
+                                Math.min(lastSureUs, commit.decidedAfterUs()), commit.acceptedUs()))
                 : Ceiling.LOWEST;
     }
 }

@@ -8,6 +8,9 @@ import tv.tiercast.checker.history.ReportBounds;
  * @param missed the most, of any three reports in a row, that were not sent on time
  */
 public record LinkBounds(int leastKbps, int mostKbps, int lossPpm, int missed, boolean paced) {
+    public static final double THIN_HEADROOM = 2;
+    private static final double HEADROOM = 1.33;
+
     /** For a viewer of whose reports the history says nothing. It proves neither a measurement nor the lack of one. */
     static final LinkBounds UNKNOWN = new LinkBounds(Integer.MAX_VALUE, Integer.MAX_VALUE, 0, Integer.MAX_VALUE, false);
 
@@ -23,6 +26,11 @@ public record LinkBounds(int leastKbps, int mostKbps, int lossPpm, int missed, b
     /** Whether a report can have reached the agent while it was fresh. */
     public boolean mayBeMeasured() {
         return mostKbps > 0;
+    }
+
+    /** What a filter must find room for, with the most headroom that it may ask of so many reports. */
+    public int sureKbps() {
+        return (int) (leastKbps / (missed == 0 ? HEADROOM : THIN_HEADROOM));
     }
 
     /** Whether a report shows loss, or less than this rate. */

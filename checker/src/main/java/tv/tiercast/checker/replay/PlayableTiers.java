@@ -31,6 +31,15 @@ public final class PlayableTiers {
         return kbps.length == 0 ? 0 : kbps[0];
     }
 
+    /** The cheapest tier with this score, or else the dearest; 0 if nothing is playable. */
+    int cheapestKbps(double score) {
+        int tier = 0;
+        while (tier < kbps.length - 1 && scores[tier] < score) {
+            tier++;
+        }
+        return kbps.length == 0 ? 0 : kbps[tier];
+    }
+
     public boolean offers(int rateKbps) {
         return Arrays.binarySearch(kbps, rateKbps) >= 0;
     }

@@ -70,6 +70,10 @@ public final class Site {
                 .anyMatch(catalog -> catalog.menu(place.channel(), device).lowestKbps() == place.kbps());
     }
 
+    List<Catalog> catalogsBy(long atUs) {
+        return run.catalogsBy(atUs + SLACK_US).toList();
+    }
+
     public Outages outages() {
         return run.outages(id);
     }

@@ -1,6 +1,8 @@
 package tv.tiercast.checker.replay;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.SiteEvent;
@@ -12,6 +14,7 @@ public final class SiteReplay {
     private final Site site;
     private final List<Rule> rules;
     private final Feed feed;
+    private final Map<String, LineMates> lines = new HashMap<>();
 
     public SiteReplay(
             int id,
@@ -69,6 +72,9 @@ public final class SiteReplay {
 
     private void onRequest(Viewer viewer, RequestSent sent, long atUs) {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
+        if (!sent.getPort().isEmpty()) {
+            viewer.share(lines.computeIfAbsent(sent.getPort(), port -> new LineMates(site)));
+        }
         if (sent.getMadeUnder() != 0 || sent.getId() != 0) {
             viewer.requests().add(new Request(sent, atUs));
         } else {

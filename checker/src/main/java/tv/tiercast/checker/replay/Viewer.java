@@ -27,6 +27,7 @@ public final class Viewer {
     private boolean unsentRequest;
     private @Nullable RecentReports reports;
     private long reportsUs;
+    private @Nullable LineMates line;
 
     Viewer(long id, UnreadSpans unread) {
         this.link = new LinkLog(unread);
@@ -63,6 +64,34 @@ public final class Viewer {
 
     public LinkLog link() {
         return link;
+    }
+
+    /** How much of its line it surely had a right to between these times; {@link LineMates#ALL} of a line of its own. */
+    public int lineShareKbps(long fromUs, long untilUs) {
+        return line == null ? LineMates.ALL : line.shareKbps(this, fromUs, untilUs);
+    }
+
+    /** How much of its line no other screen, of whatever priority, can have wanted between these times. */
+    public int lineSpareKbps(long fromUs, long untilUs) {
+        return line == null ? LineMates.ALL : line.leftKbps(this, fromUs, untilUs, false);
+    }
+
+    void share(LineMates mates) {
+        if (line == null) {
+            line = mates;
+            mates.add(this);
+        }
+    }
+
+    /** All that it has held since then, and what it is committed to. */
+    List<Place> placesSince(long fromUs) {
+        int first = delivered.size() - 1;
+        while (first > 0 && delivered.get(first).sinceUs() > fromUs) {
+            first--;
+        }
+        List<Place> places = new ArrayList<>(delivered.subList(Math.max(0, first), delivered.size()));
+        places.add(committed);
+        return places;
     }
 
     /** Whether it was waiting for an answer at some time between these. */

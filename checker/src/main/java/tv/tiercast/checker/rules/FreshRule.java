@@ -101,7 +101,8 @@ final class FreshRule implements Rule {
             List<Report> usable = reports.measuredBetween(fromUs, step.acceptedUs() + SLACK_US).stream()
                     .filter(report -> report.sentUs() <= step.acceptedUs() + SLACK_US)
                     .toList();
-            String flaw = flaw(move, usable, reports.givesBandwidth());
+            boolean crowded = move.viewer().lineSpareKbps(fromUs, step.acceptedUs()) < move.settledKbps();
+            String flaw = flaw(move, usable, reports.givesBandwidth(), crowded);
             if (flaw != null) {
                 site.report(
                         FRESH,
@@ -149,7 +150,7 @@ final class FreshRule implements Rule {
                 && !site.mayBeLowestTier(to, move.viewer().device());
     }
 
-    private static @Nullable String flaw(Step.Move move, List<Report> usable, boolean givesBandwidth) {
+    private static @Nullable String flaw(Step.Move move, List<Report> usable, boolean givesBandwidth, boolean crowded) {
         if (usable.isEmpty()) {
             return "no report of the last 5 s had been sent";
         }
@@ -163,7 +164,9 @@ final class FreshRule implements Rule {
         boolean troubled = usable.stream()
                 .anyMatch(report ->
                         report.lossPpm() > 0 || report.bandwidthKbps() < (long) AMPLE_HEADROOM * move.settledKbps());
-        return troubled ? null : "every report of the last 5 s shows an ample, clean link: " + describe(usable);
+        return troubled || crowded
+                ? null
+                : "every report of the last 5 s shows an ample, clean link: " + describe(usable);
     }
 
     private static String describe(List<Report> reports) {
