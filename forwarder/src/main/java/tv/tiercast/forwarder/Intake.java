@@ -138,8 +138,9 @@ final class Intake {
             return refuse(Rejected.Cause.MALFORMED, "a fallback comes alone, or with the snapshot that it restores");
         }
         Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
-        if (table == null
-                && (!unsaved.isEmpty() || (fallback != null && !fallback.isExtendedBy(install.getFallback())))) {
+        boolean replaces = fallback != null && !fallback.isExtendedBy(install.getFallback());
+        // A restore that was sent twice must not undo what came between.
+        if (table == null ? replaces || !unsaved.isEmpty() : replaces && table.version() == base.version()) {
             return refuse(Rejected.Cause.WRONG_VERSION, "the fallback was not planned on what is delivered");
         }
         return accept(install, table, new FallbackOverlay(table == null ? base : table, install.getFallback()));
@@ -153,7 +154,7 @@ final class Intake {
         Ledger start = table == null ? base : table;
         Ledger next = new Ledger(start);
         next.applyAll(install.getRecordsList());
-        return (table != null && install.getRestores()) || fallback.isEndedBy(next)
+        return (table != null && install.getRestores() && table.version() > base.version()) || fallback.isEndedBy(next)
                 ? accept(install, start, null)
                 : refuse(Rejected.Cause.FALLEN_BACK, "the records do not end fallback " + fallback.number());
     }

@@ -134,6 +134,16 @@ class ForwarderFallbackTest {
         assertThat(delivery.getHoldingsList()).extracting(Holding::getKbps).containsExactly(kbps);
     }
 
+    @Test
+    void aRepeatedRestoreDoesNotUndoIt() {
+        Table table = agent.open(0);
+        agent.install(fallback(FIRST, SECOND));
+
+        assertRefused(install(1).setRestores(true).setSnapshot(table.getSnapshot()), Cause.FALLEN_BACK);
+        assertRefused(fallback(FIRST).setRestores(true).setSnapshot(table.getSnapshot()), Cause.WRONG_VERSION);
+        assertDelivers(1, 3, 1_500, 400);
+    }
+
     private static Install.Builder fallback(SiteRecord... records) {
         return install(1).setFallback(Fallback.newBuilder().setTableVersion(1).addAllRecords(List.of(records)));
     }
