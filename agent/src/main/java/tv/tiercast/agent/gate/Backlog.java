@@ -100,6 +100,15 @@ public final class Backlog {
         return ledger;
     }
 
+    /**
+     * Whether the table is from this agent's own time as owner, or from that of the owner whom it stands by for. Any other
+     * may have come from an old disk.
+     */
+    public boolean isWitnessed(long ownClockId) {
+        long clockId = installed.owner().getClockId();
+        return clockId == ownClockId || (predecessor != null && clockId == predecessor.clockId);
+    }
+
     /** From now on, the measurements behind that owner's records have an age that we can trust. */
     public void notePredecessor(long clockId, long theirMs, long ourMs) {
         predecessor = new Predecessor(clockId, theirMs, ourMs);

@@ -65,6 +65,8 @@ final class SiteFallback {
         Lineup lineup = lane.viewers().ladders().lineup();
         long leaseEndMs = lane.clock().arrivedAfterMs(shard.leaseRenewedMs()) + LEASE_MS;
         due = (claim.owned() || isStandbysTurn(nowMs))
+                // Over an old table, its numbers would be ones that viewers have had for other groups.
+                && backlog.isWitnessed(claim.clockId())
                 && nowMs < leaseEndMs
                 && !shard.cutOff(nowMs)
                 && installer.takesFallbacks(nowMs)
