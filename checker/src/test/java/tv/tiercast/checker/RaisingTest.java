@@ -197,6 +197,22 @@ class RaisingTest {
         }
     }
 
+    @Test
+    void aCeilingThatNoPlannerCouldHaveSeenGivesNoClaim() {
+        for (int linkKbps : new int[] {600, AMPLE}) {
+            Story story = lowered(linkKbps)
+                    .fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 10)
+                    .waitsUntil(12);
+            story.measures(1, AMPLE)
+                    .waitsUntil(19)
+                    .fallsSilent(1)
+                    .waitsUntil(25)
+                    .budget(2_000)
+                    .delivers();
+            assertThat(story.joins(14, 3, 400).broken()).isEqualTo(linkKbps == AMPLE ? List.of("priority") : List.of());
+        }
+    }
+
     /** The viewers report on the whole second. The agent's socket drops datagrams in this part of each. */
     private static Story droppingEachSecond(double fromS, double untilS, int lastS) {
         Story story = recovered(AMPLE);

@@ -73,14 +73,15 @@ final class Raising {
         if (atUs < lookedUs + LOOK_US) {
             return;
         }
-        long elapsedUs = site.outages().served(lookedUs, atUs) && site.watched(lookedUs, atUs) ? atUs - lookedUs : 0;
+        boolean served = site.outages().served(lookedUs, atUs);
+        long elapsedUs = served && site.watched(lookedUs, atUs) ? atUs - lookedUs : 0;
         boolean reportsArrived = site.outages().reportsReachedAgent(atUs - elapsedUs, atUs);
         lookedUs = atUs;
         hold.forgive(atUs);
         Map<Integer, Long> claimedAbove = new HashMap<>();
         shortfalls.forEach((viewer, shortfall) -> {
             Ceiling ceiling = reportsArrived ? ceilings.toRise(viewer, atUs - elapsedUs, atUs) : Ceiling.LOWEST;
-            if (ceiling.kbps() > 0) {
+            if (ceiling.kbps() > 0 && served) {
                 shortfall.onMeasured(ceiling, atUs);
                 if (state.lacksUplink(viewer, ceiling)) {
                     shortfall.blameBudget();
