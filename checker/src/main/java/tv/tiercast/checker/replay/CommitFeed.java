@@ -45,13 +45,21 @@ final class CommitFeed {
             decidedAfterUs = Math.max(
                     decidedAfterUs, site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs));
         }
+        long answer = delivery.getDecisionsList().stream()
+                .map(Decision::getRecord)
+                .filter(record -> record.getMendId() != 0)
+                .mapToLong(SiteRecord::getVersion)
+                .max()
+                .orElse(0);
         for (Decision decision : delivery.getDecisionsList()) {
             if (decision.getSnapshot().getVersion() > version) {
                 hidden = false;
                 budgetKbps = decision.getBudgetKbps();
                 onSnapshot(decision.getSnapshot());
             } else if (decision.getRecord().getVersion() == version + 1 && !hidden) {
-                startFromFallback(decision.getRecord(), held);
+                if (version + 1 == answer && site.table().fallbackNumber() != 0) {
+                    startFromFallback(decision.getRecord(), held);
+                }
                 budgetKbps = decision.getBudgetKbps();
                 onRecord(decision.getRecord(), held);
             }
@@ -77,11 +85,9 @@ final class CommitFeed {
         commit(kind, placements, List.of());
     }
 
-    /** A fallback never enters the ledger, but its answer is judged against what was delivered. */
+    /** A fallback never enters the ledger, but its answer is judged against what was delivered. Earlier mends were planned before it. */
     private void startFromFallback(SiteRecord record, Function<Viewer, Place> held) {
-        if (record.getMendId() == 0 || site.table().fallbackNumber() == 0) {
-            return;
-        }
+
         List<Placement> fallen = new ArrayList<>();
         for (Change change : record.getChangesList()) {
             Viewer viewer = site.table().viewer(change.getViewer());
