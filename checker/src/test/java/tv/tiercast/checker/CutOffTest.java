@@ -69,6 +69,16 @@ class CutOffTest {
         assertThat(story.waitsUntil(26).broken()).containsExactly("priority");
     }
 
+    @Test
+    void aLoweringForANewcomerIsNotBlamedOnAnEndedCut() {
+        Story story = returnsFromAnEndedCut().budget(10_000).delivers(Story.holds(4, 2, 4_500, Reason.RECOVERY));
+        story.asks(11, 3).commits(Story.holds(11, 3, 4_500, Reason.REQUESTED), Story.holds(4, 2, 400, Reason.PRIORITY));
+        assertThat(story.asks(1, 3)
+                        .delivers(Story.holds(1, 3, 4_500, Reason.REQUESTED))
+                        .broken())
+                .isEmpty();
+    }
+
     /** A cut is committed and taken back inside an outage, which has just ended. */
     private static Story returnsFromAnEndedCut() {
         Story story = Story.twoViewers()

@@ -3,6 +3,9 @@ package tv.tiercast.checker.priority;
 import static tv.tiercast.checker.replay.Promise.PRIORITY;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Commit;
@@ -39,6 +42,9 @@ public final class PriorityRule implements Rule {
 
     /** What the groups cost after the last step. */
     private long deliveredKbps;
+
+    /** Those whom the present install lowers by a record that stands, and has been judged by itself. */
+    private final Set<Viewer> loweredAnyway = new HashSet<>();
 
     public PriorityRule(Site site) {
         this.site = site;
@@ -80,6 +86,14 @@ public final class PriorityRule implements Rule {
             raising.forgetWaits();
             return;
         }
+        OptionalLong uncutKbps = EndedCuts.leastBudgetKbps(site, commit.acceptedUs());
+        if (commit.kind() == Commit.Kind.RECORD
+                && uncutKbps.isPresent()
+                && commit.budgetKbps() >= uncutKbps.getAsLong()) {
+            commit.placements().stream()
+                    .filter(move -> move.to().kbps() < move.from().kbps())
+                    .forEach(move -> loweredAnyway.add(move.viewer()));
+        }
         boolean refit = before == null || !sameCatalog || commit.budgetKbps() < before.budgetKbps();
         checkLowerings(commit, refit ? after.holdingBack() : after);
         if (commit.kind().isOneRecord()) {
@@ -103,6 +117,7 @@ public final class PriorityRule implements Rule {
             checkFallback(step, now.occupancy().catalog());
         }
         checkEndedCuts(step);
+        loweredAnyway.clear();
     }
 
     /** A fallback uses no measurement, so each viewer's ceiling is the tier that it had. */
@@ -142,8 +157,9 @@ public final class PriorityRule implements Rule {
         PassedOver uncut = new PassedOver(now.occupancy(), leastKbps).holdingBack();
         long decidedAfterUs = site.outages().decidedAfterUs(step.acceptedUs(), step.acceptedUs());
         step.moves().stream()
-                .filter(move ->
-                        move.isDown() && move.to().sameGroup(move.viewer().committed()))
+                .filter(move -> move.isDown()
+                        && !loweredAnyway.contains(move.viewer())
+                        && move.to().sameGroup(move.viewer().committed()))
                 .filter(move -> uncut.tierKbps(
                                 move.viewer(),
                                 Ceilings.toKeep(

@@ -72,8 +72,9 @@ public final class RunFacts {
         return history.header().getControllers();
     }
 
-    boolean hasLoneAgents() {
-        return history.header().getAgentsPerSite() == 1;
+    /** 0 if the history does not say. */
+    int agentsPerSite() {
+        return history.header().getAgentsPerSite();
     }
 
     long roundTripUs() {

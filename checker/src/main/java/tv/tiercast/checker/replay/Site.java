@@ -171,7 +171,7 @@ public final class Site {
         long sumUs = 0;
         long countedUs = fromUs;
         for (FaultSpan span : outages().during(fromUs, untilUs)) {
-            if (run.hasLoneAgents()
+            if (run.agentsPerSite() == 1
                     && (span.is(Fault.Kind.KILL, Fault.Target.AGENT)
                             || span.is(Fault.Kind.PAUSE, Fault.Target.AGENT))) {
                 sumUs += Math.max(0, Math.min(untilUs, span.untilUs()) - Math.max(countedUs, span.fromUs()));
@@ -179,6 +179,18 @@ public final class Site {
             }
         }
         return sumUs;
+    }
+
+    /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
+    public boolean forgotTable(long fromUs, long untilUs) {
+        List<FaultSpan> faults = outages().during(fromUs, untilUs);
+        return faults.stream().anyMatch(span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())
+                && faults.stream()
+                                .filter(span -> span.hits(Fault.Target.AGENT))
+                                .map(span -> span.fault().getNodesList())
+                                .distinct()
+                                .count()
+                        >= Math.max(1, run.agentsPerSite());
     }
 
     /** Counts a case that could have been a violation. */
