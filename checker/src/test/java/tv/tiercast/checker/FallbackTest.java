@@ -139,6 +139,34 @@ class FallbackTest {
                 .containsExactly("fresh");
     }
 
+    @Test
+    void oneThatIsLostWithEveryCopyIsReplacedUnderAHigherNumber() {
+        assertThat(lost(true)
+                        .at(4)
+                        .skips(1)
+                        .budget(10_000)
+                        .mends(holds(4, 2, 4_500, RECOVERY))
+                        .waitsUntil(30)
+                        .broken())
+                .isEmpty();
+        assertThat(lost(true).at(4).delivers().waitsUntil(30).verdict().toText())
+                .contains("it still follows #3");
+        assertThat(lost(false).at(9).verdict().toText()).as("the agent knew it").contains("unmended");
+    }
+
+    /** The forwarder comes back with the table as it was before the fallback. */
+    private static Story lost(boolean agentToo) {
+        Story story = fallen().linkReads(10_000).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=old", 1);
+        if (agentToo) {
+            story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
+        }
+        story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(3).budget(10_000).fallbackNumber = 0;
+        return story.shows(
+                story.delivery().setWhole(true),
+                holds(1, 1, 4_500, REQUESTED).setNumber(1),
+                holds(4, 2, 4_500, REQUESTED).setNumber(2));
+    }
+
     /** Both viewers fell to 400, and the link has since come back to 2,000. */
     private static Story bothFell() {
         Story story = twoViewers().measures(1, 50_000).at(20).linkReads(800);

@@ -66,7 +66,7 @@ final class Story {
     private long version;
     private long budgetKbps = 10_000;
     private long requestId;
-    private long fallbackNumber;
+    long fallbackNumber;
 
     Story() {
         site(SiteEvent.newBuilder().setDelivery(delivery().setWhole(true)));

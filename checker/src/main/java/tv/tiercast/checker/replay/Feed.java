@@ -48,6 +48,12 @@ final class Feed {
 
     void onDelivery(Delivery delivery) {
         long atUs = clock.toLabUs(life, delivery.getAtUs());
+        if (afterGap
+                && table.fallbackNumber() != 0
+                && delivery.getVersion() > table.version()
+                && site.lostFallback(atUs)) {
+            table.dropFallback(atUs);
+        }
         boolean older = table.isAheadOf(delivery);
         if (older && (delivery.getWhole() || mending == null)) {
             afterGap = true;

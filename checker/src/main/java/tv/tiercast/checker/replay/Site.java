@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public final class Site {
 
     /** Time enough for an agent to start, and to read its forwarder's table. */
     private static final long READ_TABLE_US = 4_000_000;
+
+    private static final long STANDBY_HEARS_US = 100_000;
 
     private static final int EVENTS_SHOWN = 24;
 
@@ -215,6 +218,15 @@ public final class Site {
 
     void noteFallback(long atUs) {
         fallbacksUs.add(atUs);
+    }
+
+    /** Whether every copy of the fallback that stands is gone. A standby may not yet have heard of a young one. */
+    boolean lostFallback(long atUs) {
+        long madeUs = fallbacksUs.last();
+        Predicate<FaultSpan> spoils = span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk();
+        return forgotTable(madeUs - SLACK_US, atUs)
+                || (outages().any(madeUs, madeUs + STANDBY_HEARS_US, spoils)
+                        && outages().any(madeUs, atUs, span -> span.hits(Fault.Target.AGENT)));
     }
 
     void beginGap() {

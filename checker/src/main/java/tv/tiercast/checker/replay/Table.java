@@ -76,6 +76,22 @@ public final class Table {
         budgetKbps = delivery.getBudgetKbps();
     }
 
+    /** Puts those that fell back where the ledger has them. */
+    void dropFallback(long atUs) {
+        fallbackNumber = 0;
+        for (Viewer viewer : viewers) {
+            if (viewer.place().number() > version) {
+                viewer.delivered().stream()
+                        .filter(place -> place.number() <= version)
+                        .reduce((first, second) -> second)
+                        .ifPresent(place -> place(
+                                viewer,
+                                new Place(place.number(), place.channel(), place.kbps(), place.reason(), atUs),
+                                0));
+            }
+        }
+    }
+
     void place(Viewer viewer, Place next, int handoffKbps) {
         count(viewer, -1);
         viewer.hold(next, handoffKbps);

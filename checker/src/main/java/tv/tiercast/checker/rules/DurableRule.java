@@ -122,6 +122,13 @@ final class DurableRule implements Rule {
         if (viewer.heard().stream().noneMatch(heard -> heard.number() >= place.number())) {
             site.report(DURABLE, viewer, place.sinceUs(), "it was never told of " + place);
         }
+        viewer.heard().stream()
+                .filter(heard -> heard.number() > place.number()
+                        && !heard.sameGroup(place)
+                        && heard.sinceUs() < endUs - SETTLE_US)
+                .findFirst()
+                .ifPresent(heard -> site.report(
+                        DURABLE, viewer, endUs, "it still follows " + heard + ", though it holds " + place));
     }
 
     /** A new agent cannot reach a viewer before one of its reports gets through, which lost and late ones can delay. */
