@@ -147,6 +147,27 @@ class FreshTest {
                 .containsExactly("fresh");
     }
 
+    @Test
+    void aMendThatWasOvertakenMayNameATierThatWasHeldWhenItWasPlanned() {
+        assertThat(cutWhileSilent()
+                        .delivers()
+                        .budget(10_000)
+                        .commitsMend(holds(4, 2, 4_500, RECOVERY))
+                        .budget(5_000)
+                        .mends(holds(4, 2, 400, BUDGET))
+                        .broken())
+                .isEmpty();
+        assertThat(cutWhileSilent()
+                        .delivers()
+                        .at(12)
+                        .budget(10_000)
+                        .commitsMend(holds(4, 2, 4_500, RECOVERY))
+                        .budget(5_000)
+                        .mends(holds(4, 2, 400, BUDGET))
+                        .broken())
+                .containsExactly("fresh");
+    }
+
     private static Story cutWhileSilent() {
         return twoViewers().fallsSilent(4).at(10).budget(5_000).commits(holds(4, 2, 400, BUDGET));
     }

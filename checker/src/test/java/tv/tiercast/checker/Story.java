@@ -196,7 +196,11 @@ final class Story {
 
     /** The same for a record that answers a mend. */
     Story mends(Holding.Builder... holdings) {
-        return commits(SiteRecord.newBuilder().setMendId(1), holdings).install();
+        return commitsMend(holdings).install();
+    }
+
+    Story commitsMend(Holding.Builder... holdings) {
+        return commits(SiteRecord.newBuilder().setMendId(1), holdings);
     }
 
     /** The site lowers viewers by itself, and tells them. */
