@@ -14,7 +14,10 @@ import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** One story for each rule of "Priority". All viewers are TVs; on channel 3 their goal needs 9,000 kbit/s. */
@@ -163,6 +166,23 @@ class PriorityCasesTest {
         site.run(1);
 
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 0);
+    }
+
+    @Test
+    void aViewerThatIsOnlyNumberedAgainIsNotGuessedFor() {
+        TestSite site = new TestSite(Lineup.builtIn(), 100_000);
+        SiteRequest join = site.request(1, 1, "tv", Priority.BASIC, LinkState.of(400, 0));
+        site.submit(List.of(join));
+
+        SiteRecord again = site.submit(List.of(join.toBuilder()
+                .setSeq(join.getSeq() + 1)
+                .setLink(LinkState.NONE)
+                .build()));
+
+        assertThat(again.getChangesList())
+                .singleElement()
+                .extracting(Change::getKbps)
+                .isEqualTo(400);
     }
 
     /** Premium viewer 1 was lowered to 400, and has missed 6 s of reports when the room for 800 comes free. */

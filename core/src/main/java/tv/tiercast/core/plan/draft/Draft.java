@@ -106,13 +106,12 @@ public final class Draft {
         return seat;
     }
 
-    /** Whether a request only gives a viewer that is already in the site another priority. */
+    /** Whether a request only gives a viewer that is already in the site another priority or number. */
     public boolean keepsPlace(SiteRequest request) {
         int slot = ledger.slotOf(request.getViewer());
         return slot != Ledger.NONE
                 && ledger.requestKey(slot) == request.getRequestKey()
-                && ledger.channel(slot) == request.getChannel()
-                && ledger.priority(slot) != request.getPriority();
+                && ledger.channel(slot) == request.getChannel();
     }
 
     /** The seat that a request asks for. One on a new channel is on the slate until it is moved. */
