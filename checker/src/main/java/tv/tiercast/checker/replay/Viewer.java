@@ -153,6 +153,15 @@ public final class Viewer {
         return delivered;
     }
 
+    /** The lowest tier that it has held since it came to the channel that it is committed to. */
+    public int lowestKbpsOnChannel() {
+        int kbps = Integer.MAX_VALUE;
+        for (int i = delivered.size() - 1; i >= 0 && delivered.get(i).channel() == committed.channel(); i--) {
+            kbps = Math.min(kbps, delivered.get(i).kbps());
+        }
+        return kbps;
+    }
+
     /** Every assignment that it heard. */
     public List<Place> heard() {
         return heard;
