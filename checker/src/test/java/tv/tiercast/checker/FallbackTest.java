@@ -154,6 +154,18 @@ class FallbackTest {
         assertThat(lost(false).at(9).verdict().toText()).as("the agent knew it").contains("unmended");
     }
 
+    @Test
+    void aControllerThatJoinedLaterMayKeepTheLeaseAlive() {
+        for (String earlier : List.of("MEMBERSHIP_CHANGE", "RESETS")) {
+            Story story = twoViewers()
+                    .fault(Fault.Kind.DEGRADE, Fault.Target.CONTROLLER, earlier, 1)
+                    .at(10);
+            story.fault(Fault.Kind.KILL, Fault.Target.CONTROLLER, "", 30).at(11).linkReads(5_000);
+            assertThat(lowersBasic(story).broken())
+                    .isEqualTo(earlier.equals("RESETS") ? List.of("cut_off") : List.of());
+        }
+    }
+
     /** The forwarder comes back with the table as it was before the fallback. */
     private static Story lost(boolean agentToo) {
         Story story = fallen().linkReads(10_000).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=old", 1);

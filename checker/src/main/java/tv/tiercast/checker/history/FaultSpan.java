@@ -15,6 +15,11 @@ public record FaultSpan(Fault fault, long fromUs, long untilUs) {
         return fault.getDetail().contains("disk=") && !fault.getDetail().contains("disk=kept") && !fullDisk();
     }
 
+    /** It may have brought in a controller that later faults do not name. */
+    public boolean changesMembers() {
+        return fault.getDetail().startsWith("MEMBER");
+    }
+
     public boolean fullDisk() {
         return fault.getDetail().contains("disk=full");
     }

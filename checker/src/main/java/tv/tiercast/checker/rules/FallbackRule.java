@@ -5,6 +5,8 @@ import static tv.tiercast.checker.replay.Promise.DURABLE;
 import static tv.tiercast.checker.replay.Site.SETTLE_US;
 import static tv.tiercast.checker.replay.Site.SLACK_US;
 
+import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.replay.Rule;
 import tv.tiercast.checker.replay.Site;
@@ -65,6 +67,14 @@ final class FallbackRule implements Rule {
     }
 
     private void checkLease(long madeAfterUs, Step step) {
+        if (site.outages().any(Long.MIN_VALUE, madeAfterUs, FaultSpan::changesMembers)
+                && !site.outages()
+                        .any(
+                                madeAfterUs - LEASE_US,
+                                madeAfterUs - LEASE_US,
+                                span -> span.fault().getKind() == Fault.Kind.CUT_OFF)) {
+            return; // the site may have heard the new controller
+        }
         site.judge(CUT_OFF);
         long silentUs = madeAfterUs - CutOffRule.cutOffSinceUs(site, madeAfterUs);
         if (silentUs > LEASE_US + site.roundTripUs() / 2 + SLACK_US
