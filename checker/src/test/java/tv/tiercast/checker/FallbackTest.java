@@ -166,6 +166,21 @@ class FallbackTest {
         }
     }
 
+    @Test
+    void aSecondDipEarnsTheLongerHoldThoughTheSiteFellBackForIt() {
+        Story story = fallen().measures(4, 50_000)
+                .answers(holds(4, 2, 400, BUDGET))
+                .at(3)
+                .linkReads(10_000)
+                .budget(10_000)
+                .delivers();
+        lowersBasic(story.at(8).delivers(holds(4, 2, 4_500, RECOVERY)).at(9).linkReads(5_000))
+                .answers(holds(4, 2, 400, BUDGET));
+        story.at(10).linkReads(10_000).budget(10_000).delivers();
+        assertThat(story.waitsUntil(40).broken()).isEmpty();
+        assertThat(story.waitsUntil(55).broken()).containsExactly("priority");
+    }
+
     /** The forwarder comes back with the table as it was before the fallback. */
     private static Story lost(boolean agentToo) {
         Story story = fallen().linkReads(10_000).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=old", 1);

@@ -40,6 +40,9 @@ public final class PriorityRule implements Rule {
     /** The newest budget that was not one of the {@link EndedCuts}. */
     private long heardKbps;
 
+    /** The load before the fallback that the next commit answers, if it does. */
+    private long unfallenKbps;
+
     /** What the groups cost after the last step. */
     private long deliveredKbps;
 
@@ -68,12 +71,16 @@ public final class PriorityRule implements Rule {
                 && commit.budgetKbps() != heardKbps
                 && commit.budgetKbps()
                         >= EndedCuts.leastBudgetKbps(site, commit.acceptedUs()).orElse(0)) {
-            raising.onBudget(
-                    heardKbps, commit.budgetKbps(), before.occupancy().costKbps(Squeeze.NOBODY), commit.acceptedUs());
+            // A fallback has already lowered the load, but the dip counts by what it was.
+            long loadKbps = Math.max(unfallenKbps, before.occupancy().costKbps(Squeeze.NOBODY));
+            raising.onBudget(heardKbps, commit.budgetKbps(), loadKbps, commit.acceptedUs());
             heardKbps = commit.budgetKbps();
         } else if (before == null) {
             heardKbps = commit.budgetKbps();
         }
+        unfallenKbps = before != null && commit.kind() == Commit.Kind.FALLBACK
+                ? before.occupancy().costKbps(Squeeze.NOBODY)
+                : 0;
         boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
         PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
         state = after;
