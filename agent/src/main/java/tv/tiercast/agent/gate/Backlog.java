@@ -23,6 +23,7 @@ public final class Backlog {
     private final List<Step> steps = new ArrayList<>();
     private Ledger installed;
     private @Nullable FallbackOverlay fallback;
+    private boolean tableDoubted;
     private long version;
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
@@ -106,7 +107,12 @@ public final class Backlog {
      */
     public boolean isWitnessed(long ownClockId) {
         long clockId = installed.owner().getClockId();
-        return clockId == ownClockId || (predecessor != null && clockId == predecessor.clockId);
+        return clockId == ownClockId || (predecessor != null && clockId == predecessor.clockId && !tableDoubted);
+    }
+
+    /** The forwarder may have restarted, and lost a fallback of the owner's that a standby had not heard of yet. */
+    void doubtTable() {
+        tableDoubted = true;
     }
 
     /** From now on, the measurements behind that owner's records have an age that we can trust. */
@@ -162,6 +168,7 @@ public final class Backlog {
         List<Step> head = steps.subList(0, countThrough(through));
         List<Step> done = List.copyOf(head);
         head.clear();
+        tableDoubted = false;
         fallback = null;
         SiteSnapshot snapshot = Step.lastSnapshot(done);
         if (snapshot != null) {

@@ -125,6 +125,9 @@ public final class Installer {
     }
 
     public void onLink(boolean up, long epoch) {
+        if (linked) {
+            backlog.doubtTable();
+        }
         linked = up;
         takesFallbacks = false;
         tablesAwaited = 0;
@@ -166,7 +169,8 @@ public final class Installer {
         FallbackOverlay fallback = backlog.fallback();
         boolean lostFallback = held.getVersion() == installed.version()
                 && fallback != null
-                && table.getFallback().getRecordsCount() < fallback.message().getRecordsCount();
+                && startsWith(fallback.message(), table.getFallback())
+                && !fallback.message().equals(table.getFallback());
         if ((held.getVersion() < installed.version() || lostFallback) && epoch != 0) {
             LOG.warn(
                     "Site {}: the forwarder is back at version {}; restoring {}",
@@ -316,10 +320,15 @@ public final class Installer {
     private void follow(Fallback fallback) {
         FallbackOverlay known = backlog.fallback();
         if (fallback.getTableVersion() == backlog.installed().version()
-                && fallback.getRecordsCount()
-                        > (known == null ? 0 : known.message().getRecordsCount())) {
+                && !startsWith(known == null ? Fallback.getDefaultInstance() : known.message(), fallback)) {
             lay(new FallbackOverlay(backlog.installed(), fallback));
         }
+    }
+
+    private static boolean startsWith(Fallback whole, Fallback start) {
+        int count = start.getRecordsCount();
+        return count <= whole.getRecordsCount()
+                && whole.getRecordsList().subList(0, count).equals(start.getRecordsList());
     }
 
     private void lay(FallbackOverlay fallback) {
