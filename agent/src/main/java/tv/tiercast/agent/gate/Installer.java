@@ -29,6 +29,9 @@ public final class Installer {
     private static final long RETRY_MS = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** Behind a slower disk a fallback is no sooner than the controllers' cut, and its extra syncs hold requests up. */
+    private static final long SLOW_DISK_MS = 400;
+
     /** Telling a fallback's viewers goes before asking the controllers to take it in. */
     private static final long TELLING_MS = 20;
 
@@ -73,6 +76,9 @@ public final class Installer {
     private int tablesAwaited;
     private long retryAtMs = NEVER;
     private long sentVersion;
+    private long awaitedVersion;
+    private long awaitedSinceMs = NEVER;
+    private boolean slowDisk;
     private boolean takesFallbacks;
     private @Nullable FallbackOverlay sentFallback;
     private long fallbackRefusedUntilMs = Long.MIN_VALUE;
@@ -92,9 +98,9 @@ public final class Installer {
         return linked && tablesAwaited == 0 && retryAtMs == NEVER;
     }
 
-    /** False for a while after the forwarder has refused one that was rightly planned. */
+    /** False for a while after the forwarder has refused one that was rightly planned, or while its disk is slow. */
     public boolean takesFallbacks(long nowMs) {
-        return linked && takesFallbacks && nowMs >= fallbackRefusedUntilMs;
+        return linked && takesFallbacks && !slowDisk && nowMs >= fallbackRefusedUntilMs;
     }
 
     /** Whether the forwarder has confirmed all that we sent, so that a fallback can be planned on what it delivers. */
@@ -128,6 +134,7 @@ public final class Installer {
         if (linked) {
             backlog.doubtTable();
         }
+        awaitedSinceMs = NEVER;
         linked = up;
         takesFallbacks = false;
         tablesAwaited = 0;
@@ -275,6 +282,10 @@ public final class Installer {
     public void advance(
             long epoch, ByteString note, long capacityKbps, boolean cutOff, boolean fallingBack, long nowMs) {
         backlog.fold(sentVersion);
+        if (awaitedSinceMs != NEVER && backlog.installed().version() >= awaitedVersion) {
+            slowDisk = nowMs - awaitedSinceMs > SLOW_DISK_MS;
+            awaitedSinceMs = NEVER;
+        }
         if (nowMs >= retryAtMs) {
             readTable(epoch);
         }
@@ -299,6 +310,10 @@ public final class Installer {
         } else {
             send(installOf(release).setEpoch(epoch));
             sentVersion = release.get(release.size() - 1).version;
+            if (awaitedSinceMs == NEVER) {
+                awaitedVersion = sentVersion;
+                awaitedSinceMs = nowMs;
+            }
         }
     }
 
