@@ -13,9 +13,8 @@ final class Announcements {
     private Announcements() {}
 
     static byte[] presence(int controller, Iterable<? extends HostedShard> shards) {
-        Presence.Builder presence = Presence.newBuilder()
-                .setController(controller)
-                .setTakesFallbacks(Boolean.getBoolean("tiercast.fallbacks"));
+        Presence.Builder presence =
+                Presence.newBuilder().setController(controller).setTakesFallbacks(true);
         shards.forEach(shard -> presence.addShards(shard.presence()));
         return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
     }

@@ -27,8 +27,9 @@ class SlowSyncTest {
 
         double twoSyncsMs = 2 * 1.5 * syncMs;
         // A site falls back without waiting for the controllers' disks, but does wait for its own.
-boolean ownDisk = node.startsWith("forwarder");
-assertThat(run.figure("/time_to_fit_ms/max")).isBetween(ownDisk ? syncMs / 2.0 : 0, ownDisk ? twoSyncsMs + 50 : syncMs / 2.0);
+        boolean ownDisk = node.startsWith("forwarder");
+        assertThat(run.figure("/time_to_fit_ms/max"))
+                .isBetween(ownDisk ? syncMs / 2.0 : 0, ownDisk ? twoSyncsMs + 50 : syncMs / 2.0);
         assertThat(run.figure("/tune_ms/p50")).isBetween(syncMs / 2.0, 2.0 * syncMs);
         assertThat(run.figure("/tune_ms/p99")).isLessThan(twoSyncsMs + 50);
         // The slowest requests also wait for the same viewer's previous one.
