@@ -79,7 +79,8 @@ final class Claims {
             }
         } else if (host.nowMs() >= nextAskMs || message.hasAttach()) {
             // Every claimant is asked, since only the one that is next in line may answer.
-            nextAskMs = host.nowMs() + HOLD_MS / 2;
+            // It must not use up the owner's turn, whose messages claim nothing.
+            nextAskMs = message.hasAttach() ? nextAskMs : host.nowMs() + HOLD_MS / 2;
             reply(origin, ToSite.newBuilder().setWantSnapshot(true));
         }
     }
