@@ -30,6 +30,9 @@ public final class Gate {
     private long ownClockId;
     private int mendsInARow;
 
+    /** Of the answer to the newest question; never, once that is out of date. */
+    private long answerVersion = Long.MAX_VALUE;
+
     public Gate(Backlog backlog) {
         this.backlog = backlog;
     }
@@ -49,6 +52,7 @@ public final class Gate {
             backlog.steps()
                     .subList(0, backlog.countThrough(mend.getHeldThrough()))
                     .forEach(held -> held.mendedBy = step.version);
+            answerVersion = step.version;
             mend = null;
         } else {
             // It was planned from what viewers held at some other time.
@@ -81,6 +85,7 @@ public final class Gate {
 
     /** Call when what viewers hold, or who owns the site, changes by other means than a release. */
     public void forgetMend() {
+        answerVersion = Long.MAX_VALUE;
         mend = null;
         backlog.steps().forEach(step -> step.mendedBy = 0);
     }
@@ -111,7 +116,11 @@ public final class Gate {
             }
         }
         int to = fresh > withinLink && overloads(withinLink, fresh, capacityKbps) ? withinLink : fresh;
-        if (to > from && (fallback == null || fallback.isEndedBy(backlog.after(to)))) {
+        // Any record but the answer was planned from the tiers before the fallback, and could raise a viewer
+        // unmeasured.
+        if (to > from
+                && (fallback == null
+                        || (steps.get(to - 1).version >= answerVersion && fallback.isEndedBy(backlog.after(to))))) {
             mendsInARow = next == steps.size() ? 0 : mendsInARow;
             return List.copyOf(steps.subList(from, to));
         }
