@@ -31,7 +31,8 @@ class SlowSyncTest {
         assertThat(run.figure("/time_to_fit_ms/max"))
                 .isBetween(ownDisk ? syncMs / 2.0 : 0, ownDisk ? twoSyncsMs + 50 : syncMs / 2.0);
         assertThat(run.figure("/tune_ms/p50")).isBetween(syncMs / 2.0, 2.0 * syncMs);
-        assertThat(run.figure("/tune_ms/p99")).isLessThan(twoSyncsMs + 50);
+        // A request at a site that has fallen back also waits for the answer's commit.
+        assertThat(run.figure("/tune_ms/p99")).isLessThan((ownDisk ? 1 : 1.5) * twoSyncsMs + 50);
         // The slowest requests also wait for the same viewer's previous one.
         assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + 50);
     }
