@@ -31,7 +31,7 @@ class MulticastPlaneTest {
     private final Rig rig =
             new Rig(1, (site, loop, clockUs) -> new MulticastPlane(device(), () -> ports, loop, clockUs));
     private final FakeSwitch device = new FakeSwitch(rig.world);
-    private final Rig.Peer agent = rig.connect(Role.AGENT, "0");
+    private Rig.Peer agent = rig.connect(Role.AGENT, "0");
     private long version;
 
     @ParameterizedTest
@@ -78,6 +78,45 @@ class MulticastPlaneTest {
         assertThat(at(raised, keyMs + 960)).containsExactly(2_500);
         assertThat(at(raised, keyMs + 995)).containsExactly(4_500);
         assertThat(device.peakKbps).isEqualTo(7_000);
+    }
+
+    @Test
+    void aSwapWhoseTimerIsLateTakesTheNextKeyFrame() {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(10_000, place(1, 7, 4_500, OWN_LINK));
+        rig.forwarder.pause();
+        rig.world.runFor(ofMillis(700));
+        rig.forwarder.resume();
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs + 960)).containsExactly(2_500);
+        assertThat(at(moments, keyMs + 995)).containsExactly(4_500);
+    }
+
+    @Test
+    void aMoveJustAfterARestartWaitsUntilTheKeyFramesAreKnown() {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 2_700;
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.world.runFor(ofMillis(100));
+        agent = rig.connect(Role.AGENT, "0");
+        commit(10_000, place(1, 7, 4_500, OWN_LINK));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(at(moments, keyMs - 40)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
+    }
+
+    @Test
+    void aViewerWhosePictureIsNotBackYetHasNothingToWaitFor() {
+        settle(300, place(1, 7, 4_500, REQUESTED));
+        commit(2_000, place(1, 7, 800, BUDGET));
+        commit(2_000, place(1, 7, 1_500, BUDGET));
+        rig.world.runFor(ofMillis(40));
+
+        assertThat(device.gets("p1")).containsExactly(1_500);
     }
 
     @Test
@@ -182,7 +221,7 @@ class MulticastPlaneTest {
                 rig.world.runFor(ofMillis(random.nextInt(600)));
             }
         }
-        rig.world.runFor(ofMillis(2_300));
+        rig.world.runFor(ofMillis(4_400));
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
         assertThat(device.loadKbps()).isEqualTo(loadKbps(table));

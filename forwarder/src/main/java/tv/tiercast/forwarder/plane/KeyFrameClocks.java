@@ -9,7 +9,10 @@ final class KeyFrameClocks {
     static final long UNKNOWN = Long.MIN_VALUE;
 
     /** The longest interval that a move waits for: 2 s, or 60 frames at 29.97 a second, with some jitter. */
-    private static final long LONGEST_US = 2_100_000;
+    static final long LONGEST_US = 2_100_000;
+
+    /** After only one key frame: the usual intervals all divide this. */
+    private static final long GUESS_US = 2_000_000;
 
     private static final int GAPS_KEPT = 3;
     private static final int MISSED_UNTIL_STALE = 2;
@@ -23,7 +26,7 @@ final class KeyFrameClocks {
         long intervalUs() {
             long[] sorted = Arrays.copyOf(gapsUs, Math.min(gaps, GAPS_KEPT));
             Arrays.sort(sorted);
-            return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+            return sorted.length == 0 ? GUESS_US : sorted[(sorted.length - 1) / 2];
         }
     }
 

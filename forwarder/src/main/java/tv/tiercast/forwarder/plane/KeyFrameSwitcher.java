@@ -34,10 +34,15 @@ final class KeyFrameSwitcher {
     private final Upstream upstream;
     private final KeyFrameClocks clocks = new KeyFrameClocks();
     private final LongSet finished = new LongOpenHashSet();
+    private long learningUntilUs = Long.MIN_VALUE;
 
     KeyFrameSwitcher(Tuners tuners, Upstream upstream) {
         this.tuners = tuners;
         this.upstream = upstream;
+    }
+
+    void onListening(long nowUs) {
+        learningUntilUs = nowUs + KeyFrameClocks.LONGEST_US;
     }
 
     void seat(long viewer, @Nullable Seat seat, boolean isCut, long nowUs) {
@@ -67,6 +72,12 @@ final class KeyFrameSwitcher {
                 tuner.hasKeyFrame = true;
                 tuner.dueUs = atUs + TAIL_US;
                 awaited = true;
+            } else if (tuner.stage == Stage.WAITING
+                    && tuner.untimed
+                    && tuner.old.flow().equals(flow)) {
+                tuner.untimed = false;
+                tuner.dueUs = clocks.nextUs(flow, atUs) - LEAD_US;
+                awaited = true;
             }
         }
         return awaited;
@@ -82,17 +93,20 @@ final class KeyFrameSwitcher {
             }
         }
         long beforeKbps = upstream.wantedKbps();
-        List<Tuner> raised = new ArrayList<>();
+        List<Tuner> swapped = new ArrayList<>();
         for (Tuner tuner : due) {
             if (tuner.stage == Stage.BOTH) {
                 finished.add(tuner.viewer);
-            } else if (!tuner.putOff && tuner.feed.kbps() > tuner.old.kbps()) {
-                raised.add(tuner);
+            } else if (nowUs > dueUs(tuner, roomKbps) + LEAD_US / 2 && putOff(tuner)) {
+                continue;
+            } else {
+                tuner.showsUs = tuner.dueUs + LEAD_US;
+                swapped.add(tuner);
             }
             tuners.set(tuner, Stage.OPENING);
         }
         if (upstream.wantedKbps() > Math.max(roomKbps, beforeKbps)) {
-            raised.forEach(this::putOff);
+            swapped.forEach(this::putOff);
         }
         if (upstream.wantedKbps() > roomKbps) {
             makeRoom(roomKbps);
@@ -122,16 +136,19 @@ final class KeyFrameSwitcher {
         clocks.forgetIdle(nowUs);
     }
 
-    /** The room that it needs comes free at another channel's key frame, so it takes the one after its own. */
-    private void putOff(Tuner tuner) {
+    /** Takes the key frame after its own, once: when the timer was late, or another channel has yet to free its room. */
+    private boolean putOff(Tuner tuner) {
         long afterUs = tuner.dueUs + TELLING_US;
         long keyUs = keyFrameUs(tuner.old, tuner.feed, afterUs);
-        if (keyUs != KeyFrameClocks.UNKNOWN) {
-            tuner.putOff = true;
-            tuner.toldUs = afterUs;
-            tuner.dueUs = keyUs - LEAD_US;
-            tuners.set(tuner, Stage.WAITING);
+        if (tuner.putOff || keyUs == KeyFrameClocks.UNKNOWN) {
+            return false;
         }
+        tuner.putOff = true;
+        tuner.toldUs = afterUs;
+        tuner.dueUs = keyUs - LEAD_US;
+        tuner.showsUs = Long.MIN_VALUE;
+        tuners.set(tuner, Stage.WAITING);
+        return true;
     }
 
     /**
@@ -188,15 +205,17 @@ final class KeyFrameSwitcher {
             tuner.putOff = false;
         }
         long keyUs = keyFrameUs(from, to, Math.max(tuner.toldUs, nowUs));
-        boolean hasOld = tuner.stage != Stage.OPENING && from.channel() == to.channel();
+        boolean hasOld = tuner.stage != Stage.OPENING && nowUs >= tuner.showsUs && from.channel() == to.channel();
         // A handoff pays for the group of its last place, which one that was still waiting has never had.
         if (hasOld && seat.handoff() && from.equals(tuner.feed) && keyUs + TAIL_US < nowUs + HANDOFF_US) {
             tuner.dueUs = Long.MAX_VALUE;
             tuners.set(tuner, Stage.BOTH, from, to);
             return;
         }
-        tuner.dueUs = keyUs - LEAD_US;
-        boolean waits = hasOld && !isCut && seat.mayWait() && keyUs != KeyFrameClocks.UNKNOWN;
+        tuner.untimed = keyUs == KeyFrameClocks.UNKNOWN;
+        tuner.dueUs = tuner.untimed ? learningUntilUs : keyUs - LEAD_US;
+        boolean waits = hasOld && !isCut && seat.mayWait() && tuner.dueUs > nowUs - LEAD_US;
+        tuner.showsUs = waits ? Long.MIN_VALUE : keyUs;
         tuners.set(tuner, waits ? Stage.WAITING : Stage.OPENING, from, to);
         finish(tuner, seat);
     }
@@ -209,7 +228,7 @@ final class KeyFrameSwitcher {
 
     /** A group that the site does not carry yet is taken to be in step with the other tiers of its channel. */
     private long keyFrameUs(Feed from, Feed to, long notBeforeUs) {
-        long keyUs = clocks.nextUs(to.flow(), notBeforeUs);
+        long keyUs = upstream.isJoined(to.flow()) ? clocks.nextUs(to.flow(), notBeforeUs) : KeyFrameClocks.UNKNOWN;
         return keyUs != KeyFrameClocks.UNKNOWN ? keyUs : clocks.nextUs(from.flow(), notBeforeUs);
     }
 

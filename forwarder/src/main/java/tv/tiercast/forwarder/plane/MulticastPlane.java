@@ -108,6 +108,7 @@ public final class MulticastPlane implements DataPlane {
         step();
         entries.mend();
         audit.answer(0, clockUs.getAsLong());
+        switcher.onListening(clockUs.getAsLong());
         device.listen(new UplinkListener());
         loop.every(1, SECONDS, this::tend);
     }

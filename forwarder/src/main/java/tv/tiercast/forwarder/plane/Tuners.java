@@ -39,6 +39,10 @@ final class Tuners {
         long dueUs;
         boolean hasKeyFrame;
         boolean putOff;
+        /** It waits, but no key frame has been seen from which to tell for how long. */
+        boolean untimed;
+        /** The key frame with which its picture comes back, after a swap. */
+        long showsUs = Long.MIN_VALUE;
 
         Tuner(long viewer, Feed feed) {
             this.viewer = viewer;
