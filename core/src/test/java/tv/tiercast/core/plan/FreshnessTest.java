@@ -297,4 +297,25 @@ class FreshnessTest {
                 .addLink(link)
                 .build();
     }
+
+    @Test
+    void aCutThatEndedUnheardDoesNotTakeALoweringForTheLinkWithIt() {
+        TestSite site = new TestSite(Lineup.builtIn(), 20_000);
+        site.tune(1, 1, "tv", Priority.STANDARD);
+        site.tune(2, 2, "tv", Priority.STANDARD);
+        Mend.Builder mend = Mend.newBuilder().setId(1);
+        mend.addViewer(1).addChannel(1).addKbps(site.kbps(1));
+        mend.addViewer(2).addChannel(2).addKbps(site.kbps(2));
+        mend.getUnheardCutBuilder().setCutKbps(1_200).setBudgetKbps(20_000).setLoadKbps(site.ledger.loadKbps());
+        site.report(1, LinkState.of(400, 0));
+        site.run(500);
+        site.budget(1_200);
+        site.reporting = false;
+        site.run(6_000);
+
+        site.commit(new Work(List.of(), Budgets.of(20_000), mend.build()));
+
+        assertThat(site.kbps(1)).isEqualTo(400);
+        assertThat(site.kbps(2)).isEqualTo(mend.getKbps(1));
+    }
 }

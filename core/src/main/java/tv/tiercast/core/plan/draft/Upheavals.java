@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.draft;
 
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Preference;
@@ -31,7 +32,11 @@ public final class Upheavals {
                     : draft.links.linkOf(
                             mend.getViewer(i), fallen ? Long.MAX_VALUE : ledger.number(slot), mend.getKbps(i));
             Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i), link);
-            boolean stays = (mend.hasUnheardCut() || mend.getFallen()) && !arriving;
+            // Only a fresh measurement undoes a lowering that was made for the viewer's own link.
+            boolean forLink = committedKbps < seat.heldKbps
+                    && (ledger.reason(slot) == Reason.OWN_LINK || ledger.reason(slot) == Reason.LOSS);
+            boolean stays =
+                    (mend.hasUnheardCut() || mend.getFallen()) && !arriving && (seat.isMeasured() || !forLink);
             if (!seat.isMeasured()) {
                 seat.ceilingKbps = Math.min(
                         i < mend.getMostKbpsCount() ? mend.getMostKbps(i) : Integer.MAX_VALUE,
