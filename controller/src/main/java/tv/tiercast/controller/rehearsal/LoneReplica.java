@@ -29,10 +29,15 @@ public final class LoneReplica implements Replica, Loop {
         long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(ms);
         while (!tasks.isEmpty() && tasks.peek().atNanos <= endNanos) {
             Task task = tasks.remove();
-            nowNanos = task.atNanos;
+            nowNanos = Math.max(nowNanos, task.atNanos);
             task.action.run();
         }
-        nowNanos = endNanos;
+        nowNanos = Math.max(nowNanos, endNanos);
+    }
+
+    /** Lets time pass within the task that is running. */
+    public void spend(long nanos) {
+        nowNanos += nanos;
     }
 
     @Override

@@ -179,16 +179,17 @@ final class Leadership {
         Batch batch = new Batch(replica.loop().nowNanos());
         if (queue.has(Urgency.BUDGET)) {
             batch.fill(Urgency.BUDGET);
+            propose(batch);
         } else {
             // One site's upkeep goes first, so that a flood of requests cannot starve it.
             batch.addNext(Urgency.UPKEEP);
             batch.fill(Urgency.REQUESTS);
             batch.fill(Urgency.UPKEEP);
+            propose(batch); // which queues again a site that the turn left with requests
             routineAtNanos = batch.startNanos;
             requestsLeft = queue.has(Urgency.REQUESTS);
             upkeepLeft = queue.has(Urgency.UPKEEP);
         }
-        propose(batch);
         schedule();
     }
 

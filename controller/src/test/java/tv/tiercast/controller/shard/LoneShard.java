@@ -43,6 +43,9 @@ final class LoneShard implements Shard.Watcher {
     final List<ByteString> committed = new ArrayList<>();
     final Shard shard;
 
+    /** What each look at the time of day costs on the shard's clock. Planning a record takes at least one. */
+    long clockReadNanos;
+
     /** The cluster has these other controllers. */
     LoneShard(Member... others) {
         NetworkConfig.Builder network = BuiltIn.network(5).toBuilder().clearSites();
@@ -59,7 +62,7 @@ final class LoneShard implements Shard.Watcher {
                 null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node =
-                new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, peerFormats);
+                new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters, peerFormats);
         shard = new Shard(replica, node, (view, query) -> query, this);
     }
 
@@ -99,6 +102,11 @@ final class LoneShard implements Shard.Watcher {
     void apply(ByteString entry) {
         committed.add(entry);
         shard.apply(committed.size(), entry);
+    }
+
+    private long wallMs() {
+        replica.spend(clockReadNanos);
+        return 0;
     }
 
     private void hold(ByteString entry) {

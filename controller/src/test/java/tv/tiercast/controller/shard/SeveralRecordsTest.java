@@ -47,6 +47,18 @@ class SeveralRecordsTest {
     }
 
     @Test
+    void aTurnEndsAfterAMillisecondAndTheRestFollowWithoutACommit() {
+        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
+        leader.clockReadNanos = 150_000;
+
+        leader.hear(joins(1, 20));
+        assertThat(leader.proposed).hasSize(20);
+        leader.commitAll();
+
+        assertThat(recordsByEntry()).allMatch(records -> records > 1 && (records - 1) * 150 < 1_000);
+    }
+
+    @Test
     void aCutIsPlannedOnTopOfAnEntryOfMany() {
         leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
         leader.hear(joins(1, 20));
