@@ -148,6 +148,6 @@ less is shared, and a cut takes about a third longer.
 
 - On a controller the search of step 4 stops after 4,000 steps and keeps the greedy plan; offline it stops after 20 million.
 - Within one priority, uplink goes to new requests and to the best gains as it comes free; nobody is lowered just to raise an equal.
-- A new leader knows who was below its goal only as of each viewer's last move, and counts an unfinished 15 s of silence from when it takes over.
+- A new leader counts an unfinished 15 s of silence from when it takes over.
 - While the budget binds, a request looks at all viewers of its two channels, which takes milliseconds at a site of 50,000.
 - A tier is charged its catalog rate. Leave room for live peaks in the rate or in the site's TV share.

@@ -208,7 +208,7 @@ public final class Ledger {
         return members.rationed();
     }
 
-    /** Whether the viewer's last assignment left it below its goal while the site was short of uplink. */
+    /** Whether the viewer was below its goal, at a site short of uplink, when it was last placed or measured. */
     public boolean isRationed(int slot) {
         return Members.isRationed(members.intAt(slot, Members.TRAITS));
     }
@@ -329,10 +329,10 @@ public final class Ledger {
             applyChange(record.getChanges(i));
         }
         for (int i = 0; i < record.getLapsedClaimsCount(); i++) {
-            int slot = slotOf(record.getLapsedClaims(i));
-            if (slot != NONE) {
-                members.endRationing(slot);
-            }
+            members.setRationed(record.getLapsedClaims(i), false);
+        }
+        for (int i = 0; i < record.getNewClaimsCount(); i++) {
+            members.setRationed(record.getNewClaims(i), true);
         }
     }
 

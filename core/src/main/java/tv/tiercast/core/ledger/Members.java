@@ -125,10 +125,14 @@ final class Members {
         }
     }
 
-    void endRationing(int slot) {
-        count(slot, -1);
-        ints[slot * INTS + TRAITS] &= ~(1 << 10);
-        count(slot, 1);
+    /** Ignores a viewer that is not here. */
+    void setRationed(long viewer, boolean isRationed) {
+        int slot = slotOf(viewer);
+        if (slot != NONE) {
+            count(slot, -1);
+            ints[slot * INTS + TRAITS] = (intAt(slot, TRAITS) & ~(1 << 10)) | (isRationed ? 1 << 10 : 0);
+            count(slot, 1);
+        }
     }
 
     /** The last slot's viewer takes over the freed slot. */

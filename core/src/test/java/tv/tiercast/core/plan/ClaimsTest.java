@@ -233,4 +233,20 @@ class ClaimsTest {
         assertThat(site.kbps(1)).isEqualTo(400);
         return site;
     }
+
+    /** It was at its goal when it was placed, and its link has improved since. */
+    @Test
+    void aSuccessorKnowsOfAClaimThatBeganWithoutAMove() {
+        TestSite site = new TestSite(LINEUP, 800);
+        site.join(1, 1, PREMIUM, 400);
+        site.tune(2, 2, "tv", BASIC);
+        site.report(1, LinkState.of(800, 0));
+        site.run(1_000);
+        site.report(1, LinkState.NONE);
+        site.takeOver(true);
+        site.run(1_000);
+        site.leave(2);
+
+        assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
 }

@@ -35,8 +35,6 @@ public final class SiteHolds {
     private final SilentViewers silent = new SilentViewers();
     private final RaiseTimers[] timers =
             IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
-    /** The claims that ended in this planning. Its record says so, or each successor would honour them again. */
-    private final LongList lapsedNow = new LongArrayList(0);
 
     private final double[] prices = new double[Priorities.COUNT];
     private UplinkDamper damper;
@@ -121,12 +119,10 @@ public final class SiteHolds {
         if (changed == null || !changed.isEmpty()) {
             reviews.noteLinkChanges();
         }
-        lapsedNow.clear();
-        silent.expire(lapsedNow::add);
-        lapsedNow.forEach(lapses);
+        silent.expire(draft.ledger, lapses);
         if (scarce || draft.ledger.parked() > 0) {
             followWaiting(draft, changed);
-        } else if (draft.ledger.rationed() > 0 || !silent.isEmpty()) {
+        } else if (draft.ledger.rationed() > 0) {
             silent.follow(draft, changed, false);
         }
     }
@@ -252,9 +248,9 @@ public final class SiteHolds {
         return ledger.holds().reservationsAt(nowMs);
     }
 
-    /** Whether a claim has ended, or a hold is running that the ledger cannot yet time by the new agent's clock. */
+    /** Whether a claim has begun or ended, or a hold is running that the ledger cannot yet time by the new agent's clock. */
     public boolean mustSave(Ledger ledger) {
-        if (!lapsedNow.isEmpty()) {
+        if (silent.mustSave()) {
             return true;
         }
         return scarce
@@ -266,11 +262,7 @@ public final class SiteHolds {
     /** Adds to a record whatever its ledger would otherwise not know. */
     public void save(Draft draft, SiteRecord.Builder record) {
         Ledger ledger = draft.ledger;
-        lapsedNow.forEach((long viewer) -> record.addLapsedClaims(viewer));
-        for (int i = 0; i < record.getChangesCount() && (scarce || !silent.isEmpty()); i++) {
-            Change change = record.getChanges(i);
-            silent.placed(change, draft.seatOf(change.getViewer()));
-        }
+        silent.save(draft, record, scarce);
         boolean routine =
                 !scarce && !record.hasBudget() && ledger.holds().saved().hasSiteMs() && ledger.rationed() == 0;
         if (routine && record.getRefusalsCount() == 0) {
