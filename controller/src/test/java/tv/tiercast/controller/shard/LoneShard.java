@@ -61,8 +61,8 @@ final class LoneShard implements Shard.Watcher {
                 new Directory(1, List.of(others), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings),
                 null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
-        NodeContext node =
-                new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters, peerFormats);
+        NodeContext node = new NodeContext(
+                0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters, peerFormats);
         shard = new Shard(replica, node, (view, query) -> query, this);
     }
 

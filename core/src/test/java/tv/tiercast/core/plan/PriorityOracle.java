@@ -267,7 +267,7 @@ final class PriorityOracle {
                 unlowered = unlowered.with(was);
             }
         }
-        if (needsMore) {
+        if (!admitted.isEmpty()) {
             judgeKeptRoom(rest, after, bestChanged);
         }
         for (Watcher viewer : after.viewers()) {
@@ -300,7 +300,7 @@ final class PriorityOracle {
     }
 
     private void judgeKeptRoom(SiteState rest, SiteState after, int bestChanged) {
-        long floorKbps = after.floorKbps(viewer -> true);
+        long floorKbps = after.fallenKbps(viewer -> true);
         for (Refused refusal : refused.values()) {
             int rank = refusal.viewer.rank();
             boolean couldFit =
@@ -308,14 +308,8 @@ final class PriorityOracle {
             if (rank < bestChanged
                     && nowMs < refusal.atMs + KEPT_MS
                     && couldFit
-                    && floorKbps > rest.floorKbps(viewer -> true)) {
-                SiteState admitted =
-                        after.with(refusal.viewer.at(Integer.MAX_VALUE).withLink(LinkState.of(1, 0)));
-                require(
-                        Math.min(floorKbps + refusal.neededKbps, admitted.floorKbps(viewer -> true))
-                                <= after.budgetKbps(),
-                        "its kept room was taken",
-                        refusal);
+                    && floorKbps > rest.fallenKbps(viewer -> true)) {
+                require(floorKbps + refusal.neededKbps <= after.budgetKbps(), "its kept room was taken", refusal);
             }
         }
     }

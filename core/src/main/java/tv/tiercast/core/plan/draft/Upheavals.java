@@ -1,9 +1,9 @@
 package tv.tiercast.core.plan.draft;
 
-import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Mend;
 
 /** Starts a draft whose ledger no longer tells the whole truth: after a mend, or under a new lineup. */
@@ -35,8 +35,7 @@ public final class Upheavals {
             // Only a fresh measurement undoes a lowering that was made for the viewer's own link.
             boolean forLink = committedKbps < seat.heldKbps
                     && (ledger.reason(slot) == Reason.OWN_LINK || ledger.reason(slot) == Reason.LOSS);
-            boolean stays =
-                    (mend.hasUnheardCut() || mend.getFallen()) && !arriving && (seat.isMeasured() || !forLink);
+            boolean stays = (mend.hasUnheardCut() || mend.getFallen()) && !arriving && (seat.isMeasured() || !forLink);
             if (!seat.isMeasured()) {
                 seat.ceilingKbps = Math.min(
                         i < mend.getMostKbpsCount() ? mend.getMostKbps(i) : Integer.MAX_VALUE,

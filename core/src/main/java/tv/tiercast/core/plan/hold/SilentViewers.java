@@ -1,15 +1,15 @@
 package tv.tiercast.core.plan.hold;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.ledger.Change;
@@ -44,7 +44,8 @@ final class SilentViewers {
     /** Starts a record, and tells {@code lapses} of each claim that has ended. */
     void expire(Ledger ledger, LongConsumer lapses) {
         corrections = corrections.isEmpty() ? corrections : new LinkedHashMap<>();
-        for (long viewer : sinceMs.isEmpty() ? LongArrays.EMPTY_ARRAY : sinceMs.keySet().toLongArray()) {
+        for (long viewer :
+                sinceMs.isEmpty() ? LongArrays.EMPTY_ARRAY : sinceMs.keySet().toLongArray()) {
             int slot = ledger.slotOf(viewer);
             if (slot == Ledger.NONE || !ledger.isRationed(slot)) {
                 sinceMs.remove(viewer);

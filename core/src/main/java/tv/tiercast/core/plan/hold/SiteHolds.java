@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan.hold;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.OptionalLong;
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.plan.draft.Draft;
-import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.ledger.SiteRecord;
