@@ -30,6 +30,7 @@ final class SiteRun implements SiteAudience.Listener {
     private final Timeline timeline;
     private final List<Event> events;
     private final long[] budgetKbps;
+    private final long[] linkKbps;
     private final long uplinkKbps;
     private final Rule rule;
     private final SiteAudience audience;
@@ -47,6 +48,7 @@ final class SiteRun implements SiteAudience.Listener {
         this.timeline = timeline;
         events = timeline.eventsAt(site);
         budgetKbps = timeline.budgetKbps(site);
+        linkKbps = timeline.linkKbps(site);
         uplinkKbps = population.uplinkKbps(site);
         rule = contender.start(population, site);
         outcome = new Outcome(lineup.deviceCount(), timeline, 1);
@@ -71,6 +73,7 @@ final class SiteRun implements SiteAudience.Listener {
                     asks(viewer);
                 }
             }
+            rule.readLink(tick < 0 ? Long.MAX_VALUE : linkKbps[tick], nowMs());
             rule.decide(viewers(), budgetKbps(), nowMs());
             if (tick >= 0) {
                 look();

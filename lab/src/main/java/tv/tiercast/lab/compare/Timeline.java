@@ -76,17 +76,26 @@ public final class Timeline {
 
     /** A site's budget at each tick: the lower of the operator's figure and the link's, each the latest that holds. */
     long[] budgetKbps(int site) {
-        long[] declared = new long[ticks];
-        long[] link = new long[ticks];
-        Arrays.fill(declared, population.uplinkKbps(site));
-        Arrays.fill(link, Long.MAX_VALUE);
-        for (BudgetSchedule.Step step : BudgetSchedule.of(events, site, population.needKbps(site))) {
-            boolean byLink = step.by() == Action.Budget.By.LINK;
-            long kbps = step.kbps().orElse(byLink ? Long.MAX_VALUE : population.uplinkKbps(site));
-            Arrays.fill(byLink ? link : declared, tickFrom(step.atUs() / 1e6), ticks, kbps);
-        }
+        long[] declared = kbpsBy(Action.Budget.By.OPERATOR, site, population.uplinkKbps(site));
+        long[] link = linkKbps(site);
         Arrays.setAll(declared, tick -> Math.min(declared[tick], link[tick]));
         return declared;
+    }
+
+    long[] linkKbps(int site) {
+        return kbpsBy(Action.Budget.By.LINK, site, Long.MAX_VALUE);
+    }
+
+    private long[] kbpsBy(Action.Budget.By by, int site, long uncutKbps) {
+        long[] kbps = new long[ticks];
+        Arrays.fill(kbps, uncutKbps);
+        for (BudgetSchedule.Step step : BudgetSchedule.of(events, site, population.needKbps(site))) {
+            if (step.by() == by) {
+                Arrays.fill(
+                        kbps, tickFrom(step.atUs() / 1e6), ticks, step.kbps().orElse(uncutKbps));
+            }
+        }
+        return kbps;
     }
 
     private int tickFrom(double timeS) {

@@ -12,6 +12,9 @@ public interface Rule {
 
     void leave(Viewer viewer);
 
+    /** The site's link monitor reads so much. {@link #decide} follows, with a budget that is no higher. */
+    default void readLink(long linkKbps, long nowMs) {}
+
     /** Called twice a second: answers requests, and moves viewers. */
     void decide(List<Viewer> present, long budgetKbps, long nowMs);
 }

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
@@ -17,6 +16,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
+import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
@@ -28,6 +28,7 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /**
@@ -134,14 +135,34 @@ final class TiercastRule implements Rule {
         digest.addViewer(viewer.profile().id()).addLink(LinkState.NONE);
     }
 
+    /** The site falls back, and the controllers answer before anything else happens. */
+    @Override
+    public void readLink(long linkKbps, long nowMs) {
+        if (ledger.loadKbps() <= linkKbps) {
+            return;
+        }
+        Budget budget = Budgets.of(linkKbps);
+        SiteRecord fallback = FallbackPlanner.plan(ledger, lineup, budget);
+        Mend.Builder mend = Mend.newBuilder().setId(fallback.getVersion()).setFallen(true);
+        for (Change change : fallback.getChangesList()) {
+            install(change, nowMs);
+            mend.addViewer(change.getViewer()).addChannel(change.getChannel()).addKbps(change.getKbps());
+        }
+        ledger.apply(SiteRecord.newBuilder()
+                .setSite(ledger.site())
+                .setVersion(fallback.getVersion())
+                .build());
+        plan(new Work(List.of(), budget, mend.build()), nowMs);
+    }
+
     @Override
     public void decide(List<Viewer> present, long budgetKbps, long nowMs) {
         if (budgetKbps != ledger.budgetKbps()) {
-            plan(List.of(), Budgets.of(budgetKbps), nowMs);
+            plan(Work.of(Budgets.of(budgetKbps)), nowMs);
         }
         while (!requests.isEmpty()) {
             long settled = ledger.throughSeq();
-            plan(requests, null, nowMs);
+            plan(Work.of(requests), nowMs);
             requests.subList(0, (int) (ledger.throughSeq() - settled)).clear();
         }
         while (!late.isEmpty() && late.element().arrivesMs <= nowMs) {
@@ -149,7 +170,7 @@ final class TiercastRule implements Rule {
         }
         sendDigest(present, nowMs);
         if (planner.dueAtMs(ledger, lineup, measurements) <= nowMs) {
-            plan(List.of(), null, nowMs);
+            plan(Work.NONE, nowMs);
         }
     }
 
@@ -184,8 +205,8 @@ final class TiercastRule implements Rule {
         digest = Digest.newBuilder().setSeq(digest.getSeq() + 1);
     }
 
-    private void plan(List<SiteRequest> asked, @Nullable Budget budget, long nowMs) {
-        SiteRecord.Builder planned = planner.plan(ledger, lineup, measurements, new Work(asked, budget, null), nowMs);
+    private void plan(Work work, long nowMs) {
+        SiteRecord.Builder planned = planner.plan(ledger, lineup, measurements, work, nowMs);
         if (planned == null) {
             return;
         }
@@ -200,7 +221,10 @@ final class TiercastRule implements Rule {
 
     private void install(Change change, long nowMs) {
         Seat seat = seats.get(change.getViewer());
-        if (seat == null || change.getGone()) {
+        // The answer to a fallback names viewers that stay where they are.
+        if (seat == null
+                || change.getGone()
+                || (change.getRequestKey() == 0 && change.getKbps() == seat.viewer.kbps())) {
             return;
         }
         Ladder ladder = Objects.requireNonNull(lineup.ladder(change.getChannel()));
