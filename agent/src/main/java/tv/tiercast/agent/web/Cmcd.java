@@ -95,7 +95,7 @@ final class Cmcd {
         }
         return ageMs >= MAX_AGE_MS
                 ? misdated(ageMs, "ago")
-                : new Throughput((int) kbps, number(record, "bl"), stalled, ageMs);
+                : new Throughput((int) kbps, number(record, "br"), number(record, "bl"), stalled, ageMs);
     }
 
     private static Unmeasured misdated(long offMs, String way) {

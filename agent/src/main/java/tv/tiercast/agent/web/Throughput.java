@@ -4,13 +4,14 @@ import tv.tiercast.protocol.viewer.Report;
 
 /**
  * A standard player's estimate of its throughput. Where segments are sent as they are made, it shows the stream's rate
- * and not the link's, so it can be read only beside the viewer's tier and its buffer.
+ * and not the link's, so it can be read only beside that rate and the player's buffer.
  *
+ * @param trackKbps the rate of the track that it fetches, which need not be its tier; not positive if unknown
  * @param bufferMs negative if unknown
  * @param stalled the buffer has run dry since the last report
  */
-record Throughput(int kbps, long bufferMs, boolean stalled, long ageMs) implements Cmcd.Finding {
-    /** A throughput within these shares of the tier's rate is what a paced stream shows on any link that carries it. */
+record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long ageMs) implements Cmcd.Finding {
+    /** A throughput within these shares of the track's rate is what a paced stream shows on any link that carries it. */
     private static final double LEAST_PACED_SHARE = 0.8;
 
     private static final double MOST_PACED_SHARE = 1.05;
@@ -24,8 +25,9 @@ record Throughput(int kbps, long bufferMs, boolean stalled, long ageMs) implemen
     Report reportOn(int tierKbps) {
         boolean starved = stalled || (bufferMs >= 0 && bufferMs < LEAST_EDGE_BUFFER_MS);
         boolean atEdge = bufferMs >= 0 && bufferMs <= MOST_EDGE_BUFFER_MS;
-        boolean paced =
-                !starved && kbps <= tierKbps * MOST_PACED_SHARE && (atEdge || kbps >= tierKbps * LEAST_PACED_SHARE);
+        // A player whose link is a little too narrow for its tier does not starve. It takes a lower track by itself.
+        double share = (double) kbps / (double) (trackKbps > 0 ? trackKbps : tierKbps);
+        boolean paced = !starved && share <= MOST_PACED_SHARE && (atEdge || share >= LEAST_PACED_SHARE);
         Report.Builder report = Report.newBuilder();
         return (paced ? report.setReceivedKbps(kbps) : report.setBandwidthKbps(kbps)).build();
     }

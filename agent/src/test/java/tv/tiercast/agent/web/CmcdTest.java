@@ -71,7 +71,7 @@ class CmcdTest {
         String event = "e=rr,mtp=(900),sta=p,ts=" + (NOW_MS - 6_000);
         assertThat(Cmcd.read(List.of(), event, NOW_MS)).asString().contains("6000 ms ago");
         assertThat(Cmcd.read(List.of(), event, NOW_MS - 60_000)).asString().contains("ahead");
-        assertThat(Cmcd.read(List.of(), event + ",ttlb=5800", NOW_MS)).isEqualTo(new Throughput(900, -1, false, 200));
+        assertThat(Cmcd.read(List.of(), event + ",ttlb=5800", NOW_MS)).isEqualTo(new Throughput(900, -1, -1, false, 200));
     }
 
     @ParameterizedTest
@@ -88,7 +88,7 @@ class CmcdTest {
                 cen="x",e=ce,ts=1799147359500,v=2
                 """;
 
-        assertThat(Cmcd.read(List.of(), batch, NOW_MS)).isEqualTo(new Throughput(25_400, 800, false, 2_500));
+        assertThat(Cmcd.read(List.of(), batch, NOW_MS)).isEqualTo(new Throughput(25_400, -1, 800, false, 2_500));
     }
 
     /** The viewer is on a tier of 4,500 kbit/s. */
@@ -104,6 +104,9 @@ class CmcdTest {
             mtp=1000            | false
             mtp=1000,bl=21300   | false
             mtp=9000,bl=2000    | false
+            mtp=3800,br=2500    | false
+            mtp=2400,br=2500    | true
+            mtp=7700,br=7800    | true
             """)
     void aThroughputThatPacingExplainsIsNotTheLinksLimit(String header, boolean paced) {
         Report report = ((Throughput) read(header)).reportOn(4_500);

@@ -74,7 +74,7 @@ class RealPlayersIT {
         browser.script("watch(...arguments)", player, "http://" + proxy + "/site-0", cluster.ticket(viewer, 0));
         browser.shows("#assignment", "^4000 ");
         awaitVideo("video.currentTime > 3");
-        origin.linkKbps = 2_800;
+        origin.linkKbps = 3_400;
         browser.shows("#assignment", "^(2400|900) own_link");
     }
 
