@@ -34,12 +34,14 @@ class ReturningAgentTest {
         rig.agent.restart();
         rig.run(3_000);
         viewer.answers.clear();
-        repeat(leave);
-        assertThat(outcomesOf(leave)).containsExactly(PENDING);
+        for (int retry = 0; retry < 5; retry++) {
+            repeat(leave);
+        }
+        assertThat(outcomesOf(leave)).hasSize(5).containsOnly(PENDING);
     }
 
     @Test
-    void aLeaveWhoseAnswerWasLostIsSettledWhetherItIsMadeAnewOrRetried() {
+    void aLeaveWhoseAnswerWasLostIsMadeAnew() {
         viewer.deaf = true;
         viewer.ask(0);
         rig.run(1);
@@ -48,14 +50,22 @@ class ReturningAgentTest {
         rig.agent.restart();
         viewer.deaf = false;
         assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(outcomesOf(leave)).containsOnly(PENDING);
+    }
 
-        rig.agent.restart();
+    @Test
+    void aStandbyThatSawALeaveDoneSaysSo() {
+        rig.startStandby("standby", Address.loopback(7501));
         rig.run(3_000);
-        viewer.answers.clear();
-        for (int retry = 0; retry < 3; retry++) {
-            repeat(leave);
-        }
-        assertThat(outcomesOf(leave)).containsExactly(PENDING, PENDING, ADMITTED);
+        viewer.deaf = true;
+        viewer.ask(0);
+        rig.run(1);
+        FromViewer leave = lastSent();
+        rig.run(100);
+        rig.agent.kill();
+        viewer.deaf = false;
+        viewer.outcome(5_000);
+        assertThat(outcomesOf(leave)).contains(ADMITTED);
     }
 
     @Test

@@ -206,6 +206,7 @@ final class ScriptedControllers {
             record.addChanges(Change.newBuilder()
                     .setViewer(request.getViewer())
                     .setGone(true)
+                    .setRequestKey(request.getRequestKey())
                     .setReason(request.getExpired() ? Reason.EXPIRED : Reason.LEFT));
         } else if (opensGroup && ledger.loadKbps() + JOIN_KBPS > ledger.budgetKbps()) {
             record.addRefusals(Refusal.newBuilder()

@@ -7,8 +7,6 @@ import tv.tiercast.protocol.viewer.Answer;
 /** One viewer's requests under this agent's clock: the unsettled ones, and the last few final answers. */
 final class RequestHistory {
     static final int REMEMBERED = 8;
-    private static final int ASKS_OF_A_RETRIER = 3;
-    private static final long LONGEST_RETRY_MS = 9_000;
     private static final Answer[] NONE = {};
 
     /** Sent to the controllers. */
@@ -31,10 +29,10 @@ final class RequestHistory {
     /** The key of the last request of an earlier agent that this one has given a final answer. */
     long judgedInheritedKey;
 
+    /** The key of the leave that last ended its session, if this agent has seen that record. */
+    long leftKey;
+
     long newestId;
-    private long untracedKey;
-    private long untracedMs;
-    private int untracedAsks;
     private long forgottenId;
     private Answer[] answers = NONE;
 
@@ -63,18 +61,6 @@ final class RequestHistory {
     /** Whether this id may have had an answer that is no longer kept. */
     boolean mayHaveForgotten(long id) {
         return id <= forgottenId;
-    }
-
-    /**
-     * Counts the asks for a request that has left no trace, and returns whether they are retries. A viewer retries only
-     * until it hears a final answer, so none can then contradict another.
-     */
-    boolean isRetried(Ask ask) {
-        boolean again = ask.key() == untracedKey && ask.arrivedMs - untracedMs <= LONGEST_RETRY_MS;
-        untracedAsks = again ? untracedAsks + 1 : 1;
-        untracedKey = ask.key();
-        untracedMs = ask.arrivedMs;
-        return untracedAsks >= ASKS_OF_A_RETRIER;
     }
 
     void remember(Answer answer) {

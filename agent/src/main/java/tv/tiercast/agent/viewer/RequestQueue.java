@@ -214,7 +214,7 @@ final class RequestQueue {
             return ask.pending(); // we have been replaced, and do not know it yet
         }
         RequestHistory history = ask.session.requests;
-        if (!ask.isLeave() && history.inheritedKey == ask.key()) {
+        if (ask.key() == (ask.isLeave() ? history.leftKey : history.inheritedKey)) {
             return ask.admitted();
         }
         // A later request may have wiped out the trace of this one. Its viewer is then not waiting for it any more.
@@ -222,14 +222,11 @@ final class RequestQueue {
         if (movedOn || ViewerClock.isLaterRequest(history.inheritedKey, ask.madeUnder, ask.id)) {
             return ask.pending().setReason(Reason.TOO_OLD);
         }
-        boolean traceless = ask.isLeave() && !history.inheritedMember;
-        Endpoint to = ask.session.endpoint();
-        boolean retries = to == null || !to.isLossless();
-        if (traceless && retries && history.judgedInheritedKey != ask.key() && !history.isRetried(ask)) {
+        if (ask.isLeave() && !history.inheritedMember) {
             return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been refused, and a later one done
         }
         history.judgedInheritedKey = ask.key();
-        return traceless ? ask.admitted() : ask.refused(Reason.AGENT_CHANGED);
+        return ask.refused(Reason.AGENT_CHANGED);
     }
 
     private static boolean isLate(Ask ask, long nowMs) {
