@@ -2,13 +2,14 @@
 /* exported TiercastViewer */
 
 /**
- * One viewer over a WebSocket; see docs/players.md. It reconnects by itself, follows redirects, keeps a second socket
- * to the standby agent to hear of a takeover, and repeats an open request under the same id.
+ * One viewer over a WebSocket; see docs/players.md. It reconnects by itself, follows redirects, keeps a socket
+ * to each standby agent to hear of a takeover, and repeats an open request under the same id.
  * `player` has measure(), onAssignment(a), onAnswer(a), onProblem(text) and perhaps onContact(state), where the state
  * is "connected", "lost" (the last assignment may be out of date) or "closed" (for good).
  */
 class TiercastViewer {
-  #url; #ticket; #player; #socket; #clock; #request; #timer; #standbyHost; #standbySocket;
+  #url; #ticket; #player; #socket; #clock; #request; #timer;
+  #standbys = new Map(); // each one's socket, by host
   #heldNumber = 0;
   #ticks = 0;
   #unwelcomedS = 0;
@@ -20,9 +21,8 @@ class TiercastViewer {
     this.#url = new URL(`${base.replace(/\/$/, "")}/v1/socket`);
     this.#ticket = ticket;
     this.#player = player;
-    this.#standbyHost = standby;
     this.#connect();
-    this.#checkIn();
+    this.#standByAt(standby ? [standby] : []);
     this.#timer = setInterval(() => this.#everySecond(), 1000);
   }
 
@@ -37,7 +37,7 @@ class TiercastViewer {
   close() {
     clearInterval(this.#timer);
     this.#drop(this.#socket);
-    this.#drop(this.#standbySocket);
+    this.#standbys.forEach(socket => this.#drop(socket));
     this.#player.onContact?.("closed");
   }
 
@@ -57,12 +57,14 @@ class TiercastViewer {
     socket?.close();
   }
 
-  #checkIn() {
+  #checkIn(host) {
     const checkIn = JSON.stringify({ type: "check_in", ticket: this.#ticket });
-    if (this.#standbySocket?.readyState === WebSocket.OPEN) {
-      this.#standbySocket.send(checkIn);
-    } else if (this.#standbyHost && this.#standbySocket?.readyState !== WebSocket.CONNECTING) {
-      const socket = (this.#standbySocket = new WebSocket(`${this.#url.protocol}//${this.#standbyHost}/v1/socket`));
+    const known = this.#standbys.get(host);
+    if (known?.readyState === WebSocket.OPEN) {
+      known.send(checkIn);
+    } else if (known?.readyState !== WebSocket.CONNECTING) {
+      const socket = new WebSocket(`${this.#url.protocol}//${host}/v1/socket`);
+      this.#standbys.set(host, socket);
       socket.onopen = () => socket.send(checkIn);
       socket.onmessage = event => {
         const message = JSON.parse(event.data);
@@ -72,9 +74,10 @@ class TiercastViewer {
     }
   }
 
-  #standByAt(host) {
-    this.#standbySocket?.close();
-    this.#standbyHost = host;
+  #standByAt(hosts) {
+    this.#standbys.forEach(socket => this.#drop(socket));
+    this.#standbys = new Map(hosts.filter(host => host !== this.#url.host).slice(0, 4).map(host => [host, null]));
+    this.#standbys.forEach((_, host) => this.#checkIn(host));
   }
 
   /** performance.now() may stand still while the device sleeps, so nothing is dated until the next welcome. */
@@ -89,7 +92,10 @@ class TiercastViewer {
 
   #everySecond() {
     this.#noticeSleep();
-    if (++this.#ticks % 20 === 0 || this.#standbySocket?.readyState !== WebSocket.OPEN) this.#checkIn();
+    this.#ticks++;
+    this.#standbys.forEach((socket, host) => {
+      if (this.#ticks % 20 === 0 || socket.readyState !== WebSocket.OPEN) this.#checkIn(host);
+    });
     if (this.#socket.readyState === WebSocket.CLOSED) {
       this.#connect();
     } else if (this.#clock) {
@@ -112,17 +118,19 @@ class TiercastViewer {
     } else if (message.type === "assignment" && message.number > this.#heldNumber) {
       this.#heldNumber = message.number;
       this.#player.onAssignment(message);
-    } else if (message.type === "answer" && message.id === this.#request?.id && message.outcome !== "pending") {
-      const asked = { ...this.#request, id: undefined };
-      this.#request = null;
-      if (message.reason === "agent_changed") this.#ask(asked);
-      else this.#player.onAnswer(message);
+    } else if (message.type === "answer" && message.id === this.#request?.id) {
+      if (message.reason === "agent_changed") {
+        this.#ask({ ...this.#request, id: undefined });
+      } else if (message.outcome !== "pending") {
+        this.#request = null;
+        this.#player.onAnswer(message);
+      }
     } else if (message.type === "standby") {
-      this.#standByAt(message.agent);
-      this.#checkIn();
+      this.#standByAt([message.agent, ...message.others ?? []]);
     } else if (message.type === "redirect") {
-      if (message.agent === this.#standbyHost) this.#standByAt(this.#url.host); // it may come back as the standby
+      const left = this.#url.host; // it may come back as a standby
       this.#url.host = message.agent;
+      this.#standByAt([...this.#standbys.keys(), left]);
       this.#connect();
     } else if (message.type === "error") {
       if (message.status === 400) this.#request = null;

@@ -9,7 +9,7 @@ import socket
 import sys
 import time
 
-from wire import Ticket, fixed64, nested, number, parse
+from wire import Ticket, fixed64, nested, number, parse, repeated
 
 HELLO, REPORT, REQUEST, CONFIRM, CHECK_IN = 3, 4, 5, 6, 7  # FromViewer
 WELCOME, ANSWER, ASSIGNMENT, IDENTIFY, REDIRECT, STANDBY = 1, 2, 3, 4, 5, 6  # ToViewer
@@ -20,6 +20,7 @@ REASONS = dict(enumerate(
 REASONS.update(enumerate(
     "cut_off overload unknown_channel unplayable superseded too_old agent_changed site_full forwarder_down "
     "ticket_expired".split(), 20))
+MOST_STANDBYS = 4
 RESYNC_S = 120
 HELLO_EVERY_S = 0.1
 CHECK_IN_EVERY_S, CHECK_IN_RETRY_S, OVERDUE_PAUSE_S = 22, 2, 0.1
@@ -46,10 +47,11 @@ class Viewer:
     def __init__(self, ticket, agent, device, bandwidth_kbps, on_assignment, standby=None):
         self.ticket, self.device, self.bandwidth_kbps = ticket, device, bandwidth_kbps
         self.on_assignment = on_assignment
-        self.agent, self.standby = address(agent), standby and address(standby)
+        self.agent, self.standbys = address(agent), [address(standby)] if standby else []
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
         self.at_stand_in = False
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
+        self.checked_in: set[int] = set()  # the ids of those that have answered the open check-in
         self.clock_id = None
         self.welcomed_at = self.welcome_ms = self.nonce = 0
         self.held_number = self.epoch = self.report_at = 0
@@ -86,18 +88,20 @@ class Viewer:
         for retry in (self.hello, self.request):
             if retry:
                 if retry.pause > OVERDUE_PAUSE_S and now() >= retry.due:
-                    self.check_in()  # the agent is slow to answer: has the standby taken over?
+                    self.check_in()  # the agent is slow to answer: has a standby taken over?
                 retry.poll()
         if self.clock_id is not None and now() >= self.check_in_at:
             self.check_in()
 
     def check_in(self):
-        """Tells the standby where we are, which also keeps a NAT open for it."""
-        if self.standby:
+        """Tells each standby where we are, which also keeps a NAT open for it."""
+        if self.standbys:
+            self.checked_in.clear()
             self.check_in_nonce, self.check_in_at = secrets.randbits(64) | 1, now() + CHECK_IN_RETRY_S
             sent_ms = self.site_us() // 1000 if self.clock_id else 0
             body = nested(1, self.ticket.claims) + fixed64(2, self.check_in_nonce) + number(3, sent_ms)
-            self.socket.sendto(self.ticket.seal(fixed64(1, self.clock_id or 0) + nested(CHECK_IN, body)), self.standby)
+            for standby in self.standbys:
+                self.socket.sendto(self.ticket.seal(fixed64(1, self.clock_id or 0) + nested(CHECK_IN, body)), standby)
 
     def greet(self):
         if not self.hello:
@@ -138,29 +142,35 @@ class Viewer:
         if REDIRECT in message and message[REDIRECT].get(2, 0) >= self.epoch + (0 if self.at_stand_in else 1):
             self.move_to(address(message[REDIRECT].get(1, b"").decode()), message[REDIRECT][2])
         if STANDBY in message:
-            self.hear_standby(message[STANDBY])
+            self.hear_standby(message[STANDBY], repeated(parse(body)[STANDBY], 5))
 
-    def hear_standby(self, standby):
+    def hear_standby(self, standby, others):
         where, nonce = address(standby.get(1, b"").decode()), standby.get(3, 0)
         if not nonce and standby.get(2) != self.standby_id:
-            self.standby, self.standby_id, self.check_in_at = where, standby.get(2), 0
+            self.stand_by_at([where] + [address(other.decode()) for other in others], standby.get(2))
         elif nonce and nonce == self.check_in_nonce:
-            self.check_in_nonce, self.check_in_at = 0, now() + CHECK_IN_EVERY_S
+            self.checked_in.add(standby.get(2, 0))
+            if len(self.checked_in) >= len(self.standbys):
+                self.check_in_nonce, self.check_in_at = 0, now() + CHECK_IN_EVERY_S
             if standby.get(4):  # it stands in for an agent that failed while the site was cut off
                 self.move_to(where, self.epoch, stand_in=True)
 
+    def stand_by_at(self, agents: list[tuple[str, int]], notice_id: int) -> None:
+        self.standbys = [agent for agent in agents if agent != self.agent][:MOST_STANDBYS]
+        self.standby_id, self.check_in_nonce, self.check_in_at = notice_id, 0, 0
+
     def move_to(self, agent, epoch, stand_in=False):
-        if agent != self.agent and self.standby in (None, agent):
-            self.standby, self.standby_id, self.check_in_at = self.agent, 0, 0  # it may come back as the standby
-        self.agent, self.epoch, self.at_stand_in, self.hello = agent, epoch, stand_in, None
+        left, self.agent, self.epoch, self.at_stand_in, self.hello = self.agent, agent, epoch, stand_in, None
+        if left != agent:
+            self.stand_by_at(self.standbys + [left], 0)  # it may come back as a standby
         self.greet()
 
     def settle(self, answer):
         ours = self.request and (answer.get(1, 0), answer.get(2, 0)) == (self.made_under, self.request_id)
-        if ours and answer.get(3) in (ADMITTED, REFUSED):
-            self.request = None
-            if answer.get(4) != AGENT_CHANGED:  # then the channel is still wanted, so a new request follows
-                self.channel, self.answer = None, answer
+        if ours and answer.get(4) == AGENT_CHANGED:
+            self.request = None  # the channel is still wanted, so a new request follows
+        elif ours and answer.get(3) in (ADMITTED, REFUSED):
+            self.request, self.channel, self.answer = None, None, answer
 
     def report(self):
         return number(1, self.site_us() // 1000) + number(2, self.bandwidth_kbps)

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.web;
 
+import tv.tiercast.protocol.viewer.Standby;
+import com.google.common.base.Strings;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -35,7 +37,7 @@ final class HttpExchange implements WebDoor.Visitor {
     private @Nullable Welcome welcome;
     private @Nullable Assignment assignment;
     private @Nullable Answer answer;
-    private @Nullable String standby;
+    private Standby standby = Standby.getDefaultInstance();
     private boolean taken;
     private boolean over;
 
@@ -80,7 +82,7 @@ final class HttpExchange implements WebDoor.Visitor {
             return;
         }
         welcome = message.hasWelcome() ? message.getWelcome() : welcome;
-        standby = message.hasStandby() ? message.getStandby().getAddress() : standby;
+        standby = message.hasStandby() ? message.getStandby() : standby;
         assignment = message.hasAssignment() ? message.getAssignment() : assignment;
         if (answer != null && RequestId.of(message.getAnswer()).equals(RequestId.of(answer))) {
             answer = message.getAnswer();
@@ -142,7 +144,8 @@ final class HttpExchange implements WebDoor.Visitor {
         ObjectNode body = answer == null ? PlayerJson.object() : PlayerJson.of(answer);
         body.set("assignment", assignment == null ? body.nullNode() : PlayerJson.of(assignment));
         body.setAll(PlayerJson.of(welcome));
-        body.put("standby", standby);
+        body.put("standby", Strings.emptyToNull(standby.getAddress()));
+        standby.getOthersList().forEach(body.putArray("other_standbys")::add);
         HttpResponseStatus status = switch (answer == null ? Answer.Outcome.ADMITTED : answer.getOutcome()) {
             case ADMITTED -> HttpResponseStatus.OK;
             case REFUSED -> HttpResponseStatus.CONFLICT;

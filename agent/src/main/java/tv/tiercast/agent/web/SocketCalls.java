@@ -91,7 +91,9 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
             send("checked_in", PlayerJson.object());
         } else if (message.hasStandby() && standby.getId() != standbyId) {
             standbyId = standby.getId();
-            send("standby", PlayerJson.object().put("agent", standby.getAddress()));
+            ObjectNode notice = PlayerJson.object().put("agent", standby.getAddress());
+            standby.getOthersList().forEach(notice.putArray("others")::add);
+            send("standby", notice);
         }
     }
 

@@ -13,12 +13,13 @@ import tv.tiercast.cli.Distribution;
 @Tag("browser")
 class BrowserExampleIT {
     @Test
-    void aBrowserWatchesChangesChannelIsMovedByItsLinkAndByABudgetThroughTheStandbyAndLeaves(@TempDir Path home)
+    void aBrowserWatchesChangesChannelIsMovedByItsLinkAndByABudgetThroughTheLastStandbyAndLeaves(@TempDir Path home)
             throws Exception {
         try (LocalCluster cluster = new LocalCluster(home);
                 Browser browser = new Browser()) {
             cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
             cluster.awaitStandby();
+            Distribution.Command third = cluster.addThirdAgent(cluster.freeAddress());
             String ticket = cluster.tiercast
                     .run("ticket", 1, "--site", 0)
                     .says("tc1\\.[\\w.-]+")
@@ -47,12 +48,12 @@ class BrowserExampleIT {
 
             type(browser, "#bandwidth", "3000");
             browser.shows("#log", "Channel 3 at 2400 .*own_link");
-            cluster.killAgent();
-            cluster.tiercast.run("budget", 0, 0.5);
+            cluster.killBothAgents();
+            cluster.tiercast.start("budget", 0, 0.5);
             browser.shows("#screen", "back shortly");
             browser.click("#leave");
             browser.shows("#screen", "Not watching");
-            cluster.killBothAgents();
+            third.process().destroyForcibly();
             browser.shows("#screen", "Out of touch");
         }
     }

@@ -93,6 +93,14 @@ final class LocalCluster implements AutoCloseable {
         awaitStatus(status -> status.getServing() && status.getTotals().getSitesConnected() == SITES.size());
     }
 
+    /** Starts a second standby. */
+    Distribution.Command addThirdAgent(Address third) throws Exception {
+        tiercast.run("keys", "enrol", keys, "agent", "third", "--sites", SITES);
+        Distribution.Command process = startAgent("third", third, "standby");
+        process.says("standing by");
+        return process;
+    }
+
     private Distribution.Command startAgent(String name, Address listen, String role) throws Exception {
         return tiercast.start(
                 "agent",
@@ -128,7 +136,15 @@ final class LocalCluster implements AutoCloseable {
 
     /** Starts the Python example at the first agent's address. */
     Distribution.Command python(String ticket, String... flags) {
-        String script = Distribution.ROOT.resolve("examples/python/viewer.py").toString();
+        return runPython("examples/python/viewer.py", ticket, flags);
+    }
+
+    Distribution.Command pythonBehindANat(String ticket, String... flags) {
+        return runPython("cli/src/test/players/behind_nat.py", ticket, flags);
+    }
+
+    private Distribution.Command runPython(String file, String ticket, String... flags) {
+        String script = Distribution.ROOT.resolve(file).toString();
         List<String> words = new ArrayList<>(List.of("python3", "-B", script, agent.toString(), ticket));
         words.addAll(List.of(flags));
         try {

@@ -57,4 +57,24 @@ class StandbyIT {
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenApply(HttpResponse::body);
     }
+
+    @Test
+    void thePythonExampleAndAWebPlayerKnowTheThirdAgent(@TempDir Path home) throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+            cluster.awaitStandby();
+            Address third = cluster.freeAddress();
+            cluster.addThirdAgent(third);
+            String web = cluster.ticket(9, 0);
+            LocalCluster.eventually(() -> assertThat(call(cluster.agent, web, "report", "{}").join())
+                    .contains("\"other_standbys\":[\"" + third + "\"]"));
+
+            Distribution.Command python = cluster.pythonBehindANat(cluster.ticket(8, 0), "--channel=3");
+            String wrote = "wrote to port " + third.port();
+            python.says("(?s)at 4000 kbit/s.*" + wrote + "|" + wrote + ".*at 4000 kbit/s");
+            cluster.killBothAgents();
+            cluster.tiercast.start("budget", 0, 1);
+            python.says("channel 3 at 900 kbit/s");
+        }
+    }
 }
