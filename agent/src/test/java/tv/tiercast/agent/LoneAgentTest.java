@@ -33,4 +33,49 @@ class LoneAgentTest {
         assertThat(concern.getName()).isEqualTo("no_standby");
         return concern;
     }
+
+    @Test
+    void aViewersSilenceAddsUpOverRestarts() {
+        Player viewer = rig.watching(1, 5);
+        viewer.reporting = false;
+        viewer.deaf = true;
+        for (int restart = 0; restart < 4; restart++) {
+            rig.run(64_000);
+            rig.agent.restart();
+        }
+        rig.run(3_000);
+        assertThat(rig.holdings).containsKey(1L);
+        rig.run(30_000);
+        assertThat(rig.holdings).isEmpty();
+    }
+
+    @Test
+    void aSilenceThatEndedJustBeforeARestartStartsAfresh() {
+        speakOnceAfterALongSilence(() -> {});
+        rig.agent.restart();
+        rig.run(255_000);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void soDoesOneWhoseEndTheForwarderNeverSaved() {
+        speakOnceAfterALongSilence(rig.forwarder::kill);
+        rig.run(40_000);
+        rig.agent.kill();
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(200_000);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    private void speakOnceAfterALongSilence(Runnable justBefore) {
+        Player viewer = rig.watching(1, 5);
+        viewer.reporting = false;
+        rig.run(240_000);
+        justBefore.run();
+        viewer.reporting = true;
+        rig.run(1_100);
+        viewer.reporting = false;
+        viewer.deaf = true;
+    }
 }

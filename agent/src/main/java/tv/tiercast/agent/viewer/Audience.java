@@ -27,7 +27,7 @@ public final class Audience {
         queue = new RequestQueue(announcer, site);
         herald = new Herald(sessions, announcer, site.whereabouts(), lane.notices());
         briefs = new ViewerBriefs(id, sessions, lane);
-        silence = new SilenceWatch(sessions, site.whereabouts());
+        silence = new SilenceWatch(sessions, site.whereabouts(), keyring.members);
         sessions.onExpiry(silence::onExpiry);
         reception = new Reception(
                 sessions, new RequestDesk(sessions, queue, announcer, keyring, site), announcer, herald, keyring, site);
@@ -74,7 +74,7 @@ public final class Audience {
             session.requests.inheritedMember = slot != Ledger.NONE;
             session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
             if (session.isMember()) {
-                sessions.resumeSilence(session);
+                silence.resume(session);
             }
         }
     }

@@ -12,7 +12,6 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.site.SiteKeys;
-import tv.tiercast.protocol.standby.TicketPriorities;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -22,15 +21,16 @@ import tv.tiercast.protocol.viewer.TicketClaims;
 public final class Keyring {
     private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
 
-    /** What the note has room for beside the most overrides. */
-    private static final int MAX_TICKET_PRIORITIES = 1_800;
+    /** What a forwarder keeps. */
+    private static final int MAX_NOTE_BYTES = 64 << 10;
+
+    final MemberFacts members;
 
     private final int site;
     private final LongSupplier wallMs;
     private List<SiteKey> keys = List.of();
-    private ByteString note = ByteString.EMPTY;
+    private @Nullable ByteString note;
     private ByteString keyBytes = ByteString.EMPTY;
-    private PriorityOverrides ticketPriorities = PriorityOverrides.NONE;
     private long version;
     private PriorityOverrides overrides = PriorityOverrides.NONE;
     private boolean doubted = true;
@@ -38,6 +38,7 @@ public final class Keyring {
     public Keyring(int site, LongSupplier wallMs) {
         this.site = site;
         this.wallMs = wallMs;
+        this.members = new MemberFacts(wallMs);
     }
 
     public boolean isEmpty() {
@@ -49,9 +50,12 @@ public final class Keyring {
         return doubted;
     }
 
-    /** The keys, as the forwarder keeps them for the next agent. */
+    /** The keys and the facts about members, as the forwarder keeps them for the next agent. */
     public ByteString note() {
-        return note;
+        if (note == null || members.changed()) {
+            note = keyBytes.concat(members.write(overrides, MAX_NOTE_BYTES - keyBytes.size()));
+        }
+        return keyBytes.isEmpty() ? keyBytes : note;
     }
 
     /** Only the leader can take them back to an earlier version, as after a restore; another replica may just be late. */
@@ -66,9 +70,8 @@ public final class Keyring {
     public void onNote(ByteString found, boolean owned) {
         if (keys.isEmpty() || (!owned && !found.isEmpty())) {
             try {
-                setTicketPriorities(
-                        new PriorityOverrides(TicketPriorities.parseFrom(found).getMembers()));
                 set(DiscardUnknownFieldsParser.wrap(SiteKeys.parser()).parseFrom(found));
+                members.read(found, overrides);
             } catch (InvalidProtocolBufferException e) {
                 LOG.warn("Site {}: the forwarder's note is unreadable; waiting for keys from a controller", site);
             }
@@ -118,41 +121,17 @@ public final class Keyring {
         return overrides.get(viewer) == PriorityOverrides.REVOKED || expired(credential);
     }
 
-    /** What an overridden member's ticket gave it, as far as any agent has known. */
-    @Nullable
-    Priority ticketPriorityOf(long viewer) {
-        return ticketPriorities.get(viewer);
-    }
-
-    /** Null forgets it. */
-    void noteTicketPriority(long viewer, @Nullable Priority priority) {
-        Priority noted = ticketPriorities.get(viewer);
-        if (priority != noted && (noted != null || ticketPriorities.viewers().size() < MAX_TICKET_PRIORITIES)) {
-            setTicketPriorities(ticketPriorities.with(viewer, priority));
-        }
-    }
-
     /** Whether its time is up, or its key is retired. */
     boolean expired(Credential credential) {
         return find(credential.keyId()) == null
                 || (credential.expiresS() > 0 && wallMs.getAsLong() / 1_000 >= credential.expiresS());
     }
 
-    private void setTicketPriorities(PriorityOverrides next) {
-        ticketPriorities = next;
-        note = next.viewers().isEmpty()
-                ? keyBytes
-                : keyBytes.concat(TicketPriorities.newBuilder()
-                        .setMembers(next.columns())
-                        .build()
-                        .toByteString());
-    }
-
     private void set(SiteKeys next) {
         ByteString bytes = next.toByteString();
         if (!bytes.equals(keyBytes)) {
             keyBytes = bytes;
-            setTicketPriorities(ticketPriorities);
+            note = null;
             version = next.getVersion();
             if (!next.getOverrides().equals(overrides.columns())) {
                 overrides = new PriorityOverrides(next.getOverrides());

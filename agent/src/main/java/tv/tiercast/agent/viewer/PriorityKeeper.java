@@ -57,17 +57,17 @@ final class PriorityKeeper {
             session.strayNumber = 0;
         }
         if (slot == Ledger.NONE) {
-            keyring.noteTicketPriority(session.viewer, null);
+            keyring.members.noteTicketPriority(session.viewer, null);
             return true;
         }
         Credential ticket = session.provenTicket();
         Priority held = ledger.priority(slot);
         Priority own = ticket != null && !keyring.expired(ticket)
                 ? ticket.priority()
-                : requireNonNullElse(keyring.ticketPriorityOf(session.viewer), held);
+                : requireNonNullElse(keyring.members.ticketPriorityOf(session.viewer), held);
         Priority override = keyring.priorityOf(session.viewer, null);
         Priority wanted = requireNonNullElse(override, own);
-        keyring.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
+        keyring.members.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
         if (wanted == held && session.strayNumber == 0) {
             return true;
         }

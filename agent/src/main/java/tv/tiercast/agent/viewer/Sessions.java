@@ -41,6 +41,7 @@ final class Sessions {
     final Map<Session, Long> doubted = new LinkedHashMap<>();
 
     private Consumer<Session> onContactChange = session -> {};
+    private Consumer<Session> onHeardAgain = session -> {};
     private Runnable onExpiry = () -> {};
     private ObjLongConsumer<Session> onMove = (session, nowMs) -> {};
 
@@ -58,6 +59,11 @@ final class Sessions {
     /** The listener hears of a viewer that has spoken from a new address, with a new ticket, or after a silence. */
     void onContactChange(Consumer<Session> listener) {
         onContactChange = listener;
+    }
+
+    /** The same, but the listener does not also hear that a silence goes on. */
+    void onHeardAgain(Consumer<Session> listener) {
+        onHeardAgain = listener;
     }
 
     void onMove(ObjLongConsumer<Session> listener) {
@@ -127,6 +133,7 @@ final class Sessions {
         if (session.contactChanged) {
             session.contactChanged = false;
             session.lastAgent = null;
+            onHeardAgain.accept(session);
             onContactChange.accept(session);
         }
     }

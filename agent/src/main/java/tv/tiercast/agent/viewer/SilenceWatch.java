@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ public final class SilenceWatch {
 
     private final Sessions sessions;
     private final Whereabouts agents;
+    private final MemberFacts facts;
     private final List<Session> stranded = new ArrayList<>();
     private @Nullable String lastOwner;
     private long gainedAtMs;
@@ -25,9 +28,11 @@ public final class SilenceWatch {
     private int expired;
     private long waveEndsMs;
 
-    SilenceWatch(Sessions sessions, Whereabouts agents) {
+    SilenceWatch(Sessions sessions, Whereabouts agents, MemberFacts facts) {
         this.sessions = sessions;
         this.agents = agents;
+        this.facts = facts;
+        sessions.onHeardAgain(session -> facts.onHeard(session.viewer));
     }
 
     /** Admitted viewers, at the last count. */
@@ -49,6 +54,15 @@ public final class SilenceWatch {
         lastOwner = lastAgent;
         gainedAtMs = sessions.runningMs();
         silent = 0;
+    }
+
+    /** As the new owner: goes on from the last owner's brief or, for a member that we know nothing of, from its note. */
+    void resume(Session member) {
+        if (member.endpoint() == null && member.briefedSilenceMs == 0) {
+            sessions.restartSilence(member);
+            member.briefedSilenceMs = facts.silentMs(member.viewer);
+        }
+        sessions.resumeSilence(member);
     }
 
     void onExpiry() {
@@ -94,6 +108,8 @@ public final class SilenceWatch {
     private void count(long nowMs) {
         members = 0;
         silent = 0;
+        boolean alone = agents.standby() == null;
+        Map<Long, Integer> toNote = new LinkedHashMap<>();
         for (Session session : sessions.all()) {
             if (session.isMember()) {
                 long heardMs = session.lastAgent == null ? session.heardAtRunningMs : gainedAtMs;
@@ -101,8 +117,12 @@ public final class SilenceWatch {
                 silent += nowMs - heardMs >= SILENT_AFTER_MS ? 1 : 0;
                 if (sessions.silentMs(session) >= SILENT_AFTER_MS) {
                     sessions.passOnSilence(session);
+                    if (alone || session.endpoint() == null) { // a note costs a write, and briefs do not
+                        toNote.put(session.viewer, (int) (sessions.silentMs(session) / 1_000));
+                    }
                 }
             }
         }
+        facts.noteSilences(toNote);
     }
 }

@@ -1,0 +1,121 @@
+package tv.tiercast.agent.viewer;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.standby.Silences;
+import tv.tiercast.protocol.standby.TicketPriorities;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+
+/** What a later agent could not learn from a silent member: what its ticket gives it, and how long it has been silent. */
+final class MemberFacts {
+    /** An older count may be from an old disk, or have been overtaken by a sign of life that was never saved. */
+    private static final long COUNT_LASTS_MS = 30_000;
+
+    /** The fields' tags and lengths, and the date. */
+    private static final int FRAMING_BYTES = 48;
+
+    private final LongSupplier wallMs;
+    private final Map<Long, Priority> ticketPriorities = new TreeMap<>();
+    private Map<Long, Integer> silentS = new LinkedHashMap<>(0);
+    private long countedWallMs;
+    private boolean changed;
+
+    MemberFacts(LongSupplier wallMs) {
+        this.wallMs = wallMs;
+    }
+
+    /** What an overridden member's ticket gave it, as far as any agent has known. */
+    @Nullable
+    Priority ticketPriorityOf(long viewer) {
+        return ticketPriorities.get(viewer);
+    }
+
+    /** Null forgets it. */
+    void noteTicketPriority(long viewer, @Nullable Priority priority) {
+        changed |= priority
+                != (priority == null ? ticketPriorities.remove(viewer) : ticketPriorities.put(viewer, priority));
+    }
+
+    /** 0 unless it was silent at a recent count. */
+    int silentMs(long viewer) {
+        boolean recent = Math.abs(wallMs.getAsLong() - countedWallMs) <= COUNT_LASTS_MS;
+        return recent ? 1_000 * silentS.getOrDefault(viewer, 0) : 0;
+    }
+
+    /** Replaces the last count. If the note has no room for all, the first are kept. */
+    void noteSilences(Map<Long, Integer> seconds) {
+        changed |= !seconds.isEmpty() || !silentS.isEmpty();
+        silentS = seconds;
+        countedWallMs = wallMs.getAsLong();
+    }
+
+    void onHeard(long viewer) {
+        changed |= silentS.remove(viewer) != null;
+    }
+
+    /** Whether there is news since the last {@link #write}. */
+    boolean changed() {
+        return changed;
+    }
+
+    /** @param overrides those of the keys that it was written beside */
+    void read(ByteString found, PriorityOverrides overrides) throws InvalidProtocolBufferException {
+        TicketPriorities note = TicketPriorities.parseFrom(found);
+        Silences silences = Silences.parseFrom(found);
+        changed = true;
+        ticketPriorities.clear();
+        PriorityOverrides others = new PriorityOverrides(note.getOthers());
+        others.viewers().forEach(viewer -> noteTicketPriority(viewer, others.get(viewer)));
+        List<Long> overridden = overrides.viewers();
+        for (int row = 0; row < Math.min(overridden.size(), note.getOverridden().size()); row++) {
+            Priority own = Priority.forNumber(note.getOverridden().byteAt(row));
+            noteTicketPriority(overridden.get(row), own != null && Priorities.isValid(own) ? own : null);
+        }
+        silentS = new LinkedHashMap<>();
+        for (int row = 0; row < Math.min(silences.getSilentCount(), silences.getSilentSCount()); row++) {
+            silentS.put(silences.getSilent(row), silences.getSilentS(row));
+        }
+        countedWallMs = silences.getCountedWallMs();
+    }
+
+    /** An overridden member takes one byte, so there is room for them all. Silences come last, as they only delay an expiry. */
+    ByteString write(PriorityOverrides overrides, int mostBytes) {
+        changed = false;
+        TicketPriorities.Builder note = TicketPriorities.newBuilder();
+        Map<Long, Priority> others = new TreeMap<>(ticketPriorities);
+        byte[] overridden = new byte[others.isEmpty() ? 0 : overrides.viewers().size()];
+        for (int row = 0; row < overridden.length; row++) {
+            Priority own = others.remove(overrides.viewers().get(row));
+            overridden[row] = (byte) (own == null ? 0 : own.getNumber());
+        }
+        note.setOverridden(ByteString.copyFrom(overridden));
+        int roomBytes = mostBytes - FRAMING_BYTES - overridden.length;
+        for (Map.Entry<Long, Priority> other : others.entrySet()) {
+            roomBytes -= bytesOf(other.getKey(), other.getValue().getNumber());
+            if (roomBytes >= 0) {
+                note.getOthersBuilder().addViewer(other.getKey()).addPriority(other.getValue());
+            }
+        }
+        Silences.Builder silences = Silences.newBuilder();
+        for (Map.Entry<Long, Integer> silence : silentS.entrySet()) {
+            roomBytes -= bytesOf(silence.getKey(), silence.getValue());
+            if (roomBytes >= 0) {
+                silences.addSilent(silence.getKey()).addSilentS(silence.getValue()).setCountedWallMs(countedWallMs);
+            }
+        }
+        return note.build().toByteString().concat(silences.build().toByteString());
+    }
+
+    private static int bytesOf(long viewer, int value) {
+        return CodedOutputStream.computeUInt64SizeNoTag(viewer) + CodedOutputStream.computeUInt32SizeNoTag(value);
+    }
+}

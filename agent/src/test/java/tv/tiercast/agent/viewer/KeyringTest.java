@@ -1,0 +1,48 @@
+package tv.tiercast.agent.viewer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.Ticket;
+
+class KeyringTest {
+    private static final List<Long> VIEWERS = LongStream.range(0, PriorityOverrides.MAX_PER_SITE)
+            .mapToObj(i -> Ticket.MAX_VIEWER - PriorityOverrides.MAX_PER_SITE + i)
+            .toList();
+
+    private final Keyring owner = new Keyring(0, () -> 1);
+
+    @Test
+    void theNoteHasEveryOverriddenMembersTicketPriorityAlsoWhenAllAreClearedAtOnce() {
+        SiteKeys.Builder keys = SiteKeys.newBuilder().setVersion(1);
+        Map<Long, Integer> silences = new LinkedHashMap<>();
+        for (long viewer : VIEWERS) {
+            keys.getOverridesBuilder().addViewer(viewer).addPriority(Priority.CRITICAL);
+            owner.members.noteTicketPriority(viewer, Priority.PREMIUM);
+            silences.put(viewer, 200);
+        }
+        owner.members.noteSilences(silences);
+        owner.onKeys(keys.build(), true);
+        assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
+        assertThat(successor().silentMs(VIEWERS.get(0))).isEqualTo(200_000);
+
+        owner.onKeys(keys.clearOverrides().build(), true);
+        assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
+    }
+
+    private MemberFacts successor() {
+        ByteString note = owner.note();
+        assertThat(note.size()).isLessThanOrEqualTo(64 << 10);
+        Keyring next = new Keyring(0, () -> 1);
+        next.onNote(note, false);
+        return next.members;
+    }
+}
