@@ -1,5 +1,7 @@
 package tv.tiercast.lab.fleet;
 
+import tv.tiercast.runtime.Address;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -122,8 +124,16 @@ public final class ProcessStage implements Stage {
                     || child(node).hasSaid(node.kind().name().toLowerCase(Locale.ROOT) + " ready");
         }
         // A controller serves sites before its API is up, which is when it says that it is ready.
+        return listens(fleet.nodes().get(node), layout.controllers().get(node.index()).siteAddress());
+    }
+
+    /** @param child null if it runs on another machine */
+    static boolean listens(@Nullable Child child, Address address) {
+        if (child != null && !child.isUp()) {
+            return false; // a killed process keeps its port open until the kernel has freed its memory
+        }
         try (Socket probe = new Socket()) {
-            probe.connect(layout.controllers().get(node.index()).siteAddress().resolve(), PROBE_TIMEOUT_MS);
+            probe.connect(address.resolve(), PROBE_TIMEOUT_MS);
             return true;
         } catch (IOException e) {
             return false;
