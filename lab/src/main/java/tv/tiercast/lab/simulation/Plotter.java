@@ -30,7 +30,7 @@ public final class Plotter {
 
     private Plotter(long seed, Mix mix) {
         this.mix = mix;
-        script = new Script(seed, mix == Mix.LONG ? 2 : 1);
+        script = new Script(seed);
         random = script.random;
         longOutage = random.nextInt(100) == 0 && mix == Mix.DEFAULT;
     }

@@ -20,11 +20,11 @@ final class Script {
     private final List<Line> lines = new ArrayList<>();
     private final List<Double> moments = new ArrayList<>();
 
-    Script(long seed, int leastAgents) {
+    Script(long seed) {
         random = new SplittableRandom(seed).split();
         sites = random.nextInt(2, 5);
         controllers = random.nextInt(8) == 0 ? 5 : 3;
-        agentsPerSite = Math.max(leastAgents, one(1, 2, 2, 2, 3));
+        agentsPerSite = one(1, 2, 2, 2, 3);
     }
 
     /** {@code what} is the event's kind and its keys. */
