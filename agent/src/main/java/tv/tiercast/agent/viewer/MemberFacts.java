@@ -1,8 +1,8 @@
 package tv.tiercast.agent.viewer;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +109,9 @@ final class MemberFacts {
         for (Map.Entry<Long, Integer> silence : silentS.entrySet()) {
             roomBytes -= bytesOf(silence.getKey(), silence.getValue());
             if (roomBytes >= 0) {
-                silences.addSilent(silence.getKey()).addSilentS(silence.getValue()).setCountedWallMs(countedWallMs);
+                silences.addSilent(silence.getKey())
+                        .addSilentS(silence.getValue())
+                        .setCountedWallMs(countedWallMs);
             }
         }
         return note.build().toByteString().concat(silences.build().toByteString());

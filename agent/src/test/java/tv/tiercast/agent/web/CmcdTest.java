@@ -71,7 +71,8 @@ class CmcdTest {
         String event = "e=rr,mtp=(900),sta=p,ts=" + (NOW_MS - 6_000);
         assertThat(Cmcd.read(List.of(), event, NOW_MS)).asString().contains("6000 ms ago");
         assertThat(Cmcd.read(List.of(), event, NOW_MS - 60_000)).asString().contains("ahead");
-        assertThat(Cmcd.read(List.of(), event + ",ttlb=5800", NOW_MS)).isEqualTo(new Throughput(900, -1, -1, false, 200));
+        assertThat(Cmcd.read(List.of(), event + ",ttlb=5800", NOW_MS))
+                .isEqualTo(new Throughput(900, -1, -1, false, 200));
     }
 
     @ParameterizedTest

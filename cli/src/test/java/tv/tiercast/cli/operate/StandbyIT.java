@@ -66,8 +66,9 @@ class StandbyIT {
             Address third = cluster.freeAddress();
             cluster.addThirdAgent(third);
             String web = cluster.ticket(9, 0);
-            LocalCluster.eventually(() -> assertThat(call(cluster.agent, web, "report", "{}").join())
-                    .contains("\"other_standbys\":[\"" + third + "\"]"));
+            LocalCluster.eventually(
+                    () -> assertThat(call(cluster.agent, web, "report", "{}").join())
+                            .contains("\"other_standbys\":[\"" + third + "\"]"));
 
             Distribution.Command python = cluster.pythonBehindANat(cluster.ticket(8, 0), "--channel=3");
             String wrote = "wrote to port " + third.port();

@@ -1,7 +1,5 @@
 package tv.tiercast.lab.fleet;
 
-import tv.tiercast.runtime.Address;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -17,12 +15,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.lab.conduct.ActiveAgents;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.conduct.Stage;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.wire.Wiring;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.SiteSet;
 
 /** Plays faults on real processes, with signals, folders and wires. */
@@ -124,7 +124,8 @@ public final class ProcessStage implements Stage {
                     || child(node).hasSaid(node.kind().name().toLowerCase(Locale.ROOT) + " ready");
         }
         // A controller serves sites before its API is up, which is when it says that it is ready.
-        return listens(fleet.nodes().get(node), layout.controllers().get(node.index()).siteAddress());
+        return listens(
+                fleet.nodes().get(node), layout.controllers().get(node.index()).siteAddress());
     }
 
     /** @param child null if it runs on another machine */

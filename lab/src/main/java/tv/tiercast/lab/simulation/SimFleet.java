@@ -24,6 +24,7 @@ import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.runtime.Platform;
@@ -143,6 +144,17 @@ final class SimFleet {
                 .filter(agent -> sitesOf(agent.index).stream().anyMatch(sites::contains))
                 .map(agent -> agent.host.machine())
                 .toList();
+    }
+
+    /** A simulated network parts whole machines, so it would cut off more sites than the history says. */
+    void checkWholeHosts(SiteSet cutOff) {
+        for (int host = 0; host < Plot.HOSTS; host++) {
+            SiteSet hosted = sitesOf(host);
+            if (hosted.stream().anyMatch(cutOff::contains) && !hosted.stream().allMatch(cutOff::contains)) {
+                throw new BadInputException(
+                        "sites " + hosted + " share their agents, so a simulation cuts off all or none of them");
+            }
+        }
     }
 
     List<Machine> controllerMachines() {

@@ -54,6 +54,7 @@ final class SimStage implements Stage {
     @Override
     public Optional<Runnable> strike(Action fault, List<Node> nodes) {
         if (fault instanceof Action.CutOff cutOff) {
+            fleet.checkWholeHosts(cutOff.sites());
             return Optional.of(
                     world.network().partition(fleet.agentsOf(cutOff.sites()), fleet.controllerMachines())::heal);
         }

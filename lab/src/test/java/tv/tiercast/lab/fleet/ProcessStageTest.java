@@ -12,7 +12,8 @@ import tv.tiercast.runtime.Address;
 class ProcessStageTest {
     @Test
     void aKilledControllerWhosePortIsStillOpenIsNotBack(@TempDir Path home) throws Exception {
-        try (Signals signals = new Signals(); ServerSocket port = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+        try (Signals signals = new Signals();
+                ServerSocket port = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             Child child = new Child("c", new ProcessBuilder("cat"), home.resolve("log"), signals, (who, status) -> {});
             Address address = Address.loopback(port.getLocalPort());
             child.start();

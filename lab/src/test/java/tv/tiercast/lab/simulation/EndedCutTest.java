@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.protocol.forwarder.Holding;
 
 /** Site 0 is cut off from second 4 to second 14, and its budget changes meanwhile. */
@@ -59,5 +60,14 @@ class EndedCutTest {
                     }
                 }));
         return lowerings.get();
+    }
+
+    @Test
+    void aCutOffOfPartOfAHostIsRefusedRatherThanWidened() {
+        Plot plot = Plot.of(1, SCENARIO.replace("count: 2", "count: 4"));
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                .singleElement()
+                .asString()
+                .contains("sites 0,2 share their agents");
     }
 }
