@@ -78,9 +78,15 @@ class FreshTest {
     }
 
     @Test
-    void aMendMayDeliverALoweringLateButNotTakeItBackUnmeasured() {
+    void aMendMayDeliverALoweringLateOrDropItButNotRaiseUnmeasured() {
         assertThat(loweringHeldUp().mends(holds(1, 1, 400, OWN_LINK)).broken()).isEmpty();
         assertThat(loweringHeldUp().mends(holds(1, 1, 4_500, HOLD_DOWN)).broken())
+                .isEmpty();
+        assertThat(loweringHeldUp()
+                        .mends(holds(1, 1, 400, OWN_LINK))
+                        .at(40)
+                        .mends(holds(1, 1, 4_500, HOLD_DOWN))
+                        .broken())
                 .containsExactly("fresh");
     }
 
