@@ -156,7 +156,8 @@ final class CommitFeed {
 
     private static Placement place(Viewer viewer, Place to, Place held, boolean requested) {
         Place from = viewer.committed();
-        int settledKbps = viewer.settledKbps(from.channel());
+        // A net effect is worked out after its step, when the viewer holds the new place already.
+        int settledKbps = to.equals(viewer.place()) ? from.kbps() : viewer.settledKbps(from.channel());
         viewer.commit(to, requested);
         return new Placement(
                 viewer,
