@@ -166,7 +166,7 @@ class PlantedBugTest {
                 }));
     }
 
-    private static void turnPrioritiesRound(Tampering bug) {
+    static void turnPrioritiesRound(Tampering bug) {
         bug.frames(
                 "agent",
                 "controller",
@@ -185,7 +185,7 @@ class PlantedBugTest {
         }
     }
 
-    private static void assertCaught(Promise promise, String words, String events, Consumer<Tampering> bug) {
+    static void assertCaught(Promise promise, String words, String events, Consumer<Tampering> bug) {
         Plot plot = Plot.of(1, FLEET + events);
         assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
                 .isEmpty();

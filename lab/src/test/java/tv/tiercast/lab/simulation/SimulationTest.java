@@ -3,6 +3,8 @@ package tv.tiercast.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.replay.Promise;
 
 class SimulationTest {
@@ -22,5 +24,26 @@ class SimulationTest {
                     .isNotEmpty()
                     .isEqualTo(Simulation.run(seed, Mix.DEFAULT).fingerprint());
         }
+    }
+
+    @Test
+    void theFallbacksHardCasesKeepEveryPromise() {
+        assertThat(Campaign.run(Mix.FALLBACK, 1, 20, 2, (outcome, done) -> {}).failures())
+                .isEmpty();
+    }
+
+    /** Each of these once broke a promise, or never recovered. */
+    @ParameterizedTest
+    @CsvSource({
+        "FALLBACK, 45",
+        "FALLBACK, 108",
+        "FALLBACK, 175",
+        "FALLBACK, 260",
+        "FALLBACK, 289",
+        "FALLBACK, 374",
+        "DEFAULT, 353"
+    })
+    void aSeedThatFoundAFaultInTheFallbackPasses(Mix mix, long seed) {
+        assertThat(Simulation.run(seed, mix).problems()).isEmpty();
     }
 }

@@ -2,7 +2,9 @@ package tv.tiercast.lab.simulation;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tv.tiercast.lab.population.Population;
@@ -13,15 +15,23 @@ import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.simulator.SimNetwork;
 
 /** Gives a simulated node a bug by rewriting what it sends. */
-record Tampering(Simulation simulation, Population population) {
+record Tampering(Simulation simulation, Population population, List<SimNetwork.Tap> taps) {
     Tampering(Simulation simulation, String scenario) {
-        this(simulation, new Population(Scenario.parse(scenario)));
+        this(simulation, new Population(Scenario.parse(scenario)), new ArrayList<>());
+        simulation.world().network().tapFrames((from, to, bytes) -> {
+            byte[] passed = bytes;
+            for (SimNetwork.Tap tap : taps) {
+                passed = tap.pass(from, to, passed);
+            }
+            return passed;
+        });
     }
 
     <B extends Message.Builder> void frames(String sender, String receiver, Supplier<B> type, Consumer<B> edit) {
-        simulation.world().network().tapFrames((from, to, bytes) -> {
+        taps.add((from, to, bytes) -> {
             if (!from.name().startsWith(sender) || !to.name().startsWith(receiver)) {
                 return bytes;
             }
