@@ -72,6 +72,8 @@ The pages in `internals/` are different: they describe the present workings of [
 - [simulator](simulator.md): The real nodes run under one seed.
 - [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
 - [passed-over](passed-over.md): Priority is judged for every record, viewer and better tier.
+- [unread-reports](unread-reports.md): The checker learns of dropped reports from the kernel's counters, viewer by viewer.
+- [checking-the-fallback](checking-the-fallback.md): How a lawful fallback is told from a broken promise, and the faults that this found.
 - [independent-check](independent-check.md): A second check was written from the manual alone.
 - [outside-check-of-failovers](outside-check-of-failovers.md): That check was extended to standbys, double faults and raises.
 - [measuring](measuring.md): A run's summary is a function of its history.

@@ -1,0 +1,39 @@
+# Checking the fallback
+
+## The problem
+
+A fallback changes what viewers hold with no commit, which the checker knew only as a broken promise. It must tell a lawful one from a cut-off
+site that changes its table, with no word from the product.
+
+## Decisions
+
+**The ledger stays as committed.** The fallback is judged on the delivered table, with each ceiling at the present tier. Just before the answer,
+the checker moves the viewers that it names to where they fell, so that the answer's gains and losses are measured from there. Doing that before every
+mend of an install was wrong: after several cuts the earlier mends looked like rises.
+
+**Numbers are per viewer.** The prototype's `durable` findings were held records numbered at or below the fallback. The promise is that a viewer's
+assignment changes only by a later one, so that is right for a viewer that did not fall. The check was wrong. It now also requires each viewer's own numbers to rise.
+
+**A fallback can be lost.** If the forwarder's disk and every agent fail before the answer, nothing left knows of it, and an old disk cannot be told
+from a kept one. Keeping `fresh` would mean lowering every unmeasured viewer at each restart of a lone agent. So this is a stated limit, and the checker
+requires only that no viewer goes on following the lost number.
+
+## What the `fallback` mix found
+
+With the fallback on, 1 of the first 400 default seeds failed, and 24 of the first 300 of the mix. About half were the checker's mistakes or the limit above.
+
+| Fault of the product | Seed | Fix |
+|---|---|---|
+| A new agent fell back over an old disk, and reused numbers | 16, 45 | Only over a table that it has witnessed |
+| A repeated restore wiped a standing fallback | 175 | The forwarder refuses it |
+| A standby that had missed the second cut gave its number to other groups; the owner's answer was then refused for ever | 289 | No standby's fallback after the forwarder's link was lost; an agent follows what differs |
+| Link states of fallen viewers were read against the ledger's tiers | 108 | No upkeep until the answer |
+| Numbering a viewer again counted as a request, and so as a guess | 260 | It keeps its place |
+| A committed cut ended a fallback, and raised a viewer unmeasured | 353, default mix | Only the answer ends it |
+| After a restore, another agent's claims kept the owner from being asked for its ledger | 374 | Claims do not use its turn |
+
+## What it costs
+
+Requests wait while a fallback stands. In `SlowSyncTest`, with controllers' syncs of 500 ms, time-to-fit is 21 ms, but requests take 1,844 ms at p99, above
+the old limit of 1,550. With forwarder's syncs of a second they took 4,932 ms against a limit of 3,050, for no gain. A site therefore does not fall back
+while its last install took over 400 ms. Sending the waiting requests with the mend might save the extra commit, and was not tried.
