@@ -15,6 +15,7 @@ reach the site. Beyond that it remembers only moves. Late, repeated and future r
    reports 1.4 s or more apart, such as a player that reports once a segment, one report counts as a full window.
    A lone report may be inflated, so it raises only such a viewer, and by one tier.
 3. **Down when every report is below the tier**, to the highest tier under the best of them. That takes 3 to 4 s, in one move.
+   The newest two reports of capacity are enough if they are within 100 kbit/s of each other, and no outage.
 4. **Outages are sat out.** When the reports are erratic and reach below the lowest tier, no tier would help, and most
    such outages end within three seconds. Rule 3 then applies in only one second out of 20, so a lasting outage is followed within 24 s.
 5. **Loss counts when every report shows it**, at the lowest value shown, rounded to a factor of two and divided by the

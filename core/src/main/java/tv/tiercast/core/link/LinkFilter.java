@@ -22,6 +22,10 @@ public final class LinkFilter extends ReportWindow {
     /** The headroom when the window holds only one or two reports. */
     private static final double THIN_HEADROOM = 2;
 
+    // Two reports agree if they differ by no more than this, and are about a second apart or more.
+    private static final int AGREEMENT_KBPS = 100;
+    private static final long AGREEMENT_MS = 900;
+
     /** A report below this share of the window's best is a blip, which a join or channel change overlooks. */
     private static final double BLIP_SHARE = 0.25;
 
@@ -250,6 +254,9 @@ public final class LinkFilter extends ReportWindow {
         if (isStarved(count, ladderKbps[0], nowMs)) {
             return LinkState.of(snap(ladderKbps, mostKbps(count)), 0);
         }
+        if (hasSteppedDown(count, ladderKbps[0])) {
+            return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
+        }
         boolean onFormerTier = measuredMs(0) < droppedMs + 1000;
         int lossPpm = upstream || onFormerTier ? 0 : leastLossPpm(count);
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
@@ -294,6 +301,16 @@ public final class LinkFilter extends ReportWindow {
         int least = leastKbps(count, 0);
         boolean outage = least < lowestTierKbps && 2 * least <= mostKbps(count);
         return !outage || isSlow() || nowMs / 1000 % PATIENCE_S == 0;
+    }
+
+    /** Whether the newest two reports agree on a rate below the present tier. In a passing fade they seldom do. */
+    private boolean hasSteppedDown(int count, int lowestTierKbps) {
+        return count > 2
+                && has(0, CAPACITY)
+                && has(1, CAPACITY)
+                && measuredMs(0) - measuredMs(1) >= AGREEMENT_MS
+                && mostKbps(2) < tierKbps
+                && leastKbps(2, 0) >= Math.max(lowestTierKbps, mostKbps(2) - AGREEMENT_KBPS);
     }
 
     /** What the link will surely carry. A tier that was given up for budget needs no allowance for swings. */

@@ -99,6 +99,17 @@ class DampingTest {
     }
 
     @Test
+    void aStepDownIsFollowedAtItsSecondReportButAFadeIsNot() {
+        Tv stepped = site.join(1, (second, tier) -> Reading.of(second < 30 ? WIDE_KBPS : 3000 + second, 0));
+        Tv faded = site.join(1, (second, tier) -> Reading.of(second == 30 ? 3000 : second == 31 ? 2000 : WIDE_KBPS, 0));
+
+        site.runUntil(60);
+
+        assertThat(stepped.moves).containsExactly(new Move(31, 2500, Reason.OWN_LINK));
+        assertThat(faded.moves).isEmpty();
+    }
+
+    @Test
     void aShortOutageMovesNobody() {
         Tv tv = site.join(1, (second, tier) -> Reading.of(second % 21 >= 18 ? 0 : WIDE_KBPS, 0));
 
