@@ -17,7 +17,7 @@ public final class LinkFilter extends ReportWindow {
     public static final double HEADROOM = 1.15;
 
     /** A link that swings needs more headroom, in proportion, up to this many times. */
-    private static final double MAX_SWING = 2;
+    private static final double MAX_SWING = 1.15;
 
     /** The headroom when the window holds only one or two reports. */
     private static final double THIN_HEADROOM = 2;
@@ -310,21 +310,13 @@ public final class LinkFilter extends ReportWindow {
                 && has(1, CAPACITY)
                 && measuredMs(0) - measuredMs(1) >= AGREEMENT_MS
                 && mostKbps(2) < tierKbps
-                && (leastKbps(2, 0) >= Math.max(lowestTierKbps, mostKbps(2) - AGREEMENT_KBPS) || isFading(count, lowestTierKbps));
-    }
-
-    private boolean isFading(int count, int lowestTierKbps) {
-        long sumKbps = 0;
-        for (int i = 0; i < count; i++) {
-            sumKbps += kbps(i);
-        }
-        return leastKbps(2, 0) >= Math.max(lowestTierKbps, 0.2 * mostKbps(count)) && sumKbps < 1.2 * count * tierKbps;
+                && leastKbps(2, 0) >= Math.max(lowestTierKbps, mostKbps(2) - AGREEMENT_KBPS);
     }
 
     /** What the link will surely carry. A tier that was given up for budget needs no allowance for swings. */
     private double sureKbps(int count) {
         double least = leastKbps(count, 0);
-        double swing = Math.min(MAX_SWING, Math.pow(mostKbps(count) / Math.max(1, least), 3));
+        double swing = Math.min(MAX_SWING, mostKbps(count) / Math.max(1, least));
         return Math.max(
                 least / HEADROOM / Math.max(1, swing), Math.min(least / HEADROOM, yieldedForBudget ? yieldedKbps : 0));
     }
