@@ -38,6 +38,7 @@ The pages in `internals/` are different: they describe the present workings of [
 
 ## The site
 
+- [link-monitor](link-monitor.md): The monitor reads the link anew at each kernel event, and repeats its reading in every beat.
 - [freshness-gate](freshness-gate.md): The agent holds back a record whose measurements have expired, and asks for a mend.
 - [noticing-a-cut-off](noticing-a-cut-off.md): A site holds requests back early, and refuses them later.
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
@@ -51,6 +52,10 @@ The pages in `internals/` are different: they describe the present workings of [
 
 ## Viewers
 
+- [splicing](splicing.md): The receiver re-multiplexes whole frames, so that a player sees one stream.
+- [shared-lines](shared-lines.md): The agent divides a line by lowering its screens' ceilings.
+- [lost-picture](lost-picture.md): Quicker link filters lost less picture, but moved viewers too often.
+- [ceilings-across-ladders](ceilings-across-ladders.md): A link state carries its spare room, so that it outlives a change of ladder.
 - [tickets-and-replay](tickets-and-replay.md): Tickets carry their own proof, and site time stops replays.
 - [viewer-clocks](viewer-clocks.md): The agent notices a slewed or sleeping clock, and makes the viewer learn the time again.
 - [web-players-and-their-proxy](web-players-and-their-proxy.md): Each standard player gets its own CMCD set-up, and a proxy gives them one address.
