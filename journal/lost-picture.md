@@ -24,7 +24,7 @@ Three sites for 600 s, seed 1. Cells are percent lost, and moves an hour.
 
 **The gap is the price of sharing groups.** With no viewer above its goal's tier, Tiercast ties `player_at_goal` at a quarter to two fifths of its moves, and spends the same uplink.
 A phone that rides a TV's group saves uplink, and starves in fades that its own tier would survive. Which an operator prefers is a policy, and no filter has both.
-*Fading* comes from a local search over about 370 settings. Commit FADING has it in the filter's own terms.
+*Fading* comes from a local search over about 370 settings. Commit 9c37df92 has it, rewritten for the filter and not measured again.
 
 ## On the held-out halves
 
