@@ -265,6 +265,7 @@ class RequestsTest {
     void withoutAForwarderRequestsAreRefused() {
         Player viewer = rig.watching(1, 5);
         rig.forwarder.kill();
+        rig.run(2); // a request that overtakes the closing of the link is sent on, and is rightly pending
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.FORWARDER_DOWN);
         assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(1);
     }
