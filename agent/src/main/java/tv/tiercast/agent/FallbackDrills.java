@@ -22,6 +22,7 @@ import tv.tiercast.runtime.Loop;
 final class FallbackDrills {
     private static final Logger LOG = LoggerFactory.getLogger(FallbackDrills.class);
     private static final int FIRST_ROUNDS = 200;
+    private static final int LEAST_VIEWERS_TO_HURRY = 100;
 
     /** Of the load. The deepest parks viewers, and the shallowest moves few. */
     private static final double[] SHARES = {0.3, 0.5, 0.3, 0.05, 0.3, 0.9, 0.2};
@@ -74,7 +75,10 @@ final class FallbackDrills {
                 LOG.error("A rehearsal on a copy of site {} failed; there will be no more", site.table.site(), e);
                 return;
             }
-            pauseNanos = pace.pauseNanosAfter(loop.nowNanos() - startNanos);
+            // A site that is still filling up would use the first rounds without reaching the planner's loops.
+            if (site.table.size() >= LEAST_VIEWERS_TO_HURRY || !pace.isHurrying()) {
+                pauseNanos = pace.pauseNanosAfter(loop.nowNanos() - startNanos);
+            }
         }
         loop.schedule(pauseNanos, NANOSECONDS, this::fetch);
     }
