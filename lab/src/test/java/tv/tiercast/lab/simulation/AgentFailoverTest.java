@@ -1,5 +1,8 @@
 package tv.tiercast.lab.simulation;
 
+import java.util.List;
+import java.util.HashMap;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -67,11 +70,23 @@ class AgentFailoverTest {
                 events:
                   - {at_s: 0, do: budget, to_share_of_need: 0.5}
                 """;
-        JsonNode calm = play(settled);
-        JsonNode failed = play(settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
+        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
+        History history = run.history();
+        long killedUs = history.window().getStartUs() + 12_000_000;
+        Map<Long, Integer> heldKbps = new HashMap<>();
+        List<Long> moved = new ArrayList<>();
+        for (String part : history.parts()) {
+            history.readPart(part, event -> event.getDelivery().getHoldingsList().forEach(holding -> {
+                Integer before = heldKbps.put(holding.getViewer(), holding.getKbps());
+                if (event.getAtUs() >= killedUs && !Integer.valueOf(holding.getKbps()).equals(before)) {
+                    moved.add(holding.getViewer());
+                }
+            }));
+        }
 
-        assertThat(failed.at("/failovers/agent_takeovers").asInt()).isEqualTo(1);
-        assertThat(failed.get("moves_per_viewer_hour")).isEqualTo(calm.get("moves_per_viewer_hour"));
+        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
+        assertThat(heldKbps).hasSize(400);
+        assertThat(moved).isEmpty();
     }
 
     private static JsonNode play(String scenario) {
