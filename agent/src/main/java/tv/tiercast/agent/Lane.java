@@ -185,6 +185,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     private void tick() {
         pulse.onLaneTick();
         long nowMs = clock.tick();
+        controllers.probe(nowMs);
         for (Site site : sites.values()) {
             site.advance(nowMs);
         }

@@ -29,6 +29,9 @@ public interface DatagramPort {
     /** For the handler: about how many datagrams it has been given since none was last waiting. */
     int readInARow();
 
+    /** Gives what this port sends the class of {@link Network#CONTROL_DSCP}. Call it before the port is used. */
+    default void markAsControl() {}
+
     Address address();
 
     void close();

@@ -1,5 +1,8 @@
 package tv.tiercast.runtime;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetSocketAddress;
+
 /** An open, ordered stream of frames. It may stall without notice, and may close at any time. */
 public interface Link {
     /**
@@ -16,6 +19,11 @@ public interface Link {
 
     /** Who the other end proved to be. */
     Identity peer();
+
+    /** The address that was dialled, as it resolved; null at the end that accepted the link. */
+    default @Nullable InetSocketAddress dialled() {
+        return null;
+    }
 
     /** The loop on which this link's handler runs. */
     Loop loop();

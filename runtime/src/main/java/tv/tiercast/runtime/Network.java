@@ -11,6 +11,9 @@ public interface Network {
     /** The largest datagram that a port receives whole. */
     int MAX_DATAGRAM_BYTES = 512;
 
+    /** CS5, the signalling class of RFC 4594. Every link has it, so that an overfull uplink can drop video first. */
+    int CONTROL_DSCP = 40;
+
     /** Accepts links, each on the next loop from {@code loops}. Throws if the address is taken. */
     Listener listen(Address address, Supplier<Loop> loops, LinkHandler handler);
 

@@ -1,5 +1,6 @@
 package tv.tiercast.simulator;
 
+import java.net.InetSocketAddress;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -37,6 +38,7 @@ final class SimLink implements Link, SimProcess.Resource {
     private final ArrayDeque<Segment> underWay = new ArrayDeque<>();
     private final Runnable arrive = this::arrive;
     private @Nullable SimLink other;
+    private @Nullable InetSocketAddress dialled;
     private long underWayBytes;
     private boolean arriving;
     private boolean closed;
@@ -50,9 +52,10 @@ final class SimLink implements Link, SimProcess.Resource {
         this.route = network.route(end.process.machine(), peerMachine);
     }
 
-    static void open(SimNetwork network, Timeline timeline, End caller, End called) {
+    static void open(SimNetwork network, Timeline timeline, End caller, End called, InetSocketAddress dialled) {
         SimLink there = new SimLink(network, timeline, caller, called.process.machine());
         SimLink back = new SimLink(network, timeline, called, caller.process.machine());
+        there.dialled = dialled;
         there.attach(back);
         back.attach(there);
     }
@@ -88,6 +91,11 @@ final class SimLink implements Link, SimProcess.Resource {
     @Override
     public Identity peer() {
         return peerMachine.identity();
+    }
+
+    @Override
+    public @Nullable InetSocketAddress dialled() {
+        return dialled;
     }
 
     @Override

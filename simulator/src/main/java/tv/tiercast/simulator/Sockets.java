@@ -1,5 +1,7 @@
 package tv.tiercast.simulator;
 
+import com.google.common.net.InetAddresses;
+import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
@@ -65,7 +67,7 @@ final class Sockets implements Network {
         } else if (listener == null || !listener.isOpen()) {
             failDial(caller, "connection refused");
         } else {
-            SimLink.open(network, timeline, caller, listener.accept());
+            SimLink.open(network, timeline, caller, listener.accept(), socketAddressOf(address));
         }
     }
 
@@ -78,5 +80,12 @@ final class Sockets implements Network {
 
     private static void failDial(SimLink.End caller, String cause) {
         caller.loop().enqueue(caller, () -> caller.handler().onDialFailed(cause));
+    }
+
+    /** A simulated world looks up no names. */
+    private static InetSocketAddress socketAddressOf(Address address) {
+        return InetAddresses.isInetAddress(address.host())
+                ? address.resolve()
+                : InetSocketAddress.createUnresolved(address.host(), address.port());
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -19,18 +20,25 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     static final int UNKNOWN = -1;
     private static final long CONGESTED_BYTES = 4 << 20;
 
+    /** A controller speaks every 100 ms, and TCP repeats a lost segment after 200 ms or more. */
+    private static final long STALL_MS = 250;
+
     final Address address;
+    final ControllerEchoes echoes;
     private final Controllers controllers;
     private final Int2ObjectMap<ShardPresence> shards = new Int2ObjectOpenHashMap<>();
     int id = UNKNOWN;
     boolean takesFallbacks = true;
     long topologyVersion = UNKNOWN;
     long configVersion = UNKNOWN;
+    long stallEndedMs;
+    private long presenceMs;
     private long connections;
 
     ControllerLink(Address address, SiteClock clock, Controllers controllers) {
         super(Identity.Role.CONTROLLER, clock);
         this.address = address;
+        this.echoes = new ControllerEchoes(clock);
         this.controllers = controllers;
         shards.defaultReturnValue(ShardPresence.getDefaultInstance());
     }
@@ -52,7 +60,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     @Override
     MessageLite frameOf(List<FromSite> messages) {
-        return AgentFrame.newBuilder().addAllMessages(messages).build();
+        return AgentFrame.newBuilder().addAllMessages(messages).setNowMs(clock.nowMs()).build();
     }
 
     @Override
@@ -71,7 +79,15 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             }
         }
         onRevocations(frame.getRevocationsList());
+        if (frame.hasProbeKey()) {
+            echoes.onKey(frame.getProbeKey(), requireNonNull(link()).dialled());
+        }
+        if (frame.hasEcho()) {
+            echoes.onEcho(frame.getEcho());
+        }
         if (frame.hasPresence()) {
+            stallEndedMs = presenceMs != 0 && heardMs() - presenceMs > STALL_MS ? heardMs() : stallEndedMs;
+            presenceMs = heardMs();
             id = frame.getPresence().getController();
             takesFallbacks = frame.getPresence().getTakesFallbacks();
             shards.clear();
@@ -83,6 +99,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void onLink(boolean up) {
         connections++;
+        presenceMs = 0;
         shards.clear();
         topologyVersion = UNKNOWN;
         configVersion = UNKNOWN;

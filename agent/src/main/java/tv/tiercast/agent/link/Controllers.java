@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.runtime.DatagramPort;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Controllers {
     private final SiteClock clock;
     private final UnaryOperator<Address> routes;
     private final Listener listener;
+    private final DatagramPort probes;
     private List<ControllerLink> links = List.of();
     private List<Shard> shards;
     private Topology topology = Topology.getDefaultInstance();
@@ -40,6 +42,8 @@ public final class Controllers {
         this.routes = routes;
         this.listener = listener;
         this.shards = List.of(new Shard(0, clock.nowMs()));
+        this.probes = network.bind(new Address("0.0.0.0", 0), loop, (from, data, length) -> onDatagram(data, length));
+        probes.markAsControl();
     }
 
     public void start(List<Address> seeds) {
@@ -48,6 +52,13 @@ public final class Controllers {
 
     public Shard shardOf(int site) {
         return shards.get(site % shards.size());
+    }
+
+    /** Call it at every tick. */
+    public void probe(long nowMs) {
+        for (Shard shard : shards) {
+            shard.probe(probes, nowMs);
+        }
     }
 
     public void flush(long nowMs) {
@@ -70,6 +81,7 @@ public final class Controllers {
                 listener.onConfig(frame.getConfig());
             }
         }
+        shards.forEach(Shard::listen);
         for (ToSite message : frame.getMessagesList()) {
             listener.onSiteMessage(from, message);
         }
@@ -77,6 +89,11 @@ public final class Controllers {
             shards.forEach(shard -> shard.heard(from, from.heardMs()));
             review();
         }
+    }
+
+    private void onDatagram(byte[] data, int length) {
+        links.forEach(link -> link.echoes.onDatagram(data, length));
+        shards.forEach(Shard::listen);
     }
 
     void review() {

@@ -19,14 +19,13 @@ public final class Hearing {
     private long servedSinceMs;
     private long forwarderSinceMs;
     private long connectedSinceMs;
+    private long stallEndedMs;
     private boolean cutOff;
 
     /** Call it every few milliseconds. */
     public void look(Shard shard, ForwarderLink forwarder, long nowMs) {
-        long newestMs = 0;
-        for (ControllerLink replica : shard.replicas()) {
-            newestMs = Math.max(newestMs, replica.heardMs());
-        }
+        long newestMs = shard.lastWordMs();
+        stallEndedMs = shard.stallEndedMs();
         quietMs = newestMs > heardMs ? 0 : quietMs + Math.min(LONGEST_STEP_MS, nowMs - lookedMs);
         heardMs = newestMs;
         cutOff = shard.cutOff(nowMs);
@@ -53,6 +52,11 @@ public final class Hearing {
     /** For how long the site has not been cut off. */
     public long connectedForMs() {
         return lookedMs - connectedSinceMs;
+    }
+
+    /** For how long no link to a controller has shown a sign of loss. */
+    public long unstalledForMs() {
+        return lookedMs - stallEndedMs;
     }
 
     /** For how long controllers have said, without a gap, that the site's shard is served. */

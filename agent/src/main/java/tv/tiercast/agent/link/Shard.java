@@ -1,5 +1,6 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.runtime.DatagramPort;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,15 @@ public final class Shard {
     /** Time to read what has piled up during a silence. */
     private static final long BACKLOG_MS = 250;
 
+    /** A presence is overdue. Probes then go at every tick, so that one gets through before anyone blames this agent. */
+    private static final long OVERDUE_MS = 110;
+
+    private static final long EAGER_PROBES_UNTIL_MS = 250;
+    /** Half of a fallback's lease. */
+    private static final long RENEW_AFTER_MS = 250;
+
+    private static final long RENEW_EVERY_MS = 30;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final long FIRST_HEDGE_MS = 50;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
@@ -40,6 +50,9 @@ public final class Shard {
     private @Nullable Route route;
     private long servedMs;
     private long heardMs = NEVER;
+    private long datagramMs;
+    private long lastWordMs;
+    private long stallEndedMs;
     private long silenceEndedMs;
     private double usualWaitMs;
 
@@ -68,7 +81,7 @@ public final class Shard {
     }
 
     public boolean cutOff(long nowMs) {
-        boolean lost = heardMs != NEVER && (route == null || nowMs - heardMs > SILENT_CUT_OFF_MS);
+        boolean lost = heardMs != NEVER && (route == null || nowMs - Math.max(heardMs, datagramMs) > SILENT_CUT_OFF_MS);
         return lost || nowMs - servedMs > UNSERVED_CUT_OFF_MS;
     }
 
@@ -80,14 +93,14 @@ public final class Shard {
         return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS;
     }
 
-    /** When a replica last spoke; long ago if none has, or if one is of a release that knows no fallbacks. */
+    /** When a replica is last proved to have spoken; long ago if none has, or if one is of a release that knows no fallbacks. */
     public long leaseRenewedMs() {
         for (ControllerLink replica : replicas) {
             if (!replica.takesFallbacks) {
                 return 0;
             }
         }
-        return heardMs == NEVER ? 0 : heardMs;
+        return provedMs();
     }
 
     /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
@@ -113,6 +126,36 @@ public final class Shard {
 
     public void answeredAfter(long waitMs) {
         usualWaitMs += (Math.min(waitMs, LONGEST_FIRST_HEDGE_MS) - usualWaitMs) / 32;
+    }
+
+    /** When anything last came from a replica, by link or by datagram. */
+    long lastWordMs() {
+        return lastWordMs;
+    }
+
+    /** When a replica's link last went on after a stall, as one does that loses segments. */
+    long stallEndedMs() {
+        return stallEndedMs;
+    }
+
+    /** Probes the replicas while their links say too little. Call it every few milliseconds. */
+    void probe(DatagramPort port, long nowMs) {
+        long quietMs = nowMs - lastWordMs;
+        boolean eager = quietMs >= OVERDUE_MS && quietMs < EAGER_PROBES_UNTIL_MS;
+        if (eager || nowMs - provedMs() >= RENEW_AFTER_MS) {
+            for (ControllerLink replica : replicas) {
+                replica.echoes.probe(port, eager ? 1 : RENEW_EVERY_MS, nowMs);
+            }
+        }
+    }
+
+    /** Call it when anything has come from a controller. */
+    void listen() {
+        for (ControllerLink replica : replicas) {
+            datagramMs = Math.max(datagramMs, replica.echoes.datagramMs());
+            lastWordMs = Math.max(lastWordMs, Math.max(datagramMs, replica.heardMs()));
+            stallEndedMs = Math.max(stallEndedMs, replica.stallEndedMs);
+        }
     }
 
     long servedMs() {
@@ -160,6 +203,14 @@ public final class Shard {
         }
         route = next;
         return true;
+    }
+
+    private long provedMs() {
+        long provedMs = 0;
+        for (ControllerLink replica : replicas) {
+            provedMs = Math.max(provedMs, replica.echoes.provedMs());
+        }
+        return provedMs;
     }
 
     private List<ControllerLink> heardReplicas() {

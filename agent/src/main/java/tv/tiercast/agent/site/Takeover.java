@@ -182,7 +182,7 @@ final class Takeover implements Whereabouts {
 
     /** Whether the controllers' not hearing the owner could be the owner's fault alone. */
     boolean mayDoubtOwner() {
-        return !ownerIsAlive() || hearing.connectedForMs() >= SERVED_MS;
+        return !ownerIsAlive() || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS;
     }
 
     long connectedForMs() {

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.protocol.site.ProbeKey;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -32,6 +33,13 @@ public final class AgentLink {
     int silentTicks;
 
     boolean sentDigest;
+
+    ProbeKey probeKey = ProbeKey.getDefaultInstance();
+
+    /** The time that the newest frame bore, and when the link's loop read it. */
+    long agentMs;
+
+    long readMs;
 
     public AgentLink(Link link, Counters counters) {
         this.link = link;

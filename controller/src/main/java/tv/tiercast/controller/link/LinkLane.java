@@ -1,5 +1,8 @@
 package tv.tiercast.controller.link;
 
+import tv.tiercast.protocol.site.Echo;
+import tv.tiercast.protocol.site.ControllerFrame;
+import com.google.common.primitives.Bytes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -31,6 +34,7 @@ final class LinkLane implements LinkHandler {
     private final NodeContext node;
     private final LinkGuard guard;
     private final OldAgents oldAgents;
+    private final ProbePort probes;
     private final Map<Integer, ? extends HostedShard> shards;
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
     private final Outbox outbox = new Outbox();
@@ -44,11 +48,13 @@ final class LinkLane implements LinkHandler {
             NodeContext node,
             LinkGuard guard,
             OldAgents oldAgents,
+            ProbePort probes,
             Map<Integer, ? extends HostedShard> shards) {
         this.loop = loop;
         this.node = node;
         this.guard = guard;
         this.oldAgents = oldAgents;
+        this.probes = probes;
         this.shards = shards;
         loop.every(PRESENCE_MS, MILLISECONDS, this::tick);
     }
@@ -83,6 +89,8 @@ final class LinkLane implements LinkHandler {
         linkCount = links.size();
         guard.keepInformed(link, Announcements::revocations);
         agent.send(Announcements.network(node.fleet(), true));
+        agent.probeKey = probes.issueKey();
+        agent.send(ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
         agent.send(Announcements.presence(node.id(), shards.values()));
     }
 
@@ -95,6 +103,8 @@ final class LinkLane implements LinkHandler {
         agent.silentTicks = 0;
         try {
             AgentFrame parsed = AgentFrame.parseFrom(frame);
+            agent.agentMs = parsed.getNowMs();
+            agent.readMs = loop.nowMs();
             guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
             if (oldAgents.sent(agent, parsed.getMessagesList())) {
                 onClose(link);
@@ -112,6 +122,7 @@ final class LinkLane implements LinkHandler {
         AgentLink agent = links.remove(link);
         if (agent != null) {
             agent.onClosed();
+            probes.withdraw(agent.probeKey);
             linkCount = links.size();
         }
     }
@@ -152,8 +163,16 @@ final class LinkLane implements LinkHandler {
     private void announce() {
         if (!links.isEmpty()) {
             announceNetwork();
-            sendToAll(Announcements.presence(node.id(), shards.values()));
+            byte[] presence = Announcements.presence(node.id(), shards.values());
+            long nowMs = loop.nowMs();
+            // Two encoded frames in a row read as one.
+            List.copyOf(links.values()).forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));
         }
+    }
+
+    private static byte[] echo(AgentLink agent, long nowMs) {
+        Echo.Builder echo = Echo.newBuilder().setAgentMs(agent.agentMs).setHeldMs(agent.agentMs == 0 ? 0 : nowMs - agent.readMs);
+        return ControllerFrame.newBuilder().setEcho(echo).build().toByteArray();
     }
 
     private void announceNetwork() {

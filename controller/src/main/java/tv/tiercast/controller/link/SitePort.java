@@ -17,20 +17,23 @@ public final class SitePort implements LinkHandler {
     private static final int MAX_LANES = 4;
 
     private final Network network;
+    private final ProbePort probes;
     private final List<LinkLane> lanes = new ArrayList<>();
     private final AtomicInteger accepted = new AtomicInteger();
 
     /** Starts the lanes; {@code shards} is read from all of them. */
     public SitePort(Platform platform, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
         this.network = platform.network();
+        this.probes = new ProbePort(platform);
         OldAgents oldAgents = new OldAgents();
         for (int i = 0; i < Math.max(1, Math.min(MAX_LANES, platform.cores() / 2)); i++) {
-            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, network.guard(), oldAgents, shards));
+            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, network.guard(), oldAgents, probes, shards));
         }
     }
 
     /** Call it once the node knows its fleet. */
     public void listen(Address address) {
+        probes.bind(address, lanes.get(0).loop());
         network.listen(address, this::nextLoop, this);
     }
 

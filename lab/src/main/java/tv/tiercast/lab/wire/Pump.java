@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,10 +55,7 @@ final class Pump extends ChannelInboundHandlerAdapter {
     }
 
     void send(@Nullable ByteBuf bytes) {
-        Passage now = passage.get();
-        double delayMs =
-                now.delayMs() + now.jitterMs() * ThreadLocalRandom.current().nextDouble();
-        parcels.add(new Parcel(System.nanoTime() + (long) (delayMs * 1e6), bytes));
+        parcels.add(new Parcel(System.nanoTime() + passage.get().drawDelayNanos(), bytes));
         if (!waiting) {
             deliver();
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.wire;
 
+import java.net.SocketAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -13,7 +14,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.real.RealLoop;
 import tv.tiercast.runtime.real.Transport;
 
-/** A TCP proxy on loopback that delays or silently holds what passes. It sees only ciphertext, and needs no root. */
+/** A TCP and UDP proxy on loopback that delays or silently holds what passes. It sees only ciphertext, and needs no root. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Wire {
     private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 4 << 20);
@@ -25,7 +26,28 @@ public final class Wire {
     /** It lasts as long as the loop. */
     public Wire(RealLoop loop, Address target) {
         InetSocketAddress resolved = target.resolve();
-        Channel server = new ServerBootstrap()
+        Channel server = listen(loop, resolved);
+        while (!relayDatagrams(loop, server.localAddress(), resolved)) {
+            Channel taken = server;
+            server = listen(loop, resolved);
+            taken.close();
+        }
+        this.address = Address.loopback(((InetSocketAddress) server.localAddress()).getPort());
+    }
+
+    /** Returns false if that port is taken for UDP. */
+    private boolean relayDatagrams(RealLoop loop, SocketAddress local, InetSocketAddress target) {
+        return new Bootstrap()
+                .group(loop.netty())
+                .channel(Transport.datagramChannel())
+                .handler(new DatagramRelay(target, () -> outward, () -> back))
+                .bind(local)
+                .awaitUninterruptibly()
+                .isSuccess();
+    }
+
+    private Channel listen(RealLoop loop, InetSocketAddress resolved) {
+        return new ServerBootstrap()
                 .group(loop.netty())
                 .channel(Transport.serverChannel())
                 .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
@@ -41,7 +63,6 @@ public final class Wire {
                 .bind(Address.LOOPBACK, 0)
                 .syncUninterruptibly()
                 .channel();
-        this.address = Address.loopback(((InetSocketAddress) server.localAddress()).getPort());
     }
 
     /** Where to dial in place of the target. */

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.wire;
 
+import java.net.DatagramSocket;
+import java.net.DatagramPacket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +84,32 @@ class WiringTest {
             try (Socket callee = server.accept()) {
                 assertThat(callee.getInputStream().readAllBytes()).containsExactly(7);
             }
+        }
+    }
+
+    @Test
+    void aCutOffLosesDatagrams() throws IOException {
+        try (DatagramSocket target = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+                DatagramSocket caller = new DatagramSocket()) {
+            caller.connect(wiring.lay(
+                            new Wiring.End(Node.agent(0), SiteSet.parse("3")),
+                            Wiring.End.of(CONTROLLER),
+                            Address.loopback(target.getLocalPort()))
+                    .resolve());
+            DatagramPacket packet = new DatagramPacket(new byte[1], 1);
+            Runnable heal = wiring.impair(new Action.CutOff(SiteSet.parse("0-5")), List.of());
+            caller.send(new DatagramPacket(new byte[] {1}, 1));
+            target.setSoTimeout(300);
+            assertThatThrownBy(() -> target.receive(packet)).isInstanceOf(SocketTimeoutException.class);
+            heal.run();
+            caller.send(new DatagramPacket(new byte[] {2}, 1));
+            target.setSoTimeout(60_000);
+            target.receive(packet);
+            target.send(packet);
+            caller.setSoTimeout(60_000);
+            DatagramPacket answer = new DatagramPacket(new byte[1], 1);
+            caller.receive(answer);
+            assertThat(answer.getData()).isEqualTo(packet.getData());
         }
     }
 

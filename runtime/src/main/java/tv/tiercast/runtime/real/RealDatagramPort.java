@@ -64,6 +64,7 @@ final class RealDatagramPort implements DatagramPort {
         this.handler = wildcard.handler;
         this.channel = bootstrap(loop, new Reader(wildcard, this))
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.IP_TOS, wildcard.channel.config().getOption(ChannelOption.IP_TOS))
                 .register()
                 .channel();
         channel.bind(local).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -145,6 +146,11 @@ final class RealDatagramPort implements DatagramPort {
         unflushed = 0;
         bundles.writeAll();
         channel.flush();
+    }
+
+    @Override
+    public void markAsControl() {
+        channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import java.net.InetSocketAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -133,6 +134,11 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     @Override
     public Identity peer() {
         return Objects.requireNonNull(peer);
+    }
+
+    @Override
+    public @Nullable InetSocketAddress dialled() {
+        return channel.parent() == null ? (InetSocketAddress) channel.remoteAddress() : null;
     }
 
     @Override

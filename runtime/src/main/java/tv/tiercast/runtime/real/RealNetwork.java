@@ -71,6 +71,7 @@ final class RealNetwork implements Network {
                     RealLoop loop = (RealLoop) loops.get();
                     String from = String.valueOf(channel.remoteAddress());
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+                    channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
                     SslHandler secured = contexts.server(channel.alloc());
                     new RealLink(channel, secured, loop, handler, guard, why -> refused(from, why)).install();
                     loop.netty().register(channel);
@@ -79,6 +80,7 @@ final class RealNetwork implements Network {
                 }))
                 .bind(address.resolve());
         Channel server = bound(bind, address);
+        Transport.markAsControl(server);
         Address actual = addressOf(server, address);
         return new Listener() {
             @Override
@@ -109,6 +111,7 @@ final class RealNetwork implements Network {
                 .group(loop.netty())
                 .channel(Transport.socketChannel())
                 .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.IP_TOS, Transport.CONTROL_TOS)
                 .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(new ChannelInitializer<>() {

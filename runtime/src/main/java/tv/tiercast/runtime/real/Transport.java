@@ -1,5 +1,10 @@
 package tv.tiercast.runtime.real;
 
+import tv.tiercast.runtime.Network;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -24,7 +29,23 @@ public final class Transport {
      */
     public static final int LINK_RECEIVE_BYTES = 1 << 20;
 
+    /** The class is the upper six bits of the header's byte. */
+    static final int CONTROL_TOS = Network.CONTROL_DSCP << 2;
+
+    private static final ChannelOption<Integer> LISTENER_TOS = new IntegerUnixChannelOption("IP_TOS", 0, 1);
+    private static final ChannelOption<Integer> LISTENER_TCLASS = new IntegerUnixChannelOption("IPV6_TCLASS", 41, 67);
+
     private Transport() {}
+
+    /** Netty has no such option for a listening socket, whose answers to new callers would then go unmarked. */
+    static void markAsControl(Channel listener) {
+        if (EPOLL) {
+            listener.config().setOption(LISTENER_TOS, CONTROL_TOS);
+            if (Socket.isIPv6Preferred()) {
+                listener.config().setOption(LISTENER_TCLASS, CONTROL_TOS);
+            }
+        }
+    }
 
     public static IoHandlerFactory ioHandlers() {
         return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -38,7 +59,7 @@ public final class Transport {
         return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 
-    static Class<? extends DatagramChannel> datagramChannel() {
+    public static Class<? extends DatagramChannel> datagramChannel() {
         return EPOLL ? EpollDatagramChannel.class : NioDatagramChannel.class;
     }
 }

@@ -1,0 +1,75 @@
+package tv.tiercast.agent.link;
+
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.datagram.Probes;
+import tv.tiercast.protocol.site.Echo;
+import tv.tiercast.protocol.site.ProbeKey;
+import tv.tiercast.runtime.DatagramPort;
+
+/**
+ * When one controller is proved to have been in reach. Only an echo of the lane's own time proves it, since a frame or a
+ * datagram may have waited anywhere for any time. Echoes come with each presence, and in answer to {@link Probes}.
+ */
+final class ControllerEchoes {
+    /** A heartbeat's period and a little. A controller that has held our time for longer may no longer hear us. */
+    private static final long LONGEST_HOLD_MS = 250;
+
+    private final SiteClock clock;
+    private @Nullable ProbeKey key;
+    private @Nullable InetSocketAddress address;
+    private long stampMs;
+    private long provedMs;
+    private long probedMs;
+    private long answeredProbeMs;
+    private long datagramMs;
+
+    ControllerEchoes(SiteClock clock) {
+        this.clock = clock;
+    }
+
+    void onKey(ProbeKey newKey, @Nullable InetSocketAddress dialled) {
+        key = newKey;
+        address = dialled;
+    }
+
+    void onEcho(Echo echo) {
+        // The hold is on the controller's clock, which may run a little fast.
+        prove(echo.getAgentMs(), Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8);
+    }
+
+    /** Takes any datagram, which may be another controller's. */
+    void onDatagram(byte[] data, int length) {
+        if (key != null && Probes.verify(Probes.ECHO, key, data, length) && Probes.agentMs(data) > answeredProbeMs) {
+            answeredProbeMs = Probes.agentMs(data);
+            datagramMs = clock.nowMs();
+            prove(answeredProbeMs, 0);
+        }
+    }
+
+    /** Sends a probe, unless the last is younger than this. */
+    void probe(DatagramPort port, long everyMs, long nowMs) {
+        if (key != null && address != null && nowMs - probedMs >= everyMs) {
+            probedMs = nowMs;
+            port.send(address, Probes.write(Probes.PROBE, key, nowMs), Probes.BYTES);
+        }
+    }
+
+    /** The controller spoke no earlier than this; 0 if nothing proves that it has since the machine last slept. */
+    long provedMs() {
+        return clock.hasSleptSince(stampMs) ? 0 : provedMs;
+    }
+
+    /** When a probe was last answered. */
+    long datagramMs() {
+        return datagramMs;
+    }
+
+    private void prove(long agentMs, long heldMs) {
+        long atMs = Math.min(agentMs + heldMs, clock.nowMs());
+        if (atMs > provedMs) {
+            provedMs = atMs;
+            stampMs = agentMs;
+        }
+    }
+}
