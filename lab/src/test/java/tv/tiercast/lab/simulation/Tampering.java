@@ -1,5 +1,6 @@
 package tv.tiercast.lab.simulation;
 
+import tv.tiercast.protocol.datagram.Probes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ record Tampering(Simulation simulation, Population population, List<SimNetwork.T
 
     void datagrams(Consumer<FromViewer.Builder> toAgent, Consumer<ToViewer.Builder> toViewer) {
         simulation.world().network().tapDatagrams((from, to, bytes) -> {
+            if (bytes[0] == Probes.PROBE || bytes[0] == Probes.ECHO) {
+                return bytes;
+            }
             int site = Datagrams.site(bytes);
             long viewer = Datagrams.viewer(bytes);
             ViewerProfile profile = population.viewer(site, ViewerProfile.indexOf(viewer));
