@@ -28,6 +28,9 @@ final class Takeover implements Whereabouts {
     /** Time for the owner to take its complaint back, if the controllers have just found their voice. */
     private static final long CROSSING_MS = 25;
 
+    /** The same if our own links have been losing segments too. */
+    private static final long SHARED_LOSS_MS = 3_000;
+
     /** If our own pulses have failed twice in this time, the machines are starved, and we would do no better. */
     private static final long SHAKY_MS = 20_000;
     /** The owner then has this long to speak again, unless its link has closed. */
@@ -165,7 +168,8 @@ final class Takeover implements Whereabouts {
                     nowMs - epochSinceMs >= NEW_OWNER_MS && lane.forwarder().timeUs(nowMs) >= NEW_FORWARDER_US;
             return ownerSeen || overdue ? "the forwarder no longer hears its agent" : null;
         }
-        return ownerComplains() && answeredMs > complaintMs && nowMs >= complaintMs + CROSSING_MS
+        long patienceMs = hearing.unstalledForMs() >= SERVED_MS ? CROSSING_MS : SHARED_LOSS_MS;
+        return ownerComplains() && answeredMs > complaintMs && nowMs >= complaintMs + patienceMs
                 ? "its agent cannot hear the controllers"
                 : null;
     }
