@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
@@ -41,6 +42,43 @@ class StandbyTest {
 
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
         assertThat(rig.controllers.mends).isEmpty();
+    }
+
+    @Test
+    void aMovedViewerIsToldAtOnceButCalledOverInItsTurn() {
+        rig.run(5_000);
+        rig.controllers.move(1, 800, 0);
+        rig.agent.kill();
+
+        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+        assertThat(viewer.agent).isEqualTo(Rig.AGENT.resolve());
+        rig.await("the call", 500, () -> viewer.agent.equals(STANDBY.resolve()));
+    }
+
+    @Test
+    void aViewerThatWaitsIsCalledAsSoonAsASlowTakeoverEnds() {
+        rig.run(5_000);
+        rig.cluster.pause();
+        rig.agent.kill();
+        viewer.ask(6);
+        rig.run(600);
+        rig.cluster.resume();
+
+        assertThat(viewer.outcome(150).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aViewerThatSeldomReportsStillChecksInBeforeItsNatForgets() {
+        rig.run(2_000);
+        viewer.reporting = false;
+        rig.homeLoop.every(
+                20, SECONDS, () -> viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0));
+        rig.run(40_000);
+
+        for (int round = 0; round < 4; round++) {
+            int before = viewer.checkIns.size();
+            rig.await("a check-in", 29_000, () -> viewer.checkIns.size() > before);
+        }
     }
 
     @Test

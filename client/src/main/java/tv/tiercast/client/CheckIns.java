@@ -10,7 +10,7 @@ import tv.tiercast.protocol.viewer.Standby;
 final class CheckIns {
     /** With up to a sixth more, it leaves time for retries within the 30 s after which many NATs forget. */
     private static final long PERIOD_US = 22_000_000;
-    /** A check-in goes with a measurement, so this is the next one. */
+    /** A measurement books each check-in, so a viewer that has fallen silent stops checking in. */
     private static final long FIRST_RETRY_US = 500_000;
 
     private static final int LONGEST_DOUBLING = 5;
@@ -35,9 +35,10 @@ final class CheckIns {
         return nowUs >= dueUs;
     }
 
-    /** Puts a check-in that is due off until the next slot, and returns when that is. */
+    /** Books the first slot in which a check-in is due, and returns when that is. */
     long bookSlot(long nowUs, long siteUs) {
-        slotUs = nowUs + SLOT_US - Math.floorMod(siteUs, SLOT_US);
+        long waitUs = Math.max(dueUs, nowUs) - nowUs;
+        slotUs = nowUs + waitUs + SLOT_US - Math.floorMod(siteUs + waitUs, SLOT_US);
         return slotUs;
     }
 

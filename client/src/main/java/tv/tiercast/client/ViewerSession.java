@@ -135,6 +135,7 @@ public final class ViewerSession {
 
     /** Keeps the newest measurement, for {@link #writeReport} and for requests. See {@link Measurement}. */
     public void measured(long nowUs, int bandwidthKbps, int receivedKbps, int lossPpm, int burstPackets) {
+        long nextUs = measuredAtUs == NEVER ? nowUs : 2 * nowUs - measuredAtUs;
         this.measuredAtUs = nowUs;
         this.bandwidthKbps = bandwidthKbps;
         this.receivedKbps = receivedKbps;
@@ -143,7 +144,7 @@ public final class ViewerSession {
         if (nowUs >= resyncAtUs) {
             greet(nowUs);
         }
-        if (welcomed && checkIns.isDue(nowUs) && host.hasStandby()) {
+        if (welcomed && checkIns.isDue(nextUs) && host.hasStandby()) {
             host.wakeAt(checkIns.bookSlot(nowUs, siteUs(nowUs)));
         }
     }
@@ -176,10 +177,10 @@ public final class ViewerSession {
 
     /** Repeats what is unanswered. A call at any other time does no harm. */
     public void onTimer(long nowUs) {
-        if (checkIns.slotHasCome(nowUs)
-                || (nowUs >= helloAtUs && suspectsTakeover(helloSinceUs, nowUs))
-                || (nowUs >= requestAtUs && !heardPending && suspectsTakeover(requestSinceUs, nowUs))) {
-            checkIn(nowUs);
+        boolean overdue = (nowUs >= helloAtUs && suspectsTakeover(helloSinceUs, nowUs))
+                || (nowUs >= requestAtUs && !heardPending && suspectsTakeover(requestSinceUs, nowUs));
+        if (overdue || checkIns.slotHasCome(nowUs)) {
+            checkIn(overdue && busy(), nowUs);
         }
         if (nowUs >= helloAtUs) {
             if (nowUs - helloSinceUs >= LOST_US) {
@@ -352,11 +353,12 @@ public final class ViewerSession {
         return waitedUs >= OVERDUE_US && (waitedUs < TAKEOVER_US + firstRetryUs || checkIns.isDue(nowUs));
     }
 
-    private void checkIn(long nowUs) {
+    private void checkIn(boolean waiting, long nowUs) {
         if (host.hasStandby()) {
             CheckIn.Builder checkIn = CheckIn.newBuilder()
                     .setClaims(ByteString.copyFrom(claims))
                     .setNonce(checkIns.onSending(host, nowUs))
+                    .setWaiting(waiting)
                     .setSentMs(welcomed ? siteMs(nowUs) : 0);
             host.sendToStandbys(checkIns.recipients(), write(envelope().setCheckIn(checkIn)));
         }

@@ -26,6 +26,12 @@ final class Announcer {
     /** Looking at a viewer that has confirmed costs this many times less than telling one. */
     private static final int LOOKS_PER_TELLING = 8;
 
+    /** A viewer that is away confirms to another agent, so it is told this often at once, and then seldom. */
+    private static final int QUICK_TELLINGS_AWAY = 2;
+
+    /** By then, about 10 s later, the {@link Herald} should have called it over. */
+    private static final int TELLINGS_BEFORE_SUMMONS = 5;
+
     private static final int MOST_LISTED = 256;
 
     /** When to look at a viewer next. It lapses when the viewer is owed something newer. */
@@ -46,7 +52,7 @@ final class Announcer {
         this.wake = wake;
     }
 
-    /** As the site's new owner: whatever is sent to a viewer that is away also calls it here. */
+    /** As the site's new owner: a reply or a notice to a viewer that is away also calls it here. */
     void summonWith(@Nullable Redirect toUs) {
         summons = toUs;
     }
@@ -61,8 +67,17 @@ final class Announcer {
         owe(session, nowMs + UNHURRIED_MS);
     }
 
+    /** As a new owner: the same for a move that we may have told already, as a standby. */
+    void oweStill(Session session) {
+        remind(session, 0);
+    }
+
     private void owe(Session session, long dueMs) {
         session.tellings = 0;
+        remind(session, dueMs);
+    }
+
+    private void remind(Session session, long dueMs) {
         boolean oursToTell = !session.away || summons != null;
         if (oursToTell && session.endpoint() != null && session.heldNumber < session.number) {
             session.reminderOrder = ++lastOrder;
@@ -77,10 +92,14 @@ final class Announcer {
 
     /** Sends a message with the present assignment on it. */
     void send(Session session, Endpoint to, ToViewer.Builder message, long nowMs) {
+        send(session, to, message, true, nowMs);
+    }
+
+    private void send(Session session, Endpoint to, ToViewer.Builder message, boolean mayCall, long nowMs) {
         if (session.number != 0) {
             message.setAssignment(session.assignment());
         }
-        if (session.away && summons != null) {
+        if (mayCall && session.away && summons != null) {
             message.setRedirect(summons);
         }
         to.send(message.build());
@@ -105,7 +124,8 @@ final class Announcer {
             looks += due ? LOOKS_PER_TELLING : 1;
             if (owed && to != null) {
                 if (due) {
-                    send(session, to, ToViewer.newBuilder(), nowMs);
+                    // A storm's viewers, all called at once, would drown the requests in their Hellos.
+                    send(session, to, ToViewer.newBuilder(), session.tellings >= TELLINGS_BEFORE_SUMMONS, nowMs);
                 }
                 reminders.add(new Reminder(dueMs(session), reminder.order, session));
             }
@@ -142,6 +162,9 @@ final class Announcer {
     private long dueMs(Session session) {
         if (session.tellings == 0) {
             return 0;
+        }
+        if (session.away && session.tellings >= QUICK_TELLINGS_AWAY) {
+            return session.toldMs + pauseMs(LONGEST_DOUBLING);
         }
         // While the lane is behind, a repeat is put off in steps, so that it goes soon after the lane has caught up.
         long latestMs = session.toldMs + pauseMs(session.tellings + DOUBLINGS_BEHIND);

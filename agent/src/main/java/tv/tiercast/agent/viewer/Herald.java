@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,19 @@ final class Herald {
     /** The last owner may not have told the viewers that it moved this shortly before its end. */
     private static final long UNTOLD_MS = 1_000;
 
+    /** A viewer that waits for an answer is called this often, for so long after it has said so. */
+    private static final long WAITING_CALL_MS = 100;
+
+    private static final long WAITING_MS = 2_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private record Move(Session session, long atMs) {}
 
     private final ArrayDeque<Move> lastMoves = new ArrayDeque<>(0);
+    /** Those that wait for an answer from another agent, each with when it said so, oldest first. */
+    private final Object2LongLinkedOpenHashMap<Session> waiting = new Object2LongLinkedOpenHashMap<>(0);
+
     private final Sessions sessions;
     private final Announcer announcer;
     private final Whereabouts agents;
@@ -40,6 +49,7 @@ final class Herald {
     private boolean standingIn;
     private long lastStandbyId;
     private long dueMs = NEVER;
+    private long callWaitingMs;
     private int round;
     private int next;
 
@@ -51,10 +61,12 @@ final class Herald {
         sessions.onMove(this::onMove);
     }
 
-    /** Tells at once the viewers that may not know their place. The others wait for the round. */
+    /** Tells at once the viewers that may not know their place, and calls those that wait. The round calls the rest. */
     void onGained(long nowMs) {
         announcer.summonWith(agents.toUs());
-        lastMoves.forEach(move -> announcer.owe(move.session));
+        callWaitingMs = nowMs;
+        callWaiting(nowMs);
+        lastMoves.forEach(move -> announcer.oweStill(move.session));
         lastMoves.clear();
         begin(nowMs + AFTER_TAKEOVER_MS);
     }
@@ -85,7 +97,10 @@ final class Herald {
         return notices.draw(NOTICES_IN_A_CALL, nowMs);
     }
 
-    ToViewer answer(CheckIn checkIn, long nowMs) {
+    ToViewer answer(@Nullable Session session, CheckIn checkIn, long nowMs) {
+        if (session != null && checkIn.getWaiting()) {
+            waiting.putAndMoveToLast(session, nowMs);
+        }
         Redirect toUs = agents.toUs();
         return toUs != null
                 ? ToViewer.newBuilder().setRedirect(toUs).build()
@@ -96,6 +111,7 @@ final class Herald {
 
     void advance(long nowMs) {
         noteNews(nowMs);
+        callWaiting(nowMs);
         if (nowMs < dueMs) {
             return;
         }
@@ -111,6 +127,21 @@ final class Herald {
         }
         next = 0;
         dueMs = ++round < ROUNDS ? nowMs + (FIRST_PAUSE_MS << (round - 1)) : NEVER;
+    }
+
+    private void callWaiting(long nowMs) {
+        if (waiting.isEmpty() || nowMs < callWaitingMs) {
+            return;
+        }
+        callWaitingMs = nowMs + WAITING_CALL_MS;
+        waiting.object2LongEntrySet().removeIf(since -> !since.getKey().away || nowMs - since.getLongValue() > WAITING_MS);
+        Redirect toUs = agents.toUs();
+        for (Session session : waiting.keySet()) {
+            Endpoint to = session.endpoint();
+            if (toUs != null && to != null) {
+                to.send(ToViewer.newBuilder().setRedirect(toUs).build());
+            }
+        }
     }
 
     private void noteNews(long nowMs) {

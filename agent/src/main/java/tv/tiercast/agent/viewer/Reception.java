@@ -99,7 +99,7 @@ public final class Reception {
                 sessions.restartSilence(session);
             }
         }
-        from.send(herald.answer(checkIn, nowMs));
+        from.send(herald.answer(sessions.find(viewer), checkIn, nowMs));
     }
 
     private static boolean isNewestCheckIn(Session session, long clockId, long sentMs) {

@@ -38,6 +38,7 @@ final class Triage {
     // What one sender may have: 2,000 messages and 20 Hellos a second, and 1,000 bad tickets from one address.
     private static final long MESSAGE_US = 500;
     private static final long HELLO_US = 50_000;
+    private static final long HELLO_WHEN_BEHIND_US = 200_000;
     private static final long BAD_TICKET_US = 1_000;
     private static final long BURST_US = 500_000;
 
@@ -82,7 +83,7 @@ final class Triage {
     boolean wantsHello(InetSocketAddress from, long viewer, long nowMs) {
         boolean behind = isBehind(nowMs);
         return badTickets.draw(fingerprint(from), 0, BURST_US, nowMs)
-                && hellos.draw(sender(from, viewer), behind ? BURST_US : HELLO_US, behind ? 0 : BURST_US, nowMs);
+                && hellos.draw(sender(from, viewer), behind ? HELLO_WHEN_BEHIND_US : HELLO_US, behind ? 0 : BURST_US, nowMs);
     }
 
     void onBadTicket(InetSocketAddress from, long nowMs) {
