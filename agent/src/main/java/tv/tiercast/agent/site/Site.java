@@ -360,6 +360,7 @@ public final class Site implements Standing {
         } else if (turn == Claim.Turn.LOST) {
             caughtUp = false;
             installer.standBy();
+            audience.reception().onReplaced();
             courier.onNewClock();
         }
         Owner other = claim.other();

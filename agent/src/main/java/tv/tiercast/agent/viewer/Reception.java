@@ -172,6 +172,11 @@ public final class Reception {
                 || site.obstacle(nowMs) != null;
     }
 
+    /** The numbers that seemed stray may have come from the agent that has replaced us. */
+    public void onReplaced() {
+        sessions.all().forEach(session -> session.strayNumber = 0);
+    }
+
     /** Whether any viewer has made a request here since the last call. */
     boolean takeHadRequests() {
         boolean had = hadRequests;
