@@ -1,7 +1,7 @@
 package tv.tiercast.runtime;
 
-import org.jspecify.annotations.Nullable;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** An open, ordered stream of frames. It may stall without notice, and may close at any time. */
 public interface Link {

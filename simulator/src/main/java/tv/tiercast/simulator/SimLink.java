@@ -1,8 +1,8 @@
 package tv.tiercast.simulator;
 
-import java.net.InetSocketAddress;
 import static java.util.Objects.requireNonNull;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Identity;

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.link;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -60,7 +61,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     @Override
     MessageLite frameOf(List<FromSite> messages) {
-        return AgentFrame.newBuilder().addAllMessages(messages).setNowMs(clock.nowMs()).build();
+        return AgentFrame.newBuilder()
+                .addAllMessages(messages)
+                .setNowMs(clock.nowMs())
+                .build();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.runtime.DatagramPort;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 

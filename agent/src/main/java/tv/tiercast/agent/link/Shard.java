@@ -1,12 +1,12 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.runtime.DatagramPort;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.site.ShardPresence;
+import tv.tiercast.runtime.DatagramPort;
 
 /** How a lane reaches one shard: its replicas, the way to its leader, and whether it is served at all. */
 public final class Shard {

@@ -13,15 +13,12 @@ public final class SiteClock {
 
     private static final long STALL_MS = 250;
     private static final long CATCH_UP_MS = 150;
-    private static final long USUAL_DELAY_MS = 50;
 
     private final Loop loop;
     private final SleepWatch sleepWatch;
     private final long offsetUs;
     private long tickedMs = ORIGIN_MS;
     private long wokeMs;
-    private long delayedFromMs;
-    private long delayedUntilMs;
     private long sleptUntilMs;
 
     public SiteClock(Platform platform, Loop loop) {
@@ -49,10 +46,6 @@ public final class SiteClock {
         if (nowMs - tickedMs > STALL_MS) {
             wokeMs = nowMs;
         }
-        if (nowMs - tickedMs > USUAL_DELAY_MS) {
-            delayedFromMs = tickedMs;
-            delayedUntilMs = nowMs;
-        }
         tickedMs = nowMs;
         return nowMs;
     }
@@ -66,12 +59,6 @@ public final class SiteClock {
     /** If so, more time has passed since then than site time shows. */
     public boolean hasSleptSince(long siteMs) {
         return sleptUntilMs() >= siteMs;
-    }
-
-    /** The earliest time at which a frame that was read then can have arrived, allowing for the lane's own delays. */
-    public long arrivedAfterMs(long readMs) {
-        long unreadFromMs = readMs < delayedUntilMs + USUAL_DELAY_MS ? delayedFromMs : tickedMs;
-        return Math.min(readMs - USUAL_DELAY_MS, unreadFromMs);
     }
 
     /** After a pause, the others' silence says nothing until we have read what waits in our sockets. */

@@ -63,7 +63,7 @@ final class SiteFallback {
         }
         overSinceMs = Math.min(overSinceMs, nowMs);
         Lineup lineup = lane.viewers().ladders().lineup();
-        long leaseEndMs = lane.clock().arrivedAfterMs(shard.leaseRenewedMs()) + LEASE_MS;
+        long leaseEndMs = shard.leaseRenewedMs() + LEASE_MS;
         due = (claim.owned() || isStandbysTurn(nowMs))
                 // Over an old table, its numbers would be ones that viewers have had for other groups.
                 && backlog.isWitnessed(claim.clockId())

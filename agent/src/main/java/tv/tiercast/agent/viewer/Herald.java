@@ -134,7 +134,8 @@ final class Herald {
             return;
         }
         callWaitingMs = nowMs + WAITING_CALL_MS;
-        waiting.object2LongEntrySet().removeIf(since -> !since.getKey().away || nowMs - since.getLongValue() > WAITING_MS);
+        waiting.object2LongEntrySet()
+                .removeIf(since -> !since.getKey().away || nowMs - since.getLongValue() > WAITING_MS);
         Redirect toUs = agents.toUs();
         for (Session session : waiting.keySet()) {
             Endpoint to = session.endpoint();

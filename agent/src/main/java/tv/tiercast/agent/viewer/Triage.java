@@ -83,7 +83,8 @@ final class Triage {
     boolean wantsHello(InetSocketAddress from, long viewer, long nowMs) {
         boolean behind = isBehind(nowMs);
         return badTickets.draw(fingerprint(from), 0, BURST_US, nowMs)
-                && hellos.draw(sender(from, viewer), behind ? HELLO_WHEN_BEHIND_US : HELLO_US, behind ? 0 : BURST_US, nowMs);
+                && hellos.draw(
+                        sender(from, viewer), behind ? HELLO_WHEN_BEHIND_US : HELLO_US, behind ? 0 : BURST_US, nowMs);
     }
 
     void onBadTicket(InetSocketAddress from, long nowMs) {

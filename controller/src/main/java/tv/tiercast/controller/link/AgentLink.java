@@ -1,6 +1,5 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.site.ProbeKey;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -11,6 +10,7 @@ import tv.tiercast.controller.node.Counters;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.ProbeKey;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;

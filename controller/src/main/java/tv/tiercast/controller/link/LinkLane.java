@@ -1,10 +1,8 @@
 package tv.tiercast.controller.link;
 
-import tv.tiercast.protocol.site.Echo;
-import tv.tiercast.protocol.site.ControllerFrame;
-import com.google.common.primitives.Bytes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -16,6 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
@@ -90,7 +90,8 @@ final class LinkLane implements LinkHandler {
         guard.keepInformed(link, Announcements::revocations);
         agent.send(Announcements.network(node.fleet(), true));
         agent.probeKey = probes.issueKey();
-        agent.send(ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
+        agent.send(
+                ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
         agent.send(Announcements.presence(node.id(), shards.values()));
     }
 
@@ -171,7 +172,8 @@ final class LinkLane implements LinkHandler {
     }
 
     private static byte[] echo(AgentLink agent, long nowMs) {
-        Echo.Builder echo = Echo.newBuilder().setAgentMs(agent.agentMs).setHeldMs(agent.agentMs == 0 ? 0 : nowMs - agent.readMs);
+        Echo.Builder echo =
+                Echo.newBuilder().setAgentMs(agent.agentMs).setHeldMs(agent.agentMs == 0 ? 0 : nowMs - agent.readMs);
         return ControllerFrame.newBuilder().setEcho(echo).build().toByteArray();
     }
 

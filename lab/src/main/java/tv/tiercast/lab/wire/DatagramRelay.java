@@ -33,6 +33,7 @@ final class DatagramRelay extends ChannelInboundHandlerAdapter {
             return;
         }
         DatagramPacket onward = new DatagramPacket(packet.content(), answer ? caller : target);
-        context.executor().schedule(() -> context.writeAndFlush(onward), passage.drawDelayNanos(), TimeUnit.NANOSECONDS);
+        context.executor()
+                .schedule(() -> context.writeAndFlush(onward), passage.drawDelayNanos(), TimeUnit.NANOSECONDS);
     }
 }

@@ -1,6 +1,5 @@
 package tv.tiercast.lab.wire;
 
-import java.net.SocketAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.real.RealLoop;
 import tv.tiercast.runtime.real.Transport;

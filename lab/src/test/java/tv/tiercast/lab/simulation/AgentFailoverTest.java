@@ -1,11 +1,11 @@
 package tv.tiercast.lab.simulation;
 
-import java.util.List;
-import java.util.HashMap;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,12 +76,15 @@ class AgentFailoverTest {
         Map<Long, Integer> heldKbps = new HashMap<>();
         List<Long> moved = new ArrayList<>();
         for (String part : history.parts()) {
-            history.readPart(part, event -> event.getDelivery().getHoldingsList().forEach(holding -> {
-                Integer before = heldKbps.put(holding.getViewer(), holding.getKbps());
-                if (event.getAtUs() >= killedUs && !Integer.valueOf(holding.getKbps()).equals(before)) {
-                    moved.add(holding.getViewer());
-                }
-            }));
+            history.readPart(
+                    part,
+                    event -> event.getDelivery().getHoldingsList().forEach(holding -> {
+                        Integer before = heldKbps.put(holding.getViewer(), holding.getKbps());
+                        if (event.getAtUs() >= killedUs
+                                && !Integer.valueOf(holding.getKbps()).equals(before)) {
+                            moved.add(holding.getViewer());
+                        }
+                    }));
         }
 
         assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);

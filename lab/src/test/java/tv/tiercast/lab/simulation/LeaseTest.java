@@ -1,7 +1,5 @@
 package tv.tiercast.lab.simulation;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,16 +33,6 @@ class LeaseTest {
               - {at_s: 14, do: budget, to_share_of_need: 0.3, by: link}
             """;
 
-    @BeforeAll
-    static void allowFallbacks() {
-        System.setProperty("tiercast.fallbacks", "true");
-    }
-
-    @AfterAll
-    static void forbidFallbacks() {
-        System.clearProperty("tiercast.fallbacks");
-    }
-
     @Test
     void lossyDatagramsKeepTheLeaseAndTheOwnerWhileEveryLinkStalls() {
         SplittableRandom random = new SplittableRandom(1);
@@ -64,7 +52,8 @@ class LeaseTest {
         Map<Long, byte[]> firstEchoes = new HashMap<>();
         JsonNode summary = play(CUTS, world -> {
             world.network()
-                    .tapFrames((from, to, frame) -> isController(from) && to.name().startsWith("agent")
+                    .tapFrames((from, to, frame) -> isController(from)
+                                    && to.name().startsWith("agent")
                             ? parse(frame).toBuilder().clearEcho().build().toByteArray()
                             : frame);
             world.network()
@@ -92,7 +81,12 @@ class LeaseTest {
     private static void stallLinks(World world) {
         world.network().tapFrames((from, to, frame) -> {
             boolean stalled = world.nowMs() > 6_000 && world.nowMs() % 1_300 > 130;
-            return stalled && isController(from) && to.name().startsWith("agent") && parse(frame).hasPresence() ? null : frame;
+            return stalled
+                            && isController(from)
+                            && to.name().startsWith("agent")
+                            && parse(frame).hasPresence()
+                    ? null
+                    : frame;
         });
     }
 

@@ -1,6 +1,5 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.protocol.datagram.Probes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.datagram.Probes;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.ToViewer;

@@ -1,11 +1,11 @@
 package tv.tiercast.lab.wire;
 
-import java.net.DatagramSocket;
-import java.net.DatagramPacket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

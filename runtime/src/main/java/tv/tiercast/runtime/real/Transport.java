@@ -1,8 +1,5 @@
 package tv.tiercast.runtime.real;
 
-import tv.tiercast.runtime.Network;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -18,6 +15,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.Socket;
+import tv.tiercast.runtime.Network;
 
 /** Netty's classes for this machine: epoll on Linux, which batches datagrams, and NIO elsewhere. */
 public final class Transport {
