@@ -14,7 +14,7 @@ export function sitePage(caller, number) {
   const tiles = el('div', {class: 'tiles'});
   const chart = el('div', {id: 'chart'});
   const budget = budgetForm(Number(number), mayChange, refresh);
-  const caveat = el('div', {id: 'caveat'});
+  const caveat = el('p');
   const cohorts = el('div', {class: 'halves'});
   const groups = el('div', {id: 'groups'});
   const allGroups = el('button', {hidden: '', click: showAllGroups}, 'Show all');
@@ -34,8 +34,8 @@ export function sitePage(caller, number) {
     show(tiles, figures(site));
     show(chart, loadChart(site.series, chart.clientWidth));
     budget.update(site);
-    show(caveat, now.fallback || now.unheard
-      ? el('p', {class: 'muted'}, 'The tables below show what is committed, which is not known to be what viewers hold.') : null);
+    show(caveat, now.fallback ? muted('The tables below are from before the fallback.')
+      : now.unheard && muted('The tables below show what is committed, which is not known to be what viewers hold.'));
     show(cohorts, card('By priority', cohortTable(site.by_priority)), card('By device', cohortTable(site.by_device)));
     show(groups, groupTable(now.site, site.groups.sort((a, b) => b.members - a.members).slice(0, shownGroups)));
     allGroups.hidden = site.groups.length <= shownGroups;
@@ -63,7 +63,8 @@ function figures({summary: now, sent_bytes: sentBytes}) {
     tile('Committed', rate(now.committed_kbps), `${percent(now.committed_kbps, now.budget_kbps)} of budget, ${count(now.groups)} groups`),
     now.fallback && tile('Fallback', rate(now.fallback.load_kbps),
       `${count(now.fallback.moved)} moved by the site ${Math.floor(now.fallback.lasted_ms / 1000)} s ago`, 'critical'),
-    tile('Forwarder', rate(now.sent_kbps), `${count(Math.round(sentBytes / 1e6))} MB sent`),
+    tile('Forwarder', rate(now.sent_kbps),
+      ['cut_off', 'budget_pending'].includes(now.condition) ? 'when last heard' : `${count(Math.round(sentBytes / 1e6))} MB sent`),
     tile('Viewers', count(now.viewers), `${applied(now, now.lowered)} lowered for budget`),
     tile('Parked', applied(now, now.parked), 'on the slate', now.parked ? 'parking' : ''),
   ].filter(Boolean);

@@ -26,7 +26,7 @@ export function viewerPage(caller, number, site) {
 function figures(place) {
   return [
     tile('Channel', place.channel_name, `number ${place.channel}`),
-    place.unconfirmed ? tile('Tier', 'Not known', `committed: ${place.kbps ? rate(place.kbps) : 'the slate'}`, 'unknown')
+    place.unconfirmed ? tile('Tier', 'Not known', `last known: ${place.kbps ? rate(place.kbps) : 'the slate'}`, 'unknown')
       : tile('Tier', place.kbps ? rate(place.kbps) : 'Parked', place.address, place.kbps ? '' : 'parking'),
     place.unconfirmed ? tile('Score', 'Not known', `goal ${place.goal.toFixed(2)}`, 'unknown')
       : tile('Score', place.score.toFixed(2), `goal ${place.goal.toFixed(2)}`, place.score < place.goal ? 'short' : 'ok'),

@@ -59,7 +59,7 @@ final class Alarms {
         sites(
                 "fallback_standing",
                 true,
-                "still on a fallback that the controllers have not taken in: viewers stay lowered, and no request is settled",
+                "still on a fallback, as far as the controllers have heard: viewers stay lowered, and no request is settled",
                 SiteSet.of(view.sites().stream()
                         .filter(site -> site.getFallback().getLastedMs() >= FALLBACK_OVERDUE_MS)
                         .mapToInt(SiteSummary::getSite)));

@@ -56,8 +56,7 @@ final class Explanations {
         StandingFallback fallback = site.getFallback();
         return "Its tier is not known: " + fallback.getLastedMs() / 1_000 + " s ago its site fell back to fit "
                 + Units.mbps(fallback.getBudgetKbps()) + " Mbit/s, and lowered or parked " + fallback.getMoved()
-                + " of its " + site.getViewers() + " viewers by itself. The controllers have not taken that in, and "
-                + "cannot tell which. The tier committed for this one is " + kbps + " kbit/s.";
+                + " of its " + site.getViewers() + " viewers by itself. Before that, this one had " + kbps + " kbit/s.";
     }
 
     /** Whether the assignment with this number has reached the site, and the viewer. */

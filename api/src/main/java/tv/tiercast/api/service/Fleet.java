@@ -119,7 +119,8 @@ public final class Fleet {
             return Condition.NO_AGENT;
         }
         if (!state.getConnected()) {
-            return state.getBudgetPending() ? Condition.BUDGET_PENDING : Condition.CUT_OFF;
+            boolean fitted = state.hasFallback() && state.getFallback().getLoadKbps() <= state.getBudgetKbps();
+            return state.getBudgetPending() && !fitted ? Condition.BUDGET_PENDING : Condition.CUT_OFF;
         }
         if (state.getForwarderDown()) {
             return Condition.FORWARDER_DOWN;

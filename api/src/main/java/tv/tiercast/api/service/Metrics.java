@@ -145,7 +145,7 @@ public final class Metrics {
         List<SiteSummary> fallen = led.stream().filter(SiteSummary::hasFallback).toList();
         all.metricSnapshot(gauges(
                         "site_fallback_seconds",
-                        "For how long a fallback has stood that the controllers have not taken in",
+                        "For how long the site has been on a fallback, as last heard",
                         fallen,
                         labels,
                         site -> site.getFallback().getLastedMs() / 1_000))

@@ -140,7 +140,7 @@ public final class RestartSafety {
             return null; // it has never had an agent, and so has no viewers
         }
         if (site.hasFallback()) {
-            return "the site has fallen back, and the controllers have not taken that in";
+            return "the site has fallen back, and does not have the controllers' answer yet";
         }
         if (!site.getConnected()) {
             return "the site is cut off";

@@ -49,13 +49,14 @@ public final class ViewerCalls {
                 Viewer.newBuilder().setViewer(request.getViewer()).setSite(site);
         SiteCopy held = SiteCalls.applied(copy);
         Ledger ledger = Ledger.fromSnapshot(held.getLedger());
+        String pendingWords = site.hasFallback() ? "committed, and not confirmed: " : "pending, not yet made: ";
         ViewerEvent previous = null;
         for (ViewerEvent event : trace.getEventsList()) {
             String words = Explanations.event(event, previous, index.channelName(event.getChannel()));
             boolean pending = event.getVersion() > ledger.version();
             viewer.addEventsBuilder()
                     .setRecord(event)
-                    .setExplanation((pending ? "pending, not yet made: " : "") + words);
+                    .setExplanation((pending ? pendingWords : "") + words);
             previous = event.getRefused() ? previous : event;
         }
         String context = Explanations.override(SettingsEdits.overridesOf(backend.settings(), site.getSite())

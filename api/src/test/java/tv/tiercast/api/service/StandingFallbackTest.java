@@ -35,6 +35,17 @@ class StandingFallbackTest {
                 .isNull();
     }
 
+    @Test
+    void aBudgetThatTheFallbackFitsIsNotCalledPending() {
+        SiteState.Builder state = state(40).toBuilder().setConnected(false).setBudgetPending(true);
+        state.getFallbackBuilder().setLoadKbps(2_800);
+        SiteConfig site = SiteConfig.getDefaultInstance();
+        assertThat(Fleet.summary(site, state.setBudgetKbps(3_000).build(), false).getCondition())
+                .isEqualTo(SiteSummary.Condition.CUT_OFF);
+        assertThat(Fleet.summary(site, state.setBudgetKbps(1_000).build(), false).getCondition())
+                .isEqualTo(SiteSummary.Condition.BUDGET_PENDING);
+    }
+
     private static SiteSummary summary(int site, long lastedMs) {
         return Fleet.summary(SiteConfig.newBuilder().setId(site).build(), state(lastedMs), false);
     }

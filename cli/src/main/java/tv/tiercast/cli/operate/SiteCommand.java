@@ -59,7 +59,7 @@ public final class SiteCommand extends ClientCommand {
                     + Screen.mbps(fallback.getBudgetKbps()) + ": the site moved " + Screen.count(fallback.getMoved())
                     + " viewers by itself " + fallback.getLastedMs() / 1_000 + " s ago");
         }
-        screen.line("Forwarder  " + Screen.mbps(summary.getSentKbps()) + " Mbit/s lately; "
+        screen.line("Forwarder  " + Screen.mbps(summary.getSentKbps()) + " Mbit/s " + (isCutOff(summary) ? "when last heard; " : "lately; ")
                         + Screen.count(site.getSentBytes()) + " bytes sent")
                 .line("Viewers    " + Screen.count(summary.getViewers())
                         + (summary.getUnheard()
@@ -71,13 +71,20 @@ public final class SiteCommand extends ClientCommand {
                         + ", shard " + site.getShard() + " on controller " + site.getController())
                 .line("Agent      " + (site.getAgent().isEmpty() ? "none yet" : site.getAgent()));
         if (summary.getViewers() > 0) {
-            if (summary.hasFallback() || summary.getUnheard()) {
+            if (summary.hasFallback()) {
+                screen.gap().line("These tables are from before the fallback.");
+            } else if (summary.getUnheard()) {
                 screen.gap().line("These tables show what is committed, which is not known to be what viewers hold.");
             }
             printCohorts("PRIORITY", site.getByPriorityList(), screen);
             printCohorts("DEVICE", site.getByDeviceList(), screen);
             printGroups(site.getGroupsList(), screen);
         }
+    }
+
+    private static boolean isCutOff(SiteSummary site) {
+        return site.getCondition() == SiteSummary.Condition.CUT_OFF
+                || site.getCondition() == SiteSummary.Condition.BUDGET_PENDING;
     }
 
     private static void printDeclarations(Budget budget, Screen screen) {

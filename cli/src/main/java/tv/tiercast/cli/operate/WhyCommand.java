@@ -81,7 +81,7 @@ public final class WhyCommand extends ClientCommand {
 
     private static String note(Tier tier, Place place) {
         if (tier.getKbps() == place.getKbps()) {
-            return place.getUnconfirmed() ? "<- committed" : "<- now";
+            return place.getUnconfirmed() ? "<- not confirmed" : "<- now";
         }
         return !tier.hasScore() ? "its device cannot play this" : tier.getOption() ? "" : "beyond its link";
     }
