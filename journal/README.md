@@ -44,6 +44,8 @@ The pages in `internals/` are different: they describe the present workings of [
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
+- [showing-a-fallback](showing-a-fallback.md): While a fallback stands, `why` claims no tier, and counts come from the site.
+- [two-findings-that-were-the-labs](two-findings-that-were-the-labs.md): A dying process passed for a restarted one, and a simulated cut-off was wider than its record.
 - [agent-speed](agent-speed.md): What made reports and moves cheap in the agent.
 - [agent-overload](agent-overload.md): An agent measures its backlog in datagrams, and sheds reports before requests.
 - [bursts](bursts.md): What limited mass channel changes and very large sites.

@@ -59,11 +59,18 @@ A new agent that finds no trace of a viewer cannot tell whether this leave ended
 | Always answer "not known" | Existing clients would retry for ever. Not built. |
 | **Answer "not known", and "done" from the third ask in a row** | A new client leaves anew at once. An old one retries, which shows that it has heard no final answer. |
 
-This is not exact. A client that repeats a settled leave three times, with under 9 s between them, still hears `ADMITTED`. So does a web player at once,
-because a WebSocket's client does not retry. A departed viewer's old join is still refused, as [before](requests-across-restarts.md).
+That was not exact: a client that repeated a settled leave three times still heard `ADMITTED`, and a web player at once. The count is gone. A leave's record has its key, so an agent that saw
+the record says `ADMITTED`, and any other says "not known" for good. Never refusing a leave would also have ended the contradiction, but an old client makes a new request only when it is refused.
+The price is that an old client, whose answer was lost just as a lone agent restarted, goes on retrying a leave that is done. A departed viewer's old join is still refused, as [before](requests-across-restarts.md).
 
 ## A cleared override
 
 Clearing an override returns a viewer to its ticket's priority, which only running agents knew. If all had restarted and the viewer was silent, the override
 stayed. Falling to `basic` would have wronged a premium viewer, so the ticket's priority now goes into the forwarder's note, beside the overrides. The note's 64 KiB
-have room for 1,800 such members at a site; past that, the old behaviour remains.
+had room for only 1,800 such members, as each repeated its viewer's number. One byte beside each override holds all 5,000. A larger note would have been refused by a 0.2.0 forwarder.
+
+## A lone agent's restarts
+
+With no standby to brief, each restart counted silence from zero. The owner now puts silent members into the same note, every 5 s. That costs a write, so a site with a standby notes only
+members that its owner has never heard. A count must never outlive a sign of life: a viewer that speaks is struck out at once, and a count older than 30 s is ignored, since it may be from an old disk or
+from before the agent lost its forwarder. Keeping the briefs in the forwarder's memory would have needed a new forwarder, and has the second weakness too.

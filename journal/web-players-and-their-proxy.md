@@ -23,8 +23,9 @@ always 60 s late looks just like a clock that is 60 s slow. The set-ups add the 
 agent's clock stands in, and a player with a wrong clock is unmeasured and told so. dash.js dates responses from `performance.timeOrigin`, and not from
 `Date.now()`, which the test's slow clock showed.
 
-**Left as it was.** A link of 3,400 under a tier of 4,000 lowered nobody, as 80 to 105% of the tier counts as pacing, and hls.js
-avoided starving by choosing a lower track itself. The test narrows its link to 2,800.
+**A link a little too narrow.** A link of 3,400 under a tier of 4,000 lowered nobody, as 80 to 105% of the tier counts as pacing, and hls.js
+avoided starving by choosing a lower track itself. The pace of a stream is that of the track being fetched, so `mtp` is now read beside `br`, and all three players are lowered at 3,400.
+Narrowing the band would have walked a paced stream with a varying rate down its ladder. A player that keeps its track is lowered once it starves.
 
 ## One address
 

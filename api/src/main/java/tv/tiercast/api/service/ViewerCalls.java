@@ -54,9 +54,7 @@ public final class ViewerCalls {
         for (ViewerEvent event : trace.getEventsList()) {
             String words = Explanations.event(event, previous, index.channelName(event.getChannel()));
             boolean pending = event.getVersion() > ledger.version();
-            viewer.addEventsBuilder()
-                    .setRecord(event)
-                    .setExplanation((pending ? pendingWords : "") + words);
+            viewer.addEventsBuilder().setRecord(event).setExplanation((pending ? pendingWords : "") + words);
             previous = event.getRefused() ? previous : event;
         }
         String context = Explanations.override(SettingsEdits.overridesOf(backend.settings(), site.getSite())

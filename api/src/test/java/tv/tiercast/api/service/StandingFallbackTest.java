@@ -40,9 +40,11 @@ class StandingFallbackTest {
         SiteState.Builder state = state(40).toBuilder().setConnected(false).setBudgetPending(true);
         state.getFallbackBuilder().setLoadKbps(2_800);
         SiteConfig site = SiteConfig.getDefaultInstance();
-        assertThat(Fleet.summary(site, state.setBudgetKbps(3_000).build(), false).getCondition())
+        assertThat(Fleet.summary(site, state.setBudgetKbps(3_000).build(), false)
+                        .getCondition())
                 .isEqualTo(SiteSummary.Condition.CUT_OFF);
-        assertThat(Fleet.summary(site, state.setBudgetKbps(1_000).build(), false).getCondition())
+        assertThat(Fleet.summary(site, state.setBudgetKbps(1_000).build(), false)
+                        .getCondition())
                 .isEqualTo(SiteSummary.Condition.BUDGET_PENDING);
     }
 

@@ -59,8 +59,9 @@ public final class SiteCommand extends ClientCommand {
                     + Screen.mbps(fallback.getBudgetKbps()) + ": the site moved " + Screen.count(fallback.getMoved())
                     + " viewers by itself " + fallback.getLastedMs() / 1_000 + " s ago");
         }
-        screen.line("Forwarder  " + Screen.mbps(summary.getSentKbps()) + " Mbit/s " + (isCutOff(summary) ? "when last heard; " : "lately; ")
-                        + Screen.count(site.getSentBytes()) + " bytes sent")
+        screen.line("Forwarder  " + Screen.mbps(summary.getSentKbps()) + " Mbit/s "
+                        + (isCutOff(summary) ? "when last heard; " : "lately; ") + Screen.count(site.getSentBytes())
+                        + " bytes sent")
                 .line("Viewers    " + Screen.count(summary.getViewers())
                         + (summary.getUnheard()
                                 ? "; this controller has not heard what they hold"
