@@ -8,11 +8,9 @@ Seeds 1 to 40,000 at `bd7cd04`. `tiercast simulate --seed N` replays one for as 
 
 | Kind | Seeds | What is known |
 |---|---|---|
-| A request is never settled | 7058, 23154 | Both have one agent for each site, which is killed twice in quick succession. |
-| A forwarder's lost table stays unmended for 8.6 s | 11805 | Both of its agents were dead for the first 3 s of that. |
 | `fresh`: a move up that no report supports | 12473, 12590 | Both go from 400 to 800 as `OWN_LINK`, so the ceiling came from the link filter. In 12590 it is 140 ms after a channel change. |
 | Lowered although a better group is open | 2122 | The record gives the viewer no ceiling, so the planner had no link state for it. A request's own state is forgotten until the next digest lists the viewer; keeping it may be the cure. |
-| A waiting viewer's room goes to a lower priority | 2782, 2821, 9578, 9723, 11904, 12709, 15551, 16554, 19928, 21419, 22112 | In 2821 one request keeps a group open at no cost, which ends the claim, and another in the same record then takes the room. The fuzzer's oracle allows that and the checker does not. |
+| A waiting viewer's room goes to a lower priority | 2782, 2821, 9723, 11904, 12709, 15551, 16554, 19928, 21419, 22112 | In 2821 one request keeps a group open at no cost, which ends the claim, and another in the same record then takes the room. The fuzzer's oracle allows that and the checker does not. |
 | Room kept after a refusal goes to a lower priority | 6091, 18268, 18597 | Not read. |
 | A refusal with room to spare; a late resumption | 9617; 1544 | Not read. One like the first came from a site whose measurements were stale for a moment, so that every lowered viewer claimed its goal. |
 | Other findings of `priority` | 26778, 28236, 28916, 28978, 29540, 31791, 31943, 33208, 34021, 38846 | Not read. |
@@ -43,5 +41,3 @@ The four parkings are fixed since. Devices on one channel shared no tier, and a 
 
 The likely common cause is that an agent which is short of CPU thins or loses reports. The planner then takes a viewer's ceiling for its present tier, while the
 checker knows that good reports were sent. If that is so, the cure is in the agent, which should keep the last resort of shedding for viewers that are at their goal.
-
-The outside check saw once, with seed 7101, a repeat of a refused leave answered `ADMITTED`. It had no effect, but a retry must get the same answer.
