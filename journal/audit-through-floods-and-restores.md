@@ -6,9 +6,11 @@ of 200 tokens. Budgets, priorities and the rest now have 500 each. A flood of pr
 
 **Restore.** Every founder must write the same first settings, so `restore` cannot put its own time in them. It marks the
 gap at the backup's time, and the running cluster adds the `restore` entry. Dropping every token would be the safe
-default, but the restored cluster's profiles would stop working in the middle of an outage. Having sites carry revoked
-tokens' hashes, as they carry revoked certificates, would really close the hole, except until the first site reports; it was not built.
-So `restore` names the tokens that will work and takes `--revoke`.
+default, but the restored cluster's profiles would stop working in the middle of an outage. At first `restore` only named the tokens and took `--revoke`.
+Now sites carry the revocations. They could not travel as those of certificates do, which the authority signs: no controller has its key. A revoked token
+is instead a mark, an HMAC under the token's hash, that goes with a site's ticket keys into the forwarder's note and comes back in every claim. Nobody can make the mark of a live token
+without the settings, so a site cannot lock operators out. The token still works until the first site has reported. If the backup's only operator token is disowned, the operator restores again with
+`--keep`; sparing it unasked would revive the very token that is most likely to have been stolen.
 
 **Alerts.** The rules fell back on `last_over_time(...[1h])` when no scrape succeeded, which brought back any series of
 that hour. Exporting zeros would not do: alarms' names are an open set, and a controller that died earlier still has its

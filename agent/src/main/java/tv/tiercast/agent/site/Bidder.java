@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.StartingRole;
 import tv.tiercast.protocol.site.Attach;
@@ -59,12 +60,13 @@ final class Bidder {
     }
 
     /** An owner attaches only to get the keys again, and must not take the site back by doing so. */
-    Attach attach(boolean tableRead) {
+    Attach attach(boolean tableRead, List<Long> revokedTokens) {
         return Attach.newBuilder()
                 .setForwarderEpoch(claim.highestEpoch())
                 .setViewerAddress(lane.viewerAddress())
                 .setTableUnread(!tableRead || leavesVacant())
                 .setStandby(!turnCame)
+                .addAllRevokedTokens(revokedTokens)
                 .setFailedEpoch(cause == null ? 0 : claim.highestEpoch())
                 .build();
     }

@@ -207,7 +207,7 @@ public final class Site implements Standing {
         // Without the table, a claim would be answered with a snapshot, which needs a mend.
         if ((tableSeen || forwarderDown)
                 && nowMs - attachedMs >= attachEveryMs(nowMs)
-                && courier.attach(shard, bidder.attach(tableSeen), attaches, nowMs)) {
+                && courier.attach(shard, bidder.attach(tableSeen, keyring.revokedTokens()), attaches, nowMs)) {
             attachedMs = nowMs;
             attaches++;
         }

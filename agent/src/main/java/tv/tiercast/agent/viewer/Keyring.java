@@ -13,6 +13,7 @@ import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.RevokedTokens;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.TicketClaims;
@@ -31,6 +32,7 @@ public final class Keyring {
     private List<SiteKey> keys = List.of();
     private @Nullable ByteString note;
     private ByteString keyBytes = ByteString.EMPTY;
+    private List<Long> revokedTokens = List.of();
     private long version;
     private PriorityOverrides overrides = PriorityOverrides.NONE;
     private boolean doubted = true;
@@ -102,6 +104,10 @@ public final class Keyring {
                 claims.getPort());
     }
 
+    public List<Long> revokedTokens() {
+        return revokedTokens;
+    }
+
     PriorityOverrides overrides() {
         return overrides;
     }
@@ -127,7 +133,13 @@ public final class Keyring {
                 || (credential.expiresS() > 0 && wallMs.getAsLong() / 1_000 >= credential.expiresS());
     }
 
-    private void set(SiteKeys next) {
+    private void set(SiteKeys sent) {
+        // A restored cluster sends fewer, and may not have heard ours yet.
+        revokedTokens = RevokedTokens.merged(revokedTokens, sent.getRevokedTokensList());
+        SiteKeys next = sent.toBuilder()
+                .clearRevokedTokens()
+                .addAllRevokedTokens(revokedTokens)
+                .build();
         ByteString bytes = next.toByteString();
         if (!bytes.equals(keyBytes)) {
             keyBytes = bytes;

@@ -58,7 +58,7 @@ final class AuditCollector {
                 AuditEntries.NOBODY,
                 "restore",
                 "from the backup of " + Instant.ofEpochMilli(backupWallMs).truncatedTo(ChronoUnit.SECONDS)
-                        + ": tokens, ticket keys, priority overrides and the configuration are as they were then");
+                        + ": ticket keys, priority overrides and the configuration are as they were then, and later tokens are gone");
         Settings saved = SettingsWriter.update(
                 backend,
                 before -> Backend.accessOf(before).getRestoredFromWallMs() == 0

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.stream.Collectors;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
+import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.runtime.BadInputException;
@@ -15,14 +17,18 @@ import tv.tiercast.runtime.BadInputException;
 public final class RestoredAccess {
     private RestoredAccess() {}
 
-    /** Marks where the trail's gap begins, and leaves out the named tokens. */
-    public static Settings of(Settings backedUp, long backupWallMs, Collection<String> revoked) {
+    /** Marks where the trail's gap begins, leaves out the revoked tokens, and lets the sites disown any but the kept ones. */
+    public static Settings of(
+            Settings backedUp, long backupWallMs, Collection<String> revoked, Collection<String> kept) {
         List<TokenHash> tokens = new ArrayList<>(Backend.accessOf(backedUp).getTokensList());
         List<AuditEntry> entries = new ArrayList<>();
-        for (String name : revoked.stream().distinct().sorted().toList()) {
-            if (!tokens.removeIf(token -> token.getName().equals(name))) {
+        for (String name : Iterables.concat(revoked, kept)) {
+            if (tokens.stream().noneMatch(token -> token.getName().equals(name))) {
                 throw new BadInputException("the backup has no token named '" + name + "'; it has " + names(backedUp));
             }
+        }
+        for (String name : revoked.stream().distinct().sorted().toList()) {
+            tokens.removeIf(token -> token.getName().equals(name));
             if (tokens.stream().noneMatch(token -> token.getRole() == Role.OPERATOR)) {
                 throw new BadInputException("'" + name + "' is the backup's last operator token. Restore with it,"
                         + " then grant another and revoke it");
@@ -33,8 +39,12 @@ public final class RestoredAccess {
                 backupWallMs,
                 "incomplete",
                 "entries from here to the restore are lost, but for the budgets that sites still held"));
+        Settings.Builder restored = backedUp.toBuilder().clearRestoredTokens();
+        tokens.stream()
+                .filter(token -> !kept.contains(token.getName()))
+                .forEach(token -> restored.addRestoredTokens(BearerTokens.mark(token)));
         return SettingsWriter.withAccess(
-                AuditEntries.addedTo(backedUp, entries),
+                AuditEntries.addedTo(restored.build(), entries),
                 access -> access.clearTokens().addAllTokens(tokens).setRestoredFromWallMs(backupWallMs));
     }
 
@@ -44,8 +54,8 @@ public final class RestoredAccess {
                 .mapToInt(site -> site.getOverrides().getViewerCount())
                 .sum();
         return List.of(
-                "These API tokens will work, even if revoked since the backup, and no later one will: "
-                        + names(restored) + ". To leave one out, restore every controller with --revoke NAME.",
+                "These API tokens are restored, and no later one will work: " + names(restored)
+                        + ". One that was revoked since the backup stops again as soon as a site has reported.",
                 "Priority overrides and revoked viewers go back to the backup's " + overrides
                         + ". Have the subscriber system send later ones again.",
                 "The configuration and the ticket keys go back too. Apply later changes again, and retire again any key"

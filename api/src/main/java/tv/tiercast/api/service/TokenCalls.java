@@ -10,6 +10,7 @@ import tv.tiercast.api.model.TokenName;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.runtime.BadInputException;
 
 /** Who may call the API. */
@@ -67,23 +68,27 @@ public final class TokenCalls {
 
     public TokenList revoke(TokenName request, String who) {
         String name = request.getName();
-        Settings after = audit.change(
-                who,
-                "token revoke",
-                name,
-                settings -> SettingsWriter.withAccess(settings, access -> {
-                    List<TokenHash> others = access.getTokensList().stream()
-                            .filter(known -> !known.getName().equals(name))
-                            .toList();
-                    if (others.size() == access.getTokensCount()) {
-                        throw ApiException.notFound("there is no token named '" + name + "'");
-                    }
-                    if (others.stream().noneMatch(known -> known.getRole() == Role.OPERATOR)) {
-                        throw ApiException.conflict("'" + name + "' is the last operator token; make another first");
-                    }
-                    access.clearTokens().addAllTokens(others);
-                }));
+        Settings after = audit.change(who, "token revoke", name, settings -> {
+            TokenHash token = Backend.accessOf(settings).getTokensList().stream()
+                    .filter(known -> known.getName().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> ApiException.notFound("there is no token named '" + name + "'"));
+            Settings next = without(token, settings);
+            if (Backend.accessOf(next).getTokensList().stream().noneMatch(known -> known.getRole() == Role.OPERATOR)) {
+                throw ApiException.conflict("'" + name + "' is the last operator token; make another first");
+            }
+            return next;
+        });
         return list(Backend.accessOf(after));
+    }
+
+    static Settings without(TokenHash token, Settings settings) {
+        return SettingsWriter.withAccess(SettingsEdits.withRevokedToken(settings, BearerTokens.mark(token)), access -> {
+            List<TokenHash> others = access.getTokensList().stream()
+                    .filter(known -> !known.equals(token))
+                    .toList();
+            access.clearTokens().addAllTokens(others);
+        });
     }
 
     private static TokenList list(Access access) {

@@ -51,7 +51,8 @@ public final class ClusterInit {
     }
 
     /** Founds a cluster with a backup's settings and budgets. It then adopts the ledgers that the sites hold. */
-    public static Settings restore(Path controllerKeys, Path data, Backup backup, List<String> revokedTokens) {
+    public static Settings restore(
+            Path controllerKeys, Path data, Backup backup, List<String> revokedTokens, List<String> keptTokens) {
         Settings.Builder settings;
         try {
             settings = Settings.parseFrom(backup.getSettings()).toBuilder();
@@ -63,7 +64,7 @@ public final class ClusterInit {
         }
         settings.getConfigBuilder().setVersion(settings.getConfig().getVersion() + RESTORE_VERSION_GAP);
         settings.setRevision(1).setTicketKeysVersion(settings.getTicketKeysVersion() + RESTORE_VERSION_GAP);
-        Settings restored = RestoredAccess.of(settings.build(), backup.getWallMs(), revokedTokens);
+        Settings restored = RestoredAccess.of(settings.build(), backup.getWallMs(), revokedTokens, keptTokens);
         create(controllerKeys, data, backup.getControllersList(), backup.getShards(), restored);
         return restored;
     }

@@ -25,6 +25,13 @@ public final class BearerTokens {
                 Hashing.sha256().hashString(token, StandardCharsets.UTF_8).asBytes());
     }
 
+    /** Only who has the token or its hash can work this out, so a site cannot claim that a live one was revoked. */
+    public static long mark(TokenHash token) {
+        return Hashing.hmacSha256(token.getSha256().toByteArray())
+                .hashString("revoked", StandardCharsets.UTF_8)
+                .asLong();
+    }
+
     public static TokenHash record(String name, Role role, String token) {
         return TokenHash.newBuilder()
                 .setName(name)

@@ -45,8 +45,15 @@ public final class RestoreCommand implements Runnable {
             names = "--revoke",
             paramLabel = "NAME",
             split = ",",
-            description = "API tokens of the backup that must not work again.")
+            description = "API tokens of the backup to leave out, without waiting for a site to report.")
     private List<String> revoked = new ArrayList<>();
+
+    @Option(
+            names = "--keep",
+            paramLabel = "NAME",
+            split = ",",
+            description = "API tokens of the backup that must work even if they were revoked since.")
+    private List<String> keptTokens = new ArrayList<>();
 
     @Spec
     private CommandSpec spec;
@@ -58,7 +65,7 @@ public final class RestoreCommand implements Runnable {
                 .filter(each -> !without.contains(each.getId()))
                 .toList();
         Settings restored = ClusterInit.restore(
-                keys, data, backup.clearControllers().addAllControllers(kept).build(), revoked);
+                keys, data, backup.clearControllers().addAllControllers(kept).build(), revoked, keptTokens);
         spec.commandLine()
                 .getOut()
                 .println("Created " + data + " from the backup of " + Screen.time(backup.getWallMs())

@@ -118,19 +118,22 @@ class AuditIT {
 
     private static void restoreAnOlderBackup(LocalCluster cluster, Path backup) throws Exception {
         cluster.tiercast.run("access", "grant", "leaver", "--operator");
+        cluster.tiercast.run("access", "grant", "spare", "--operator");
+        cluster.tiercast.run("access", "grant", "stolen", "--operator");
         cluster.tiercast.run("backup", backup);
         cluster.tiercast.run("access", "revoke", "leaver");
+        cluster.tiercast.run("access", "revoke", "spare");
         cluster.tiercast.run("access", "revoke-certificate", "monitor", "--keys", cluster.keys);
         cluster.tiercast.run("budget", 3, 4, "--source", "later");
         cluster.kill(0, 2);
         for (int id = 0; id < 3; id++) {
             MoreFiles.deleteRecursively(cluster.dataOf(id), RecursiveDeleteOption.ALLOW_INSECURE);
         }
-        restore(cluster, backup, 0).ends(0).says("even if revoked since.*leaver \\(operator\\)");
-        MoreFiles.deleteRecursively(cluster.dataOf(0), RecursiveDeleteOption.ALLOW_INSECURE);
-        restore(cluster, backup, 0, "--revoke=nobody").ends(2).says("no token named 'nobody'");
+        restore(cluster, backup, 0, "--keep=nobody").ends(2).says("no token named 'nobody'");
         for (int id = 0; id < 3; id++) {
-            restore(cluster, backup, id, "--revoke=leaver").ends(0).says("Priority overrides");
+            restore(cluster, backup, id, "--keep=spare", "--revoke=stolen")
+                    .ends(0)
+                    .says("Priority overrides");
         }
         cluster.startControllers(0, 1, 2);
         eventually(() -> {
@@ -139,8 +142,11 @@ class AuditIT {
                             "token add: leaver", "incomplete: ", "budget: later", "restore: from the backup of")
                     .containsOnlyOnce("restore: ");
             assertThat(cluster.call(Endpoints.REVOCATIONS, NOTHING).toString()).contains("monitor");
+            assertThat(trail(cluster)).containsOnlyOnce("token revoke: leaver, as it had been since the backup");
         });
-        assertThat(cluster.call(Endpoints.TOKENS, NOTHING).toString()).doesNotContain("leaver");
+        assertThat(cluster.call(Endpoints.TOKENS, NOTHING).toString())
+                .contains("spare")
+                .doesNotContain("leaver", "stolen");
     }
 
     private static Distribution.Command restore(LocalCluster cluster, Path backup, int id, String... more)

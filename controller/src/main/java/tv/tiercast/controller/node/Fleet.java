@@ -129,6 +129,7 @@ public final class Fleet {
     public SiteKeys keysOf(int site) {
         return MasterKeys.forSite(settings.getTicketKeysList(), keysVersion(site), site).toBuilder()
                 .setOverrides(overridesOf(site).getOverrides())
+                .addAllRevokedTokens(settings.getRevokedTokensList())
                 .build();
     }
 

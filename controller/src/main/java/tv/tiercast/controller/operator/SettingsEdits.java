@@ -6,6 +6,7 @@ import java.util.List;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.RevokedTokens;
 
 /** Builds the values that {@link Operator#updateSettings} and a new cluster take. */
 public final class SettingsEdits {
@@ -56,6 +57,15 @@ public final class SettingsEdits {
         return settings.toBuilder()
                 .clearTicketKeys()
                 .addAllTicketKeys(masterKeys)
+                .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
+                .build();
+    }
+
+    /** The sites get the mark with their ticket keys. */
+    public static Settings withRevokedToken(Settings settings, long mark) {
+        return settings.toBuilder()
+                .clearRevokedTokens()
+                .addAllRevokedTokens(RevokedTokens.merged(settings.getRevokedTokensList(), List.of(mark)))
                 .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
                 .build();
     }

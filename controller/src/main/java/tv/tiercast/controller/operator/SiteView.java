@@ -27,6 +27,11 @@ public interface SiteView {
         return null;
     }
 
+    /** The marks of the API tokens that a restore brought back, and that its agents know to be revoked. */
+    default Collection<Long> revokedTokens() {
+        return List.of();
+    }
+
     /** They count only while {@code isFresh(ledger().owner().getClockId(), siteNowMs())}. */
     Measurements measurements();
 

@@ -212,6 +212,7 @@ public final class Queries implements QueryHandler {
                 .setForwarderDown(contact.forwarderDown())
                 .setInstalledVersion(contact.installedVersion())
                 .addAllVitals(site.vitals())
+                .addAllRevokedTokens(site.revokedTokens())
                 .build();
     }
 

@@ -61,6 +61,9 @@ public final class Site implements SiteView {
     /** Takes a message from an agent, which may or may not be the owner. */
     public void onMessage(Origin origin, FromSite message, boolean withStates) {
         claims.checkForLostState(origin, message);
+        if (message.hasAttach()) {
+            reports.onAttach(message.getAttach(), host.node().fleet().settings().getRestoredTokensList());
+        }
         if (log.isOwner(message.getClockId())) {
             session.onMessage(origin, message, withStates);
             reports.onMessage(message, host.node().wallMs().getAsLong());
@@ -176,6 +179,11 @@ public final class Site implements SiteView {
                 .setParked(notice.getParked())
                 .setLastedMs(Math.max(0, siteNowMs() - notice.getSinceMs()))
                 .build();
+    }
+
+    @Override
+    public Collection<Long> revokedTokens() {
+        return reports.revokedTokens();
     }
 
     @Override

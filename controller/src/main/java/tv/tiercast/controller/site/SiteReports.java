@@ -1,16 +1,19 @@
 package tv.tiercast.controller.site;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LocalRefusal;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
-/** What a site's digests say for {@code status} and {@code why} alone. None of it is replicated or saved. */
+/** What a site's digests and claims say for the API alone. None of it is replicated or saved. */
 final class SiteReports {
     private static final int KEPT_REFUSALS = 1024;
     private static final int KEPT_VITALS = 8;
@@ -24,6 +27,7 @@ final class SiteReports {
 
     private List<NodeVitals> vitals = List.of();
     private List<Long> untold = List.of();
+    private final Set<Long> revokedTokens = new HashSet<>(0);
     private long clockId;
 
     /** Takes a message from the site's owner. */
@@ -42,6 +46,15 @@ final class SiteReports {
         for (LocalRefusal refusal : digest.getLocalRefusalsList()) {
             keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
         }
+    }
+
+    /** Takes a claim from any of the site's agents. */
+    void onAttach(Attach attach, List<Long> restoredTokens) {
+        restoredTokens.stream().filter(attach.getRevokedTokensList()::contains).forEach(revokedTokens::add);
+    }
+
+    Set<Long> revokedTokens() {
+        return revokedTokens;
     }
 
     boolean isUntold(long viewer) {
