@@ -1,5 +1,8 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Fallback;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +20,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** One seed of the fuzzer: a small site under random requests, budgets, links, silences, mends and takeovers. */
+/** One seed of the fuzzer: a small site under random requests, budgets, links, silences, mends and takeovers. Seeds below zero add fallbacks, and cuts that end unheard. */
 final class FuzzedSite {
     private static final int STEPS = 400;
     private static final long STEADY_HOLD_MS = 6_000;
@@ -32,6 +35,7 @@ final class FuzzedSite {
     private final StringBuilder story;
     private final List<SiteRecord> records = new ArrayList<>();
     private final boolean exhaustive;
+    private final boolean withFallbacks;
     private final int crowd;
     private final int budgetOdds;
     private final long scaleKbps;
@@ -46,6 +50,7 @@ final class FuzzedSite {
         this.random = new SplittableRandom(seed);
         this.exhaustive = exhaustive;
         this.story = story;
+        this.withFallbacks = seed < 0;
         this.lineup = lineupOf(seed / 64 % 4096);
         this.crowd = 2 + random.nextInt(12);
         this.budgetOdds = random.nextBoolean() ? 12 : 150;
@@ -82,13 +87,20 @@ final class FuzzedSite {
     }
 
     private void step() {
+        if (withFallbacks && site.ledger.loadKbps() > 0 && random.nextInt(15) == 0) {
+            upset();
+            return;
+        }
         if (random.nextInt(budgetOdds) == 0) {
             long kbps = budgetKbps();
             noteBudget(kbps);
             settle(new Work(random.nextInt(4) == 0 ? requests() : List.of(), Budgets.of(kbps), null));
             return;
         }
-        int kind = random.nextInt(40);
+        ordinaryStep(random.nextInt(40));
+    }
+
+    private void ordinaryStep(int kind) {
         if (kind < 18 || site.ledger.size() == 0) {
             settle(Work.of(requests()));
         } else if (kind < 27) {
@@ -113,6 +125,78 @@ final class FuzzedSite {
             site.planner = new SitePlanner(exhaustive);
             oracle.newPlanner();
         }
+    }
+
+    /** The site's table stands still under a fallback or an unheard cut, while the controllers may go on. */
+    private void upset() {
+        Ledger table = new Ledger(site.ledger);
+        Ledger delivered = table;
+        FallbackOverlay fallback = null;
+        Mend.Builder mend = Mend.newBuilder();
+        long kbps = random.nextLong(table.loadKbps());
+        if (random.nextInt(3) > 0) {
+            Fallback.Builder message = Fallback.newBuilder().setTableVersion(table.version());
+            do {
+                SiteRecord record = FallbackPlanner.plan(delivered, lineup, Budgets.of(random.nextLong(delivered.loadKbps())));
+                fallback = new FallbackOverlay(table, message.addRecords(record).build());
+                judgeFallback(delivered, fallback.delivered(), record);
+                delivered = fallback.delivered();
+            } while (delivered.loadKbps() > 0 && message.getRecordsCount() < 3 && random.nextInt(3) == 0);
+            kbps = delivered.budgetKbps();
+            mend.setFallen(true);
+        } else {
+            noteBudget(kbps);
+            settle(Work.of(Budgets.of(kbps)));
+            mend.getUnheardCutBuilder()
+                    .setCutKbps(kbps)
+                    .setBudgetKbps(table.budgetKbps())
+                    .setLoadKbps(table.loadKbps())
+                    .setHolds(table.holds().saved());
+            kbps = random.nextBoolean() ? table.budgetKbps() : random.nextLong(kbps, table.budgetKbps()) + 1;
+        }
+        for (int steps = random.nextInt(4); steps > 0; steps--) {
+            ordinaryStep(random.nextInt(36));
+        }
+        while (site.ledger.version() < delivered.version()) {
+            site.ledger.apply(SiteRecord.newBuilder()
+                    .setSite(table.site())
+                    .setVersion(site.ledger.version() + 1)
+                    .build());
+        }
+        for (int slot = 0; slot < site.ledger.size(); slot++) {
+            int was = delivered.slotOf(site.ledger.viewer(slot));
+            int channel = was == Ledger.NONE ? 0 : delivered.channel(was);
+            int heldKbps = was == Ledger.NONE ? 0 : delivered.kbps(was);
+            if (channel != site.ledger.channel(slot) || heldKbps != site.ledger.kbps(slot) || delivered.number(was) > table.version()) {
+                mend.addViewer(site.ledger.viewer(slot)).addChannel(channel).addKbps(heldKbps);
+            }
+        }
+        installed = SiteState.of(lineup, delivered, viewer -> LinkState.NONE);
+        noteBudget(kbps);
+        commit(new Work(List.of(), Budgets.of(kbps), mend.setId(site.ledger.version()).build()));
+        if (fallback != null && !fallback.isEndedBy(site.ledger)) {
+            throw new AssertionError("the answer does not end the fallback");
+        }
+    }
+
+    /** A fallback knows no link and no claim. */
+    private void judgeFallback(Ledger before, Ledger after, SiteRecord record) {
+        SiteState held = SiteState.of(lineup, before, viewer -> LinkState.NONE);
+        SiteState fallen = SiteState.of(lineup, after, viewer -> LinkState.NONE);
+        tell("a fallback to " + after.budgetKbps() + ": " + fallen.viewers());
+        new PriorityOracle().judge(held, held, fallen, record, List.of());
+    }
+
+    /** Records that a fallback or the end of a cut has overtaken count for nothing, but for lowerings that a link needed. */
+    private SiteState standing(SiteState committed, SiteState held) {
+        SiteState standing = committed;
+        for (Watcher viewer : held.viewers()) {
+            Watcher planned = committed.find(viewer.id());
+            Reason reason = site.ledger.reason(site.ledger.slotOf(viewer.id()));
+            boolean forLink = planned.kbps() < viewer.kbps() && (reason == Reason.OWN_LINK || reason == Reason.LOSS);
+            standing = viewer.channel() == planned.channel() && !forLink ? standing.with(viewer) : standing;
+        }
+        return standing;
     }
 
     /** A cut that follows a rise may lengthen the hold, until the uplink has been steady for some minutes. */
@@ -160,13 +244,17 @@ final class FuzzedSite {
 
     private void commit(Work work) {
 
-        SiteState committed = site.state();
+        SiteState shown = site.state();
+        SiteState committed = shown;
         SiteState held = work.mend() == null ? committed : mended(committed);
+        if (work.mend() != null && (work.mend().getFallen() || work.mend().hasUnheardCut())) {
+            committed = standing(committed, held);
+        }
         if (work.budget() != null || work.mend() != null) {
             tell("planning " + (work.mend() == null ? "a budget" : "a mend"));
         }
         SiteRecord record = site.commit(work);
-        oracle.shown(committed);
+        oracle.shown(shown);
         if (record == null) {
             return;
         }

@@ -15,8 +15,8 @@ import tv.tiercast.protocol.ledger.SiteRecord;
  * with one seed, a finding comes with its whole story.
  */
 class PriorityFuzzTest {
-    private static final long FIRST = Long.getLong("seed", 0);
-    private static final long SEEDS = Long.getLong("seeds", 2_000);
+    private static final long FIRST = Long.getLong("seed", -500);
+    private static final long SEEDS = Long.getLong("seeds", 2_500);
 
     @Test
     void noRecordBreaksPriorityOrFreshness() {

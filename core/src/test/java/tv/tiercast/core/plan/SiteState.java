@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.ledger.Ledger;
+import java.util.function.LongToIntFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -24,6 +26,21 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         Watcher withLink(int newLink) {
             return new Watcher(id, channel, device, rank, newLink, kbps);
         }
+    }
+
+    static SiteState of(Lineup lineup, Ledger ledger, LongToIntFunction links) {
+        List<Watcher> viewers = new ArrayList<>(ledger.size());
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            long id = ledger.viewer(slot);
+            viewers.add(new Watcher(
+                    id,
+                    ledger.channel(slot),
+                    lineup.device(ledger.device(slot)),
+                    ledger.rank(slot),
+                    links.applyAsInt(id),
+                    ledger.kbps(slot)));
+        }
+        return new SiteState(lineup, viewers, ledger.budgetKbps());
     }
 
     Watcher find(long id) {

@@ -197,18 +197,7 @@ final class TestSite {
     }
 
     SiteState state() {
-        List<Watcher> viewers = new ArrayList<>(ledger.size());
-        for (int slot = 0; slot < ledger.size(); slot++) {
-            long id = ledger.viewer(slot);
-            viewers.add(new Watcher(
-                    id,
-                    ledger.channel(slot),
-                    lineup.device(ledger.device(slot)),
-                    ledger.rank(slot),
-                    measurements.link(id),
-                    ledger.kbps(slot)));
-        }
-        return new SiteState(lineup, viewers, ledger.budgetKbps());
+        return SiteState.of(lineup, ledger, measurements::link);
     }
 
     long needKbps() {
