@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.ledger.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -47,6 +49,36 @@ class PlannerBenchmark {
                 measure("  as a new leader's first plan", sites, 3_000_000 / size, false, firstPlan);
                 measureApplying(sites, firstPlan);
             }
+        }
+    }
+
+    @Test
+    void fallbacks() {
+        for (int size : new int[] {667, 5000, 50_000}) {
+            List<TestSite> sites = sitesOf(size);
+            List<Budget> budgets = sites.stream().map(site -> Budgets.of(site.needKbps() * 3 / 10)).toList();
+            Work[] answers = new Work[sites.size()];
+            Timings timings = new Timings();
+            for (int round = -15; round < 15; round++) {
+                timings = round == 0 ? new Timings() : timings;
+                for (int i = 0; i < sites.size(); i++) {
+                    timings.start();
+                    SiteRecord fallback = FallbackPlanner.plan(sites.get(i).ledger, lineup, budgets.get(i));
+                    timings.stop();
+                    timings.decided(fallback);
+                    Mend.Builder mend = Mend.newBuilder().setId(1).setFallen(true);
+                    fallback.getChangesList().forEach(change -> mend.addViewer(change.getViewer())
+                            .addChannel(change.getChannel())
+                            .addKbps(change.getKbps()));
+                    answers[i] = new Work(List.of(), budgets.get(i), mend.build());
+                }
+            }
+            timings.print(size + " viewers, fallback to 30%");
+            measure("  its answer", sites, 3_000_000 / size, false, site -> {
+                site.planner = new SitePlanner();
+                site.plan(Work.NONE);
+                return answers[site.ledger.site()];
+            });
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
-/** One row of a benchmark: the time and memory that each call took, and a hash by which to compare two builds' decisions. */
+/** One row of a benchmark: the CPU time and memory that each call took, and a hash by which to compare two builds' decisions. */
 final class Timings {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -18,11 +18,11 @@ final class Timings {
 
     void start() {
         bytes -= THREADS.getCurrentThreadAllocatedBytes();
-        startNanos = System.nanoTime();
+        startNanos = THREADS.getCurrentThreadCpuTime();
     }
 
     void stop() {
-        long elapsed = System.nanoTime() - startNanos;
+        long elapsed = THREADS.getCurrentThreadCpuTime() - startNanos;
         bytes += THREADS.getCurrentThreadAllocatedBytes();
         nanos.add(elapsed);
     }

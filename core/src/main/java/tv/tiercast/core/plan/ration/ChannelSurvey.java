@@ -1,13 +1,14 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.solve.Census;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Menu;
 import tv.tiercast.core.plan.solve.MenuPosition;
 
 /** What rationing needs to know of one channel without looking at its viewers again. */
-final class ChannelSurvey {
-    final Ladder ladder;
+public final class ChannelSurvey {
+    public final Ladder ladder;
     final Menu menu;
     final MenuPosition position;
     final int openTiers;
@@ -23,10 +24,11 @@ final class ChannelSurvey {
     @Nullable
     ChannelClaims claims;
 
-    ChannelSurvey(Ladder ladder, MenuPosition position, int openTiers, int maxGroups) {
+    /** Each viewer of the census is in its best group among the open tiers. */
+    public ChannelSurvey(Ladder ladder, Menu menu, Census census, int openTiers, int maxGroups) {
         this.ladder = ladder;
-        this.menu = position.menu;
-        this.position = position;
+        this.menu = menu;
+        this.position = MenuPosition.of(menu, census, openTiers);
         this.openTiers = openTiers;
         this.openKbps = costKbps(ladder, openTiers);
         this.crowded = Integer.bitCount(openTiers) > maxGroups;

@@ -16,9 +16,6 @@ import tv.tiercast.core.plan.solve.MenuSearch;
 
 /** A draft and its survey, kept in step while one record is planned. */
 final class SurveyedDraft {
-    /** A live site does not search longer than this for better than the greedy plan: about 0.1 ms. */
-    private static final long MAX_SEARCH_STEPS = 4000;
-
     final Draft draft;
     final SiteSurvey survey;
     private final Int2ObjectOpenHashMap<ChannelAudience> audiences;
@@ -81,53 +78,9 @@ final class SurveyedDraft {
         return parkedAnyone;
     }
 
-    /**
-     * Solves the knapsack on the seats' preferences, and carries the result out. The result is maximal, so nobody is
-     * left below what it is entitled to who could have more at the cost of lower priorities alone.
-     *
-     * @param afresh whether to come within 1% of the budget of the optimum, whatever the channels carry now
-     * @return whether everyone has all that it is entitled to
-     */
+    /** Carries out {@link SiteSurvey#fit}, if there is need. */
     boolean fit(long budgetKbps, boolean afresh) {
-        if (draft.loadKbps() <= budgetKbps && survey.isServed()) {
-            return true;
-        }
-        ChannelSurvey[] channels = survey.channels.toArray(new ChannelSurvey[0]);
-        Menu[] menus = new Menu[channels.length];
-        MenuPosition[] positions = new MenuPosition[channels.length];
-        for (int c = 0; c < channels.length; c++) {
-            menus[c] = channels[c].menu;
-            positions[c] = channels[c].position;
-        }
-        Knapsack knapsack = Knapsack.of(menus);
-        int[] items = afresh
-                ? knapsack.solve(budgetKbps, budgetKbps / 100, MAX_SEARCH_STEPS)
-                : knapsack.refill(positions, budgetKbps);
-
-        record Waste(ChannelSurvey channel, int tiers, int kbps) {}
-        List<Waste> wastes = new ArrayList<>();
-        long roomKbps = budgetKbps;
-        boolean served = true;
-        for (int c = 0; c < channels.length; c++) {
-            roomKbps -= menus[c].kbps(items[c]);
-            served &= items[c] == menus[c].last();
-            if (!channels[c].isAsGoodAs(items[c])) {
-                carry(channels[c], menus[c].tiers(items[c]));
-            } else if (channels[c].openKbps > menus[c].kbps(items[c])) {
-                int kbps = channels[c].openKbps - menus[c].kbps(items[c]);
-                wastes.add(new Waste(channels[c], menus[c].tiers(items[c]), kbps));
-            }
-        }
-        // These channels lose nothing by carrying less. As many as the room allows are spared the moves.
-        wastes.sort(Comparator.comparingInt(Waste::kbps));
-        for (Waste waste : wastes) {
-            if (waste.kbps <= roomKbps) {
-                roomKbps -= waste.kbps;
-            } else {
-                carry(waste.channel, waste.tiers);
-            }
-        }
-        return served;
+        return (draft.loadKbps() <= budgetKbps && survey.isServed()) || survey.fit(budgetKbps, afresh, this::carry);
     }
 
     /** Whether anyone was parked who could have ridden up from its lowest tier instead. */
@@ -141,8 +94,6 @@ final class SurveyedDraft {
 
     private void put(ChannelAudience audience, Menu menu) {
         Ladder ladder = audience.ladder;
-        int open = draft.openTiers(ladder);
-        MenuPosition position = MenuPosition.of(menu, audience.census, open);
-        survey.put(ladder.number(), new ChannelSurvey(ladder, position, open, draft.lineup.maxGroups()));
+        survey.put(ladder.number(), new ChannelSurvey(ladder, menu, audience.census, draft.openTiers(ladder), draft.lineup.maxGroups()));
     }
 }

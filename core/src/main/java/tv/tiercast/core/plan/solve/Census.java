@@ -23,6 +23,10 @@ public final class Census {
     }
 
     public void add(Preference preference) {
+        add(preference, 1);
+    }
+
+    public void add(Preference preference, int viewers) {
         int kind = find(preference.key);
         if (kind == kinds) {
             if (kinds == preferences.length) {
@@ -33,8 +37,8 @@ public final class Census {
             keyThenViewers[2 * kind] = preference.key;
             keyThenViewers[2 * kind + 1] = 0;
         }
-        keyThenViewers[2 * kind + 1]++;
-        size++;
+        keyThenViewers[2 * kind + 1] += viewers;
+        size += viewers;
     }
 
     public void remove(Preference preference) {
