@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.solve.Levels;
+import java.util.Arrays;
 import tv.tiercast.core.plan.solve.Census;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
@@ -38,6 +40,12 @@ public final class ChannelSurvey {
     /** The least uplink that gives up nothing in the levels through this one. */
     int keptKbps(int level) {
         return position.keptKbps(level);
+    }
+
+    int[] keptKbpsByLevel() {
+        int[] kbps = new int[Levels.COUNT];
+        Arrays.setAll(kbps, this::keptKbps);
+        return kbps;
     }
 
     /** Whether its groups as they are serve as well as this item. */

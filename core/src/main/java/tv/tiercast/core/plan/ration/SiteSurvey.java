@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.plan.solve.MenuPosition;
 import tv.tiercast.core.plan.solve.Menu;
 import tv.tiercast.core.plan.solve.Knapsack;
@@ -26,6 +28,8 @@ public final class SiteSurvey {
     final IntSet outdated = new IntLinkedOpenHashSet(0);
 
     final List<ChannelSurvey> channels = new ArrayList<>();
+    final RunningTotals stayKbps = new RunningTotals(Priorities.COUNT);
+    private final RunningTotals keptKbps = new RunningTotals(Levels.COUNT);
     private final IntArrayList numbers = new IntArrayList();
 
     public void noteChange(Ledger ledger, long viewer) {
@@ -37,11 +41,7 @@ public final class SiteSurvey {
 
     /** The least uplink that gives up nothing in the levels through this one. */
     long keptKbps(int level) {
-        long kbps = 0;
-        for (int c = 0; c < channels.size(); c++) {
-            kbps += channels.get(c).keptKbps(level);
-        }
-        return kbps;
+        return keptKbps.get(level, this, ChannelSurvey::keptKbpsByLevel);
     }
 
     /** Whether every channel's groups give all that its viewers are entitled to. */
@@ -108,6 +108,8 @@ public final class SiteSurvey {
 
     /** Replaces a channel's survey; null when nobody watches it. */
     public void put(int channel, @Nullable ChannelSurvey survey) {
+        stayKbps.noteChange(channel);
+        keptKbps.noteChange(channel);
         int index = indexOf(channel);
         if (survey == null) {
             if (index >= 0) {

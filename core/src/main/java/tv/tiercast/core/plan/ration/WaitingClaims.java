@@ -65,11 +65,8 @@ final class WaitingClaims {
     /** For each rank above one, the load if it and those above it stay where they are, and all others fall. */
     long[] stayKbps(int rank) {
         long[] stayKbps = new long[rank];
-        for (int c = 0; c < site.survey.channels.size() && rank > 0; c++) {
-            ChannelClaims claims = of(site.survey.channels.get(c));
-            for (int higher = 0; higher < rank; higher++) {
-                stayKbps[higher] += claims.stayKbps[higher];
-            }
+        for (int higher = 0; higher < rank; higher++) {
+            stayKbps[higher] = site.survey.stayKbps.get(higher, site.survey, channel -> of(channel).stayKbps);
         }
         return stayKbps;
     }
