@@ -249,4 +249,21 @@ class ClaimsTest {
 
         assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).hasSize(1);
     }
+
+    @Test
+    void aViewerThatHasLongBeenSilentGetsNoClaimByBeingLowered() {
+        TestSite site = new TestSite(LINEUP, 100_000);
+        site.join(1, 1, PREMIUM, 800);
+        site.join(2, 2, BASIC, 400);
+        site.report(1, LinkState.NONE);
+        for (int second = 0; second < 20; second++) {
+            site.report(2, LinkState.of(400, 0));
+            site.run(1_000);
+        }
+        site.budget(800);
+        site.takeOver(false);
+        site.leave(2);
+
+        assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
+    }
 }

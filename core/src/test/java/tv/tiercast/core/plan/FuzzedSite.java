@@ -1,13 +1,11 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.Fallback;
-import tv.tiercast.core.ledger.FallbackOverlay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Ladder;
@@ -15,7 +13,9 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.SiteState.Watcher;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -137,7 +137,8 @@ final class FuzzedSite {
         if (random.nextInt(3) > 0) {
             Fallback.Builder message = Fallback.newBuilder().setTableVersion(table.version());
             do {
-                SiteRecord record = FallbackPlanner.plan(delivered, lineup, Budgets.of(random.nextLong(delivered.loadKbps())));
+                SiteRecord record =
+                        FallbackPlanner.plan(delivered, lineup, Budgets.of(random.nextLong(delivered.loadKbps())));
                 fallback = new FallbackOverlay(table, message.addRecords(record).build());
                 judgeFallback(delivered, fallback.delivered(), record);
                 delivered = fallback.delivered();
@@ -167,13 +168,16 @@ final class FuzzedSite {
             int was = delivered.slotOf(site.ledger.viewer(slot));
             int channel = was == Ledger.NONE ? 0 : delivered.channel(was);
             int heldKbps = was == Ledger.NONE ? 0 : delivered.kbps(was);
-            if (channel != site.ledger.channel(slot) || heldKbps != site.ledger.kbps(slot) || delivered.number(was) > table.version()) {
+            if (channel != site.ledger.channel(slot)
+                    || heldKbps != site.ledger.kbps(slot)
+                    || delivered.number(was) > table.version()) {
                 mend.addViewer(site.ledger.viewer(slot)).addChannel(channel).addKbps(heldKbps);
             }
         }
         installed = SiteState.of(lineup, delivered, viewer -> LinkState.NONE);
         noteBudget(kbps);
-        commit(new Work(List.of(), Budgets.of(kbps), mend.setId(site.ledger.version()).build()));
+        commit(new Work(
+                List.of(), Budgets.of(kbps), mend.setId(site.ledger.version()).build()));
         if (fallback != null && !fallback.isEndedBy(site.ledger)) {
             throw new AssertionError("the answer does not end the fallback");
         }

@@ -1,7 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.site.Mend;
-import tv.tiercast.protocol.ledger.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,8 +13,10 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.solve.Knapsack;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /**
@@ -56,7 +56,9 @@ class PlannerBenchmark {
     void fallbacks() {
         for (int size : new int[] {667, 5000, 50_000}) {
             List<TestSite> sites = sitesOf(size);
-            List<Budget> budgets = sites.stream().map(site -> Budgets.of(site.needKbps() * 3 / 10)).toList();
+            List<Budget> budgets = sites.stream()
+                    .map(site -> Budgets.of(site.needKbps() * 3 / 10))
+                    .toList();
             Work[] answers = new Work[sites.size()];
             Timings timings = new Timings();
             for (int round = -15; round < 15; round++) {
@@ -67,9 +69,10 @@ class PlannerBenchmark {
                     timings.stop();
                     timings.decided(fallback);
                     Mend.Builder mend = Mend.newBuilder().setId(1).setFallen(true);
-                    fallback.getChangesList().forEach(change -> mend.addViewer(change.getViewer())
-                            .addChannel(change.getChannel())
-                            .addKbps(change.getKbps()));
+                    fallback.getChangesList()
+                            .forEach(change -> mend.addViewer(change.getViewer())
+                                    .addChannel(change.getChannel())
+                                    .addKbps(change.getKbps()));
                     answers[i] = new Work(List.of(), budgets.get(i), mend.build());
                 }
             }

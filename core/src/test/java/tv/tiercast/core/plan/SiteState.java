@@ -1,10 +1,10 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.ledger.Ledger;
-import java.util.function.LongToIntFunction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;

@@ -93,6 +93,11 @@ public final class Draft {
         return slot == Ledger.NONE ? Seat.absent(viewer) : seatAt(slot, ledger.kbps(slot));
     }
 
+    /** The packed link state of a viewer of the ledger, on its committed tier. */
+    public int linkAt(int slot) {
+        return links.linkOf(ledger.viewer(slot), ledger.number(slot), ledger.kbps(slot));
+    }
+
     private Seat seatAt(int slot, int heldKbps) {
         return seatAt(slot, heldKbps, links.linkOf(ledger.viewer(slot), ledger.number(slot), heldKbps));
     }
@@ -159,6 +164,13 @@ public final class Draft {
         }
     }
 
+    /** The same for a seat that starts a viewer of the ledger afresh. */
+    void reseat(Seat seat) {
+        Seat earlier = edited.put(seat.viewer, seat);
+        GroupSizes sizes = sizes(seat.channel);
+        loadKbps += sizes.add(earlier == null ? ledger.kbps(seat.slot) : earlier.kbps, -1) + sizes.add(seat.kbps, 1);
+    }
+
     public void move(Seat seat, int kbps) {
         move(sizes(seat.channel), seat, kbps);
     }
@@ -186,11 +198,6 @@ public final class Draft {
         }
         seat.cause = Seat.Cause.GRANT;
         classify(seat, ladder);
-    }
-
-    /** Whether a seat is the only member of its group. */
-    public boolean isAlone(Seat seat) {
-        return seat.kbps > 0 && sizes(seat.channel).members(seat.kbps) == 1;
     }
 
     /** The channel's tiers that have members. */

@@ -50,15 +50,6 @@ final class GroupSizes {
         return kbps * (Integer.signum(before + members) - Integer.signum(before));
     }
 
-    int members(int kbps) {
-        for (int at = 0; at < length; at += 2) {
-            if (kbpsThenMembers[at] == kbps) {
-                return kbpsThenMembers[at + 1];
-            }
-        }
-        return 0;
-    }
-
     int openTiers(Ladder ladder) {
         int tiers = 0;
         for (int at = 0; at < length; at += 2) {

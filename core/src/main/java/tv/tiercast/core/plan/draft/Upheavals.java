@@ -45,14 +45,13 @@ public final class Upheavals {
                 seat.fallen = fallen;
                 seat.cause =
                         fallen ? Seat.Cause.BUDGET : seat.heldKbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
-                draft.replace(draft.seatOf(seat.viewer), seat);
-                continue;
+            } else {
+                seat.kbps = !scarce && seat.isMeasured() && committedKbps > 0 && seat.heldKbps > 0
+                        ? seat.heldKbps
+                        : committedKbps;
+                seat.entitledKbps = scarce ? committedKbps : betterOf(draft, seat, committedKbps);
             }
-            seat.kbps = !scarce && seat.isMeasured() && committedKbps > 0 && seat.heldKbps > 0
-                    ? seat.heldKbps
-                    : committedKbps;
-            seat.entitledKbps = scarce ? committedKbps : betterOf(draft, seat, committedKbps);
-            draft.replace(draft.seatOf(seat.viewer), seat);
+            draft.reseat(seat);
         }
     }
 

@@ -3,6 +3,8 @@ package tv.tiercast.core.plan.hold;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -33,7 +35,10 @@ final class SilentViewers {
     /** The marks that the record being planned must change. */
     private Map<Long, Boolean> corrections = new LinkedHashMap<>();
 
+    /** When each viewer fell silent, and those of them that are rationed. */
     private final Long2LongOpenHashMap sinceMs = new Long2LongOpenHashMap(0);
+
+    private final LongSet claimants = new LongOpenHashSet(0);
     private long clockMs;
 
     /** The site has been measured for so much longer. */
@@ -44,11 +49,10 @@ final class SilentViewers {
     /** Starts a record, and tells {@code lapses} of each claim that has ended. */
     void expire(Ledger ledger, LongConsumer lapses) {
         corrections = corrections.isEmpty() ? corrections : new LinkedHashMap<>();
-        for (long viewer :
-                sinceMs.isEmpty() ? LongArrays.EMPTY_ARRAY : sinceMs.keySet().toLongArray()) {
+        for (long viewer : claimants.isEmpty() ? LongArrays.EMPTY_ARRAY : claimants.toLongArray()) {
             int slot = ledger.slotOf(viewer);
             if (slot == Ledger.NONE || !ledger.isRationed(slot)) {
-                sinceMs.remove(viewer);
+                claimants.remove(viewer);
                 lapses.accept(viewer);
             } else if (!keepsClaim(viewer)) {
                 corrections.put(viewer, false);
@@ -59,25 +63,46 @@ final class SilentViewers {
 
     /** Takes the viewers whose links have changed, or null for all. {@code scarce} says whether the budget binds. */
     void follow(Draft draft, @Nullable LongList changed, boolean scarce) {
-        for (int i = 0; i < (changed == null ? draft.ledger.size() : changed.size()); i++) {
-            Seat seat = draft.seatOf(changed == null ? draft.ledger.viewer(i) : changed.getLong(i));
-            if (!seat.isAbsent() && seat.rank < LOWEST_RANK) {
-                follow(draft, seat, scarce);
+        Ledger ledger = draft.ledger;
+        if (changed == null) {
+            draft.prefetch();
+        }
+        for (int i = 0; i < (changed == null ? ledger.size() : changed.size()); i++) {
+            int slot = changed == null ? i : ledger.slotOf(changed.getLong(i));
+            if (slot != Ledger.NONE && ledger.rank(slot) < LOWEST_RANK) {
+                follow(draft, ledger.viewer(slot), slot, scarce);
             }
         }
     }
 
-    private void follow(Draft draft, Seat seat, boolean scarce) {
-        boolean rationed = draft.ledger.isRationed(seat.slot());
-        Ladder ladder = draft.lineup.ladder(seat.channel);
-        if (seat.knowsGoal() && ladder != null) {
-            draft.classify(seat, ladder);
-            forget(seat.viewer);
-            if (rationed != (scarce && !seat.isAtGoal(ladder))) {
-                corrections.put(seat.viewer, !rationed);
+    private void follow(Draft draft, long viewer, int slot, boolean scarce) {
+        boolean rationed = draft.ledger.isRationed(slot);
+        if (Seat.showsGoal(draft.linkAt(slot))) {
+            forget(viewer);
+            if (rationed != (scarce && isBelowGoal(draft, draft.seatOf(viewer)))) {
+                corrections.put(viewer, !rationed);
             }
         } else if (rationed) {
-            sinceMs.putIfAbsent(seat.viewer, clockMs);
+            claim(viewer);
+        } else {
+            sinceMs.putIfAbsent(viewer, clockMs);
+        }
+    }
+
+    private static boolean isBelowGoal(Draft draft, Seat seat) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        if (ladder != null) {
+            draft.classify(seat, ladder);
+        }
+        return ladder == null || !seat.isAtGoal(ladder);
+    }
+
+    /** Being lowered gives no claim to a viewer that has been silent for too long already. */
+    private void claim(long viewer) {
+        sinceMs.putIfAbsent(viewer, clockMs);
+        claimants.add(viewer);
+        if (!keepsClaim(viewer)) {
+            corrections.put(viewer, false);
         }
     }
 
@@ -88,7 +113,7 @@ final class SilentViewers {
 
     /** Adds the corrections to a record, but for those viewers that it marks by placing them. */
     void save(Draft draft, SiteRecord.Builder record, boolean scarce) {
-        for (int i = 0; i < record.getChangesCount() && (scarce || mustSave() || anyKeepsClaim()); i++) {
+        for (int i = 0; i < record.getChangesCount() && (scarce || mustSave() || !sinceMs.isEmpty()); i++) {
             placed(record.getChanges(i), draft.seatOf(record.getChanges(i).getViewer()));
         }
         corrections.forEach((viewer, rationed) -> {
@@ -105,7 +130,7 @@ final class SilentViewers {
             forget(change.getViewer());
         }
         if (!seat.knowsGoal() && change.getRationed() && seat.rank < LOWEST_RANK) {
-            sinceMs.putIfAbsent(change.getViewer(), clockMs);
+            claim(change.getViewer());
         }
         // The ledger counts every move for budget as rationing, even an old one that a mend only makes again.
         boolean forBudget = change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY;
@@ -115,15 +140,20 @@ final class SilentViewers {
     }
 
     boolean keepsClaim(long viewer) {
-        return clockMs - sinceMs.getOrDefault(viewer, -CLAIM_MS) < CLAIM_MS;
+        return claimants.contains(viewer) && clockMs - sinceMs.get(viewer) < CLAIM_MS;
     }
 
     boolean anyKeepsClaim() {
-        return !sinceMs.isEmpty();
+        return !claimants.isEmpty();
     }
 
     private void forget(long viewer) {
-        corrections.remove(viewer);
-        sinceMs.remove(viewer);
+        if (!corrections.isEmpty()) {
+            corrections.remove(viewer);
+        }
+        if (!sinceMs.isEmpty()) {
+            sinceMs.remove(viewer);
+            claimants.remove(viewer);
+        }
     }
 }

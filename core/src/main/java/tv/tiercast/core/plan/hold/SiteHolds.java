@@ -120,7 +120,7 @@ public final class SiteHolds {
         silent.expire(draft.ledger, lapses);
         if (scarce || draft.ledger.parked() > 0) {
             followWaiting(draft, changed);
-        } else if (draft.ledger.rationed() > 0) {
+        } else {
             silent.follow(draft, changed, false);
         }
     }

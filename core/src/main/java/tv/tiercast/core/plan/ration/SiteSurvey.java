@@ -1,20 +1,20 @@
 package tv.tiercast.core.plan.ration;
 
-import tv.tiercast.core.plan.solve.Levels;
-import tv.tiercast.core.ledger.Priorities;
-import tv.tiercast.core.plan.solve.MenuPosition;
-import tv.tiercast.core.plan.solve.Menu;
-import tv.tiercast.core.plan.solve.Knapsack;
-import java.util.function.ObjIntConsumer;
-import java.util.Comparator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.plan.solve.Knapsack;
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.Menu;
+import tv.tiercast.core.plan.solve.MenuPosition;
 
 /**
  * The surveys of a site's channels, by rising number. A site keeps them from record to record while its budget binds, so

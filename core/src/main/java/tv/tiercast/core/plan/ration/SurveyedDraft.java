@@ -1,17 +1,12 @@
 package tv.tiercast.core.plan.ration;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.solve.Census;
-import tv.tiercast.core.plan.solve.Knapsack;
 import tv.tiercast.core.plan.solve.Menu;
-import tv.tiercast.core.plan.solve.MenuPosition;
 import tv.tiercast.core.plan.solve.MenuSearch;
 
 /** A draft and its survey, kept in step while one record is planned. */
@@ -94,6 +89,8 @@ final class SurveyedDraft {
 
     private void put(ChannelAudience audience, Menu menu) {
         Ladder ladder = audience.ladder;
-        survey.put(ladder.number(), new ChannelSurvey(ladder, menu, audience.census, draft.openTiers(ladder), draft.lineup.maxGroups()));
+        survey.put(
+                ladder.number(),
+                new ChannelSurvey(ladder, menu, audience.census, draft.openTiers(ladder), draft.lineup.maxGroups()));
     }
 }
