@@ -120,6 +120,19 @@ class MulticastPlaneTest {
     }
 
     @Test
+    void aSecondMoveTooCloseToTheKeyFrameTakesTheNext() {
+        List<Moment> moments = settle(300, place(1, 7, 4_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(10_000, place(1, 7, 2_500, OWN_LINK));
+        rig.world.runFor(ofMillis(640));
+        commit(10_000, place(1, 7, 800, OWN_LINK));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs + 960)).containsExactly(4_500);
+        assertThat(at(moments, keyMs + 995)).containsExactly(800);
+    }
+
+    @Test
     void aCutNeverWaitsForAKeyFrame() {
         settle(300, place(1, 7, 4_500, REQUESTED), place(2, 8, 2_500, REQUESTED));
         commit(4_000, place(1, 7, 800, BUDGET), place(2, 8, 1_500, BUDGET));

@@ -199,10 +199,13 @@ final class KeyFrameSwitcher {
             finish(tuner, seat);
             return;
         }
-        // A viewer that waits already keeps its moment, so that no chain of moves holds it back for longer.
+        // A viewer that waits already may lose its moment only once, so that no chain of moves holds it back.
         if (tuner.stage != Stage.WAITING && !to.equals(tuner.feed)) {
             tuner.toldUs = nowUs + TELLING_US;
             tuner.putOff = false;
+        } else if (tuner.stage == Stage.WAITING && !tuner.putOff && tuner.dueUs + LEAD_US < nowUs + TELLING_US) {
+            tuner.toldUs = nowUs + TELLING_US;
+            tuner.putOff = true;
         }
         long keyUs = keyFrameUs(from, to, Math.max(tuner.toldUs, nowUs));
         boolean hasOld = tuner.stage != Stage.OPENING && nowUs >= tuner.showsUs && from.channel() == to.channel();
