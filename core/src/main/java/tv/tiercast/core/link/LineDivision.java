@@ -26,7 +26,8 @@ final class LineDivision {
     private final List<Step> steps = new ArrayList<>();
     private long loadKbps;
 
-    LineDivision(List<LineScreen> screens) {
+    /** Unless {@code canLower}, all start on what they hold. */
+    LineDivision(List<LineScreen> screens, boolean canLower) {
         Map<Long, List<LineScreen>> parties = new LinkedHashMap<>();
         for (LineScreen screen : screens) {
             screen.baseKbps = screen.heldKbps;
@@ -39,7 +40,7 @@ final class LineDivision {
             parties.computeIfAbsent(group(screen, screen.baseKbps), unused -> new ArrayList<>())
                     .add(screen);
         }
-        parties.values().forEach(this::enter);
+        parties.values().forEach(party -> enter(party, canLower && party.stream().allMatch(LineScreen::isMeasured)));
         steps.sort(MOST_DESERVED);
     }
 
@@ -84,8 +85,7 @@ final class LineDivision {
         return membersByGroup.get(group(screen, screen.shareKbps)) > 1;
     }
 
-    private void enter(List<LineScreen> party) {
-        boolean canBeLowered = party.stream().allMatch(LineScreen::isMeasured);
+    private void enter(List<LineScreen> party, boolean canBeLowered) {
         for (LineScreen screen : party) {
             screen.shareKbps = canBeLowered ? screen.kbpsUpTo(0) : screen.baseKbps;
             count(screen, 1);

@@ -19,6 +19,9 @@ public final class SharedLine {
 
     private long riseKbps;
 
+    /** Few reports lower nobody, and an outage is sat out. */
+    private boolean canLower;
+
     public SharedLine(List<LineScreen> screens, long nowMs) {
         this.screens = screens;
         this.measured = screens.stream().filter(LineScreen::isMeasured).toList();
@@ -36,7 +39,7 @@ public final class SharedLine {
         } else {
             return;
         }
-        LineDivision division = new LineDivision(screens);
+        LineDivision division = new LineDivision(screens, canLower);
         long spareKbps = division.divide(keepKbps, riseKbps) / measured.size();
         for (LineScreen screen : measured) {
             // With what is spare it may ride a dearer group that the uplink carries anyway.
@@ -68,7 +71,6 @@ public final class SharedLine {
 
     /** The line is as fast as the screen with the best link shows it to be. */
     private void readCapacity() {
-        boolean canLower = false;
         for (LineScreen screen : measured) {
             int count = screen.filter.count(nowMs);
             if (screen.filter.has(0, ReportWindow.CAPACITY)) {
@@ -79,12 +81,11 @@ public final class SharedLine {
                 keepKbps = Math.max(keepKbps, loadKbps);
             }
         }
-        // Few reports lower nobody, and an outage is sat out.
-        keepKbps = canLower ? keepKbps : Math.max(keepKbps, loadKbps);
     }
 
     /** Paced screens show a line's rate only when it overflows. All lose packets then, but not all need be lowered. */
     private void readOverflow() {
+        canLower = true;
         keepKbps = LineDivision.loadKbps(screens, screen -> screen.heldKbps, this::carriedKbps);
         for (LineScreen screen : measured) {
             screen.state = LinkState.of(Math.max(1, screen.heldKbps), 0);

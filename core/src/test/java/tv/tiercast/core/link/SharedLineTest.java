@@ -76,6 +76,24 @@ class SharedLineTest {
         assertThat(basic.kbps).isEqualTo(4500);
     }
 
+    /** As after a takeover, when a raise needs twice its rate. */
+    @Test
+    void twoReportsLowerNobodyForAMatesRaise() {
+        Lineup lineup = threeLikeChannels();
+        List<LineScreen> screens = List.of(thin(lineup, 1, 0, 400), thin(lineup, 2, 3, 4500));
+
+        new SharedLine(screens, 2000).divide();
+
+        assertThat(LinkState.ceilingKbps(screens.get(1).state())).isGreaterThanOrEqualTo(4500);
+    }
+
+    private static LineScreen thin(Lineup lineup, int channel, int rank, int kbps) {
+        LinkFilter filter = new LinkFilter();
+        filter.report(1000, 1000, 15_000, LinkFilter.ABSENT, 0, 0);
+        filter.report(2000, 2000, 15_000, LinkFilter.ABSENT, 0, 0);
+        return new LineScreen(filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
+    }
+
     @Test
     void aScreenOnWeakWifiDoesNotSpeakForTheLine() {
         Tv weak = site.join(1, CRITICAL, (second, tier) -> Reading.of(2_000, 0));
