@@ -65,7 +65,7 @@ public final class LineMates {
     }
 
     private boolean canBeMoved(Viewer mate, long fromUs, long untilUs) {
-        return mate.link().between(fromUs, untilUs).missed() <= 1
+        return mate.link().between(fromUs, untilUs).missed() == 0
                 && mate.memberSinceUs() <= fromUs - WINDOW_US
                 && site.outages().reportsReachedPlanner(fromUs, untilUs);
     }
