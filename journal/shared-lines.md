@@ -21,7 +21,9 @@ line's load exceeds the reported rate. And paced screens all see an overflow; wh
 
 The checker takes from a screen's reports what its mates may hold or claim. **Wrong guess:** that all the rest was then the screen's due. Two of the first 300
 seeds of `simulate --mix lines` failed, where a viewer could have ridden a dearer open group. The agent splits what is left after goals equally, because any
-of the screens might ride, and the checker now knows that. Of 1,500 seeds one then failed, by a mend that has nothing to do with lines.
+of the screens might ride, and the checker now knows that.
+Two of a further 1,000 found a fault in the agent. After a takeover, two reports put a line at half its rate, and one screen's raise pushed another off a tier
+that had room. Without a full window, raises now take only free room. Of seeds 1001 to 3500 one then failed, where a fallback parked a viewer.
 The checker does not yet report a line that is left overfull; `SharedLineTest` covers that.
 
 ## Limits

@@ -40,7 +40,8 @@ final class LineDivision {
             parties.computeIfAbsent(group(screen, screen.baseKbps), unused -> new ArrayList<>())
                     .add(screen);
         }
-        parties.values().forEach(party -> enter(party, canLower && party.stream().allMatch(LineScreen::isMeasured)));
+        parties.values()
+                .forEach(party -> enter(party, canLower && party.stream().allMatch(LineScreen::isMeasured)));
         steps.sort(MOST_DESERVED);
     }
 

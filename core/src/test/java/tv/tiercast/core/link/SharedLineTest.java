@@ -91,7 +91,8 @@ class SharedLineTest {
         LinkFilter filter = new LinkFilter();
         filter.report(1000, 1000, 15_000, LinkFilter.ABSENT, 0, 0);
         filter.report(2000, 2000, 15_000, LinkFilter.ABSENT, 0, 0);
-        return new LineScreen(filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
+        return new LineScreen(
+                filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
     }
 
     @Test
