@@ -78,15 +78,9 @@ class FreshTest {
     }
 
     @Test
-    void aMendMayDeliverALoweringLateOrDropItButNotRaiseUnmeasured() {
+    void aMendMayDeliverALoweringLateButNotTakeItBackUnmeasured() {
         assertThat(loweringHeldUp().mends(holds(1, 1, 400, OWN_LINK)).broken()).isEmpty();
         assertThat(loweringHeldUp().mends(holds(1, 1, 4_500, HOLD_DOWN)).broken())
-                .isEmpty();
-        assertThat(loweringHeldUp()
-                        .mends(holds(1, 1, 400, OWN_LINK))
-                        .at(40)
-                        .mends(holds(1, 1, 4_500, HOLD_DOWN))
-                        .broken())
                 .containsExactly("fresh");
     }
 

@@ -52,8 +52,9 @@ final class FreshRule implements Rule {
 
     private @Nullable String flaw(Commit commit, Placement move) {
         Place to = move.to();
-        // A lowering that the site never installed may be taken back.
-        boolean takenBack = to.kbps() <= move.settledKbps() || (!commit.endsInstall() && heldWhenPlanned(commit, move));
+        // A cut that the site never installed may be taken back.
+        boolean takenBack = !move.from().isForLink()
+                && (to.kbps() <= move.settledKbps() || (!commit.endsInstall() && heldWhenPlanned(commit, move)));
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
                 && !site.mayBeLowestTier(to, move.viewer().device());
