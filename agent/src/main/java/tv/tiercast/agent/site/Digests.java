@@ -90,6 +90,7 @@ final class Digests {
     /** The next digest will look at every viewer. */
     void survey() {
         surveyDue = true;
+        repeatDue = true;
     }
 
     /** A digest will go at once. It skips the survey, which a budget cut should not wait for. */
@@ -114,7 +115,12 @@ final class Digests {
     }
 
     boolean due() {
-        return surveyDue || repeatDue;
+        return surveysNow() || repeatDue;
+    }
+
+    /** Under a fallback, states would be about tiers that the ledger does not have yet, and the leader would misread them. */
+    private boolean surveysNow() {
+        return surveyDue && backlog.fallback() == null;
     }
 
     void send(Shard shard, boolean blind, boolean forwarderDown, long nowMs, BiConsumer<ControllerLink, Digest> out) {
@@ -123,12 +129,13 @@ final class Digests {
                 .setSentBytes(counters.getSentBytes())
                 .setSentKbps(forwarderDown ? 0 : sentKbps)
                 .setForwarderDown(forwarderDown)
-                .setFull(!surveyed && !surveyDue)
+                .setFull(!surveyed && !surveysNow())
                 .setOldestMeasurementMs(oldestMeasurementMs);
         if (capacity.hasKbps()) {
             digest.setLinkCapacityKbps(capacity.getKbps());
         }
-        if (surveyDue) {
+        if (surveysNow()) {
+            surveyDue = false;
             if (!surveyed) {
                 inStep.clear();
             }
@@ -138,7 +145,6 @@ final class Digests {
             surveyedVersion = backlog.installed().version();
         }
         digest.setSurveyedVersion(surveyedVersion);
-        surveyDue = false;
         repeatDue = false;
         audience.localRefusals().listNew(digest);
         audience.listUntold(digest);

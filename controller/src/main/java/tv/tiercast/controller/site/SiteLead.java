@@ -91,7 +91,7 @@ public final class SiteLead {
         Ledger ledger = site.ledger();
         Fleet fleet = host.node().fleet();
         // A cut-off site keeps its assignments, and so does one planned under settings that have not come here yet.
-        // Under a fallback, link states are about tiers that the ledger does not have yet.
+        // Under a fallback, a record would only be held back.
         boolean due = site.isConnected()
                 && site.session.contact.fallback() == null
                 && fleet.lineup().version() >= ledger.configVersion()

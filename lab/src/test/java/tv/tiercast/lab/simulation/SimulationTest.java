@@ -41,7 +41,9 @@ class SimulationTest {
         "FALLBACK, 260",
         "FALLBACK, 289",
         "FALLBACK, 374",
-        "DEFAULT, 353"
+        "DEFAULT, 353",
+        "DEFAULT, 5822",
+        "DEFAULT, 5868"
     })
     void aSeedThatFoundAFaultInTheFallbackPasses(Mix mix, long seed) {
         assertThat(Simulation.run(seed, mix).problems()).isEmpty();
