@@ -1,7 +1,9 @@
 package tv.tiercast.agent.site;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -20,11 +22,20 @@ final class PassedCuts {
 
     private final List<Passed> passed = new ArrayList<>(0);
 
+    /** The newest that have outlived a fallback. A controller that cannot commit one goes on passing it. */
+    private final Queue<Declaration> spent = EvictingQueue.create(MOST_KEPT);
+
     /** Returns whether it is news. Every replica passes it on. */
     boolean add(Declaration declaration, long nowMs) {
-        boolean news =
-                passed.size() < MOST_KEPT && passed.stream().noneMatch(known -> known.declaration.equals(declaration));
+        boolean news = !spent.contains(declaration)
+                && passed.size() < MOST_KEPT
+                && passed.stream().noneMatch(known -> known.declaration.equals(declaration));
         return news && passed.add(new Passed(declaration, nowMs));
+    }
+
+    /** A fallback has been answered. If the leader has not heard of its cut, another would only be undone again. */
+    void onAnswered(long madeMs) {
+        passed.removeIf(cut -> madeMs - cut.atMs >= PATIENCE_MS && spent.add(cut.declaration));
     }
 
     /** {@code budget} with the cuts that are overdue. Those that {@code committed} has, or has outdone, are forgotten. */

@@ -113,6 +113,9 @@ final class SiteFallback {
     void onInstalled(long nowMs) {
         FallbackOverlay fallback = backlog.fallback();
         if (fallback == null) {
+            if (standing != null) {
+                passed.onAnswered(standing.getSinceMs());
+            }
             standing = null;
             return;
         }
