@@ -27,10 +27,14 @@ With the fallback on, 1 of the first 400 default seeds failed, and 24 of the fir
 | A new agent fell back over an old disk, and reused numbers | 16, 45 | Only over a table that it has witnessed |
 | A repeated restore wiped a standing fallback | 175 | The forwarder refuses it |
 | A standby that had missed the second cut gave its number to other groups; the owner's answer was then refused for ever | 289 | No standby's fallback after the forwarder's link was lost; an agent follows what differs |
-| Link states of fallen viewers were read against the ledger's tiers | 108 | No upkeep until the answer |
+| Link states of fallen viewers were read against the ledger's tiers | 108; 5822 and 5868, default mix | No survey until the answer. Stopping only the leader's upkeep was not enough |
+| An isolated controller passed on a cut that the leader lacked, so viewers fell and rose every 60 ms | 5020, default mix | One fallback for each declaration |
 | Numbering a viewer again counted as a request, and so as a guess | 260 | It keeps its place |
 | A committed cut ended a fallback, and raised a viewer unmeasured | 353, default mix | Only the answer ends it |
 | After a restore, another agent's claims kept the owner from being asked for its ledger | 374 | Claims do not use its turn |
+
+Still open: once a fallback is lost with every copy, a committed record can reuse its number for another group, and the viewer then ignores that
+assignment (seeds 5216, 5317, 5420 and 5569). An agent notices only a number above its own.
 
 ## What it costs
 
