@@ -34,7 +34,7 @@ With the fallback on, 1 of the first 400 default seeds failed, and 24 of the fir
 | After a restore, another agent's claims kept the owner from being asked for its ledger | 374 | Claims do not use its turn |
 
 Still open: once a fallback is lost with every copy, a committed record can reuse its number for another group, and the viewer then ignores that
-assignment (seeds 5216, 5317, 5420 and 5569). An agent notices only a number above its own.
+assignment (seeds 5216, 5317 and 5420; 5 of seeds 5001 to 5600 fail with this symptom). An agent notices only a number above its own.
 
 ## What it costs
 
