@@ -34,6 +34,7 @@ final class Site {
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private long savedVersion;
+    private boolean reloaded = true;
 
     Site(SavedTable saved, DataPlane plane, Outbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
@@ -70,6 +71,7 @@ final class Site {
                 : List.of();
         LongList changed = delivered.deliver(sent, install, nowUs);
         long version = delivered.committed().version();
+        reloaded &= install.records().isEmpty();
         intake.onApplied(delivered.committed(), install.records().size());
         outbox.add(
                 from,
@@ -111,7 +113,8 @@ final class Site {
                 .setNote(note)
                 .setSnapshot(snapshot)
                 .setCapacity(Readouts.capacity(fanout))
-                .setTakesFallbacks(true);
+                .setTakesFallbacks(true)
+                .setReloaded(reloaded);
         FallbackOverlay fallback = delivered.fallback();
         outbox.add(agent, toAgent().setTable(fallback == null ? answer : answer.setFallback(fallback.message())));
     }

@@ -101,18 +101,13 @@ public final class Backlog {
         return ledger;
     }
 
-    /**
-     * Whether the table is from this agent's own time as owner, or from that of the owner whom it stands by for. Any other
-     * may have come from an old disk.
-     */
+    /** Whether the table is surely the last that was delivered: we installed it, or the forwarder has run ever since. */
     public boolean isWitnessed(long ownClockId) {
-        long clockId = installed.owner().getClockId();
-        return clockId == ownClockId || (predecessor != null && clockId == predecessor.clockId && !tableDoubted);
+        return !tableDoubted || installed.owner().getClockId() == ownClockId;
     }
 
-    /** The forwarder may have restarted, and lost a fallback of the owner's that a standby had not heard of yet. */
-    void doubtTable() {
-        tableDoubted = true;
+    void onTableRead(boolean reloaded) {
+        tableDoubted = reloaded;
     }
 
     /** From now on, the measurements behind that owner's records have an age that we can trust. */

@@ -61,7 +61,8 @@ public final class Gate {
         return Receipt.TAKEN;
     }
 
-    public void receive(SiteSnapshot snapshot) {
+    public void receive(SiteSnapshot snapshot, long ownClockId) {
+        this.ownClockId = ownClockId;
         if (snapshot.getVersion() > backlog.version()) {
             backlog.add(snapshot);
             forgetMend(); // its answer may be inside the snapshot
@@ -98,6 +99,13 @@ public final class Gate {
         List<Step> steps = backlog.steps();
         int from = backlog.countThrough(sentVersion);
         FallbackOverlay fallback = backlog.fallback();
+        if (from == 0
+                && mend == null
+                && answerVersion == Long.MAX_VALUE
+                && MendQuestions.mayHaveLostFallback(backlog, ownClockId)) {
+            askForMend(capacityKbps);
+            return List.of();
+        }
         if (fallback == null) {
             expireCuts(from, backlog.budgetKbpsAt(capacityKbps));
         } else if (from > 0 || mend != null) {
@@ -152,7 +160,7 @@ public final class Gate {
     /** Returns false, and clears the way, if the waiting steps move nobody in the end. */
     private boolean askForMend(long capacityKbps) {
         Mend.Builder question = MendQuestions.about(backlog, ownClockId, capacityKbps);
-        boolean needed = question.getViewerCount() > 0 || backlog.fallback() != null;
+        boolean needed = question.getViewerCount() > 0 || question.getAboveVersion() > 0;
         for (Step step : backlog.steps()) {
             step.cut &= needed;
             step.deadlineMs = needed ? Step.EXPIRED : Step.NEVER;

@@ -131,9 +131,6 @@ public final class Installer {
     }
 
     public void onLink(boolean up, long epoch) {
-        if (linked) {
-            backlog.doubtTable();
-        }
         awaitedSinceMs = NEVER;
         linked = up;
         takesFallbacks = false;
@@ -201,6 +198,7 @@ public final class Installer {
             }
         }
         sentVersion = backlog.installed().version();
+        backlog.onTableRead(table.getReloaded());
         follow(table.getFallback());
     }
 

@@ -14,7 +14,7 @@ final class MendQuestions {
         Mend.Builder question = Mend.newBuilder()
                 .setHeldThrough(backlog.version())
                 .setTableVersion(held.version())
-                .setWitnessed(held.owner().getClockId() == ownClockId);
+                .setWitnessed(backlog.isWitnessed(ownClockId));
         listMoved(backlog, question);
         FallbackOverlay fallback = backlog.fallback();
         if (fallback != null) {
@@ -26,8 +26,7 @@ final class MendQuestions {
                 question.setLinkKbps(linkKbps);
             }
         }
-        if (!question.getWitnessed() && Step.lastSnapshot(backlog.steps()) != null) {
-            // The forwarder's disk is old or empty, and may have lost a fallback that viewers heard of.
+        if (mayHaveLostFallback(backlog, ownClockId)) {
             question.setAboveVersion(backlog.version() + FallbackOverlay.MAX_RECORDS);
         }
         backlog.steps().stream()
@@ -40,6 +39,14 @@ final class MendQuestions {
                         .setLoadKbps(held.loadKbps())
                         .setHolds(held.holds().saved()));
         return question;
+    }
+
+    /**
+     * Whether viewers may have heard of a fallback that was lost with the forwarder's disk and the agent that made it. The
+     * waiting records could then bear its numbers, and those viewers would ignore them.
+     */
+    static boolean mayHaveLostFallback(Backlog backlog, long ownClockId) {
+        return !backlog.isWitnessed(ownClockId) && backlog.newest().size() > 0;
     }
 
     private static void listMoved(Backlog backlog, Mend.Builder question) {

@@ -100,7 +100,7 @@ public final class Site implements Standing {
             keyring.onKeys(message.getKeys(), shard().isLedThrough(from));
         }
         if (message.hasSnapshot()) {
-            gate.receive(message.getSnapshot());
+            gate.receive(message.getSnapshot(), claim.clockId());
         }
         receive(message.getRecordsList(), nowMs);
         observe(backlog.owner());

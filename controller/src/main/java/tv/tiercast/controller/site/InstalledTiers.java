@@ -2,7 +2,10 @@ package tv.tiercast.controller.site;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
 
 /**
@@ -46,5 +49,29 @@ final class InstalledTiers {
             }
         }
         return bounded.build();
+    }
+
+    /**
+     * Adds to a mend's answer whoever has a number that a lost fallback may have used too, and would otherwise keep it.
+     * Such a viewer cannot tell the two assignments apart.
+     */
+    static void renumber(Mend mend, Ledger ledger, SiteRecord.Builder answer) {
+        if (mend.getWitnessed() || mend.getAboveVersion() == 0) {
+            return;
+        }
+        LongSet named = new LongOpenHashSet();
+        answer.getChangesList().forEach(change -> named.add(change.getViewer()));
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            if (ledger.number(slot) > mend.getTableVersion() && !named.contains(ledger.viewer(slot))) {
+                answer.addChangesBuilder()
+                        .setViewer(ledger.viewer(slot))
+                        .setChannel(ledger.channel(slot))
+                        .setKbps(ledger.kbps(slot))
+                        .setAddress(ledger.address(slot))
+                        .setSource(ledger.source(slot))
+                        .setReason(ledger.reason(slot))
+                        .setRationed(ledger.isRationed(slot));
+            }
+        }
     }
 }

@@ -235,7 +235,12 @@ public final class SiteLead {
         }
         Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
         long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
-        return planner.plan(inFlight.ledger(), fleet.lineup(), measurements(commitMs), work, siteNowMs);
+        SiteRecord.Builder record =
+                planner.plan(inFlight.ledger(), fleet.lineup(), measurements(commitMs), work, siteNowMs);
+        if (mend != null && record != null) {
+            InstalledTiers.renumber(mend, inFlight.ledger(), record);
+        }
+        return record;
     }
 
     private Budget wantedBudget(Fleet fleet, long wallMs) {
