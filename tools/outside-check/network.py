@@ -3,9 +3,9 @@
 SITES = range(8)
 SITES_OF = {"a": range(0, 4), "b": range(4, 8)}  # each half has an agent and a forwarder
 SWINGING_SITES = (3, 7)  # only here do some viewers' links really narrow
-METERED_SITES = (2, 3, 6)  # only these have a link monitor
+METERED_SITES = (2, 3, 6)  # only these have links that vary at random
 VIEWERS_PER_SITE = 260
-LARGE_SITE, LARGE_SITE_VIEWERS = 6, 1400  # in a whole run
+LARGE_SITE, LARGE_SITE_VIEWERS = 6, 1400  # where controllers are ambushed
 LARGE_MOVE = 1100  # viewers in one record, which an agent tells in three turns
 CHANNELS = range(1, 61)
 UPLINK_KBPS = 600_000
@@ -26,9 +26,9 @@ def half_of(site):
     return next(half for half, sites in SITES_OF.items() if site in sites)
 
 
-def agents_of(half: str) -> tuple[str, str]:
-    """The second runs only in the last part of a whole run."""
-    return f"agent-{half}", f"agent-{half}2"
+def agents_of(half: str) -> tuple[str, str, str]:
+    """The first is alone until a part starts the others."""
+    return f"agent-{half}", f"agent-{half}2", f"agent-{half}3"
 
 
 def as_yaml():

@@ -1,40 +1,38 @@
 #!/usr/bin/env python3
-"""Checks Tiercast's promises from outside, under load and faults. See docs/independent-check.md."""
+"""Checks Tiercast's promises from outside, under load and faults. See README.md beside this file."""
+
+from __future__ import annotations
 
 import argparse
 import gc
 import multiprocessing
 import pathlib
+import random
 import shutil
 import signal
 import sys
 import tempfile
 
 import record
-from drive.play import WHOLE_DECK_S, play
-from judge.verdict import judge
+from drive.play import PARTS, SHORT, play
+from judge.verdict import Tally, tally, verdict
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
+PORTS_PER_PART = 150
 
 
-def parse():
+def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    add = parser.add_argument
-    add("--seed", type=int, default=1, help="picks the audience, budgets and faults (default 1)")
-    add(
-        "--seconds",
-        type=int,
-        default=WHOLE_DECK_S,
-        help="of faults; from the default, %(default)s, every kind is played",
-    )
-    add(
-        "--out", type=pathlib.Path, help="a new or empty folder for the record and logs (default: kept only on failure)"
-    )
+    add, which = parser.add_argument, parser.add_mutually_exclusive_group().add_argument
+    add("--seed", type=int, default=random.randrange(10**6), help="picks viewers and faults (default: a new one)")
+    which("--part", choices=PARTS, action="append", help="play only this part; may be repeated")
+    which("--seconds", type=int, help="in place of the parts, play a short run with faults for this long")
+    which("--judge", type=pathlib.Path, metavar="DIR", help="judge an earlier run's record again, and run nothing")
+    add("--out", type=pathlib.Path, help="an empty folder for the record and logs (default: kept only on failure)")
     add("--distribution", type=pathlib.Path, default=ROOT / "cli/target/tiercast", help="default: cli/target/tiercast")
     add("--first-port", type=int, metavar="PORT", help="use free ports from here up (default: from a random one)")
-    add("--judge", type=pathlib.Path, metavar="DIR", help="judge an earlier run's record again, and run nothing")
     options = parser.parse_args()
-    if options.judge and not any(options.judge.glob("*.jsonl")):
+    if options.judge and not any(options.judge.glob("*/*.jsonl")):
         parser.error(f"{options.judge} holds no record")
     if not options.judge and not (options.distribution / "bin/tiercast").exists():
         parser.error(f"{options.distribution} is not a distribution: ./tiercast --version builds one")
@@ -43,22 +41,54 @@ def parse():
     return options
 
 
-def main():
+def play_part(options: argparse.Namespace, folder: pathlib.Path, first_port: int) -> None:
+    sys.setswitchinterval(0.0005)  # faults are timed to the millisecond
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    folder.mkdir(parents=True)
+    play(options.distribution.resolve(), folder, options.seed, folder.name, options.seconds, first_port)
+
+
+def play_side_by_side(options: argparse.Namespace, folders: list[pathlib.Path]) -> None:
+    first_port = options.first_port or random.randrange(17_000, 31_000)
+    players = [
+        multiprocessing.Process(target=play_part, args=(options, folder, first_port + n * PORTS_PER_PART))
+        for n, folder in enumerate(folders)
+    ]
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    for player in players:
+        player.start()
+    try:
+        for player in players:
+            player.join()
+    finally:
+        for player in players:
+            player.terminate()
+    if any(player.exitcode for player in players):
+        sys.exit("The check itself failed.")
+
+
+def judge_part(folder: pathlib.Path) -> Tally:
+    gc.disable()  # millions of objects, and none of them garbage
+    return tally(folder.name, record.load(folder))
+
+
+def main() -> int:
     options = parse()
+    multiprocessing.set_start_method("spawn")
     folder = (options.judge or options.out or pathlib.Path(tempfile.mkdtemp(prefix="outside-check-"))).resolve()
     if not options.judge:
-        folder.mkdir(parents=True, exist_ok=True)
-        print(f"Seed {options.seed}: {options.seconds} s of faults, recorded in {folder}", flush=True)
-        multiprocessing.set_start_method("spawn")
-        sys.setswitchinterval(0.0005)  # faults are timed to the millisecond
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-        play(options.distribution.resolve(), folder, options.seed, options.seconds, options.first_port)
-    gc.disable()  # millions of objects, and none of them garbage
-    verdict = judge(record.load(folder))
-    print(verdict.text())
-    if verdict.passed() and not (options.judge or options.out):
+        parts = [SHORT] if options.seconds else list(dict.fromkeys(options.part or PARTS))
+        print(f"Seed {options.seed}: {', '.join(parts)}, recorded in {folder}", flush=True)
+        play_side_by_side(options, [folder / part for part in parts])
+    records = sorted({path.parent for path in folder.glob("*/*.jsonl")})
+    with multiprocessing.Pool(len(records)) as pool:
+        tallies = pool.map(judge_part, records)
+    played = {part.name for part in records}
+    result = verdict(tallies, whole=played >= set(PARTS), short=SHORT in played)
+    print(result.text())
+    if result.passed() and not (options.judge or options.out):
         shutil.rmtree(folder)
-    return 0 if verdict.passed() else 1
+    return 0 if result.passed() else 1
 
 
 if __name__ == "__main__":

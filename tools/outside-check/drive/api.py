@@ -18,7 +18,7 @@ class Api:
         self._ports = cluster.api_port
         self._local = threading.local()
 
-    def call(self, controller, path, body=None):
+    def call(self, controller, path, body=None, method=None):
         """Returns the answer, or None unless it came with status 200."""
         links = vars(self._local)
         if controller not in links:
@@ -27,13 +27,16 @@ class Api:
         link = links[controller]
         reused = link.sock is not None
         try:
-            link.request("POST" if body else "GET", path, body and json.dumps(body).encode(), self._headers)
+            verb = method or ("POST" if body else "GET")
+            link.request(verb, path, body and json.dumps(body).encode(), self._headers)
             response = link.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
             link.close()
             outlived = reused and not isinstance(error, socket.timeout)  # the controller has restarted since
-            return self.call(controller, path, body) if outlived else None
+            return self.call(controller, path, body, method) if outlived else None
+        if method == "DELETE" and response.status == 404:
+            return {"state": "unknown"}  # there was nothing to delete, perhaps since an earlier try
         return json.loads(text) if response.status == 200 else None
 
     def controllers_ready(self):
@@ -41,7 +44,7 @@ class Api:
 
     def agent_of(self, site):
         ledger = self.call(random.choice(CONTROLLERS), f"/v1/sites/{site}/ledger")
-        return ledger and ledger["owner"]["viewer_address"]
+        return ledger and ledger.get("owner", {}).get("viewer_address")
 
     def leader_of(self, site):
         answer = self.call(random.choice(CONTROLLERS), "/v1/leaders")

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import socket
@@ -35,7 +36,7 @@ def wait_until(what, condition):
 
 def free_ports(first):
     """Ports below the ephemeral range, so that no connection takes one while its node is down."""
-    for port in range(first or random.SystemRandom().randrange(12_000, 31_000), 65_536):
+    for port in range(first or random.SystemRandom().randrange(17_000, 31_000), 65_536):
         try:
             with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
                 tcp.bind(("127.0.0.1", port))
@@ -61,7 +62,7 @@ class Cluster:
         self.peer_port, self.site_port, self.api_port = ({c: next(self._ports) for c in CONTROLLERS} for _ in range(3))
         self.forwarder_port = {half: next(self._ports) for half in network.SITES_OF}
         self.agent_ports = {half: [next(self._ports), next(self._ports)] for half in network.SITES_OF}  # in use, spare
-        self.standby_port = {half: next(self._ports) for half in network.SITES_OF}
+        self.standby_ports = {half: [next(self._ports), next(self._ports)] for half in network.SITES_OF}
         self._agent_settings = {}
 
     def create(self):
@@ -79,7 +80,7 @@ class Cluster:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self._run, steps))
         self.proxies = Proxies(self._links, self.folder)
-        standbys = [network.agents_of(half)[1] for half in network.SITES_OF]
+        standbys = [name for half in network.SITES_OF for name in network.agents_of(half)[1:]]
         self.start([name for name in self._commands if name not in standbys])
 
     def start(self, names):
@@ -122,7 +123,7 @@ class Cluster:
 
     def addresses(self, half: str) -> dict[str, str]:
         """Where each of a half's agents listens."""
-        ports = self.agent_ports[half][0], self.standby_port[half]
+        ports = self.agent_ports[half][0], *self.standby_ports[half]
         return dict(zip(network.agents_of(half), map(address, ports)))
 
     def copy_disk(self, name):
@@ -134,6 +135,20 @@ class Cluster:
             shutil.rmtree(self.folder / "data" / name)
         if disk == "old":
             shutil.copytree(self.folder / "old" / name, self.folder / "data" / name)
+
+    def fill_disk(self, name: str, full: bool) -> None:
+        """A limit of no bytes on its files fails every write, and takes no privilege to set."""
+        limits = 0 if full else resource.RLIM_INFINITY, resource.RLIM_INFINITY
+        resource.prlimit(self._processes[name].pid, resource.RLIMIT_FSIZE, limits)
+
+    def back_up(self) -> None:
+        self._run(["backup", "backup.json", "--cluster", "keys/cluster.json"])
+
+    def restore(self, controller: str) -> None:
+        self._run(["restore", "backup.json", *_folders(controller)])
+
+    def running_agents(self, half: str) -> list[str]:
+        return [name for name in network.agents_of(half) if name in self._processes and self._runs(name)]
 
     def stopped(self):
         return [name for name in self._commands if name in self._processes and not self._runs(name)]

@@ -7,9 +7,13 @@ controller disk at a time, and never an agent and its forwarder's disk lost toge
 import contextlib
 import random
 import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 
 import network
 from drive.cluster import CONTROLLERS, address, wait_until
+from drive.operator_desk import Desk
 from record import now
 
 AGENTS = [agent for half in network.SITES_OF for agent in network.agents_of(half)]
@@ -94,9 +98,41 @@ class Faults:
             wait_until(f"{forwarder} to be mended", self._monitors[half].up_to_date)
             time.sleep(draw.uniform(5, 8))
 
+    def end_cuts_unheard(self, half: str, desks: Sequence[Desk]) -> None:
+        """The sites' first cut comes and goes while they are cut off."""
+        with self.cut_off(half):
+            time.sleep(1)
+            for kbps in (30_001, None):
+                with ThreadPoolExecutor() as pool:
+                    list(pool.map(lambda site: desks[site].declare(kbps), network.SITES_OF[half]))
+                time.sleep(0.5)
+        time.sleep(4)
+
+    def cut_off(self, half: str) -> AbstractContextManager[None]:
+        links = [link for agent in network.agents_of(half) for link in both_ways(agent, CONTROLLERS)]
+        return self.blocked("cut off", f"agent-{half}", links)
+
+    @contextlib.contextmanager
+    def without_controllers(self) -> Iterator[None]:
+        """For while all of them are down, which cuts every site off."""
+        since = now()
+        yield
+        for half in network.SITES_OF:
+            self._recorder.add("fault", what="cut off, no controller", node=f"agent-{half}", since=since, fired=True)
+
+    @contextlib.contextmanager
+    def disk_full(self, name: str, until_killed: bool = False) -> Iterator[None]:
+        self._cluster.fill_disk(name, True)
+        since = now()
+        yield
+        self._recorder.add("fault", what="full disk", node=name, since=since, fired=True)
+        if until_killed:
+            self._hold(self.killed([name], "kept", what="kill, full disk"), 0.2)
+        else:
+            self._cluster.fill_disk(name, False)
+
     def _cut_off(self, half, meanwhile):
-        agent = f"agent-{half}"
-        with self.blocked("cut off", agent, both_ways(agent, CONTROLLERS)):
+        with self.cut_off(half):
             time.sleep(3)
             meanwhile()
             wait_until(f"forwarder-{half} to be mended while cut off", self._monitors[half].up_to_date)
@@ -119,7 +155,7 @@ class Faults:
         self._hold(self.killed(names, disk), 0.5)
 
     @contextlib.contextmanager
-    def killed(self, names, disk, node=None):
+    def killed(self, names, disk, node=None, what=None):
         """Each fault is recorded as one of `node`, if that is given."""
         since = now()
         fired = [self._cluster.kill(name) for name in names]
@@ -128,8 +164,8 @@ class Faults:
         yield
         self._cluster.start(names)
         for name, killed in zip(names, fired):
-            what = "kill all" if len(names) > 1 else "kill" if disk == "kept" else f"kill, {disk} disk"
-            self._recorder.add("fault", what=what, node=node or name, since=since, fired=killed)
+            usual = "kill all" if len(names) > 1 else "kill" if disk == "kept" else f"kill, {disk} disk"
+            self._recorder.add("fault", what=what or usual, node=node or name, since=since, fired=killed)
 
     @contextlib.contextmanager
     def paused(self, name, what="pause", node=None):

@@ -24,7 +24,7 @@ class Monitor:
         self._random = random.Random(f"{seed} links {half}")
         self._capacity = {site: network.UPLINK_KBPS for site in network.METERED_SITES if network.half_of(site) == half}
         self._next_change, self._ordered = 0, queue.SimpleQueue()
-        self.budgets = {}
+        self.budgets, self.fallbacks = {}, {}
         self._half, self._port, self._recorder = half, cluster.forwarder_port[half], recorder
         keys = cluster.keys / "monitor"
         self._tls = ssl.create_default_context(cafile=keys / "ca.pem")
@@ -41,9 +41,11 @@ class Monitor:
         self._links_vary, self._next_change = vary, 0
 
     def read(self, site, kbps, just_before=lambda: None):
-        """Reports this capacity from the next beat on, if the site has a link monitor."""
-        if site in self._capacity:
-            self._ordered.put((site, kbps, just_before))
+        """Reports this capacity from the next beat on."""
+        self._ordered.put((site, kbps, just_before))
+
+    def highest_version(self, site: int) -> int:
+        return self._highest[site]
 
     def watch_until(self, stop):
         while not stop.is_set():
@@ -58,11 +60,11 @@ class Monitor:
     def _follow(self, link, name, stop):
         watches = (number(1, site) + nested(4, number(1, 1) + number(2, 1)) for site in self._highest)
         link.sendall(_frame(GREETING) + _frame(b"".join(nested(1, watch) for watch in watches)))
-        link.settimeout(0.1)
+        link.settimeout(0.02)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         data, greeted, spoke, least_lag, told = b"", False, 0, float("inf"), {}
         while not stop.is_set():
-            if now() - spoke > 0.1:
+            if now() - spoke > 0.1 or not self._ordered.empty():
                 link.sendall(_frame(b"".join(self._new_readings(name, told))))
                 spoke = now()
             try:
@@ -87,7 +89,8 @@ class Monitor:
         if now() > self._next_change:
             self._next_change = now() + self._random.uniform(5, 11) if self._links_vary else float("inf")
             for site in self._capacity:
-                self._capacity[site] = self._random.choice(CAPACITIES_KBPS) if self._links_vary else network.UPLINK_KBPS
+                varies = self._links_vary and site in network.METERED_SITES
+                self._capacity[site] = self._random.choice(CAPACITIES_KBPS) if varies else network.UPLINK_KBPS
         if not self._ordered.empty():
             site, kbps, just_before = self._ordered.get()
             self._capacity[site] = kbps
@@ -106,6 +109,7 @@ class Monitor:
                 for h in map(Message, delivery.all(5))
             ]
             fields = {"version": delivery[2], "budget": delivery[3], "whole": bool(delivery[4]), "rows": rows}
+            fields["fallback"] = self.fallbacks[site] = delivery[9]
             fields["decisions"] = [_decision(Message(decision)) for decision in delivery.all(7)]
             self._recorder.add(
                 "delivery", site=site, link=link, at=delivery[1] / 1e6, saving=delivery[6] / 1e6, **fields
@@ -119,16 +123,17 @@ class Monitor:
 
 def _decision(decision: Message) -> dict:
     if snapshot := decision.child(1):
-        columns = ([value for run in snapshot.all(field) for value in packed(run)] for field in (10, 11, 12))
+        columns = ([value for run in snapshot.all(field) for value in packed(run)] for field in (10, 11, 12, 15))
         return {"version": snapshot[2], "rows": list(zip(*columns))}
-    record = decision.child(2)
+    record = Message(decision[2] or decision[4] or b"")
     changes, refusals = (map(Message, record.all(field)) for field in (3, 4))
     return {
         "version": record[2],
         "budget": decision[3],
         "mend": bool(record[10]),
-        "changes": [(c[1], 0 if c[6] else c[2], c[3], c[5], c[7]) for c in changes],
-        "refusals": [(r[1], r[3], r[2]) for r in refusals if r[4] in (network.BUDGET, network.PRIORITY)],
+        "fallback": not decision[2],
+        "changes": [(c[1], 0 if c[6] else c[2], c[3], c[5], c[7], c[8]) for c in changes],
+        "refusals": [(r[1], r[3], r[2], r[7]) for r in refusals if r[4] in (network.BUDGET, network.PRIORITY)],
     }
 
 

@@ -1,6 +1,9 @@
-"""One run, from an empty folder to a record."""
+"""One part of the check, from an empty folder to a record."""
+
+from __future__ import annotations
 
 import contextlib
+import pathlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,26 +15,27 @@ from drive.ambush import Ambushes
 from drive.api import Api
 from drive.audience import Audience
 from drive.cluster import CONTROLLERS, Cluster, Stuck, wait_until
+from drive.fallbacks import Fallbacks
 from drive.faults import Faults
 from drive.monitor import Monitor
 from drive.operator_desk import Desk
+from drive.overrides import override_until
+from drive.restores import Restores
 from drive.takeovers import Takeovers
 from record import Recorder, now
 
-WHOLE_DECK_S = 80
-SHORT_AMBUSH_S = 2  # of a shorter run's seconds
+PARTS = ("lone", "controllers", "standbys", "fallbacks")
+SHORT = "short"
+DECK_S = 80
+SHORT_AMBUSH_S = 2  # of a short run's seconds
 
 
-def play(distribution, folder, seed, seconds, first_port):
-    run = _Run(Cluster(distribution, folder, first_port), Recorder(folder, "operator"), seed, seconds >= WHOLE_DECK_S)
+def play(distribution: pathlib.Path, folder: pathlib.Path, seed: int, part: str, seconds: int, first_port: int) -> None:
+    run = _Run(Cluster(distribution, folder, first_port), Recorder(folder, "operator"), seed)
+    plays = run.lone, run.controllers, run.standbys, run.fallbacks, partial(run.short, seconds)
     try:
-        run.begin()
-        if run.whole:
-            run.side_by_side(*(desk.cut_and_relieve for desk in run.desks))
-        run.break_things(seconds if run.whole else seconds - SHORT_AMBUSH_S)
-        run.ambush()
-        if run.whole:
-            run.fail_over()
+        run.begin(with_large_site=part == "controllers")
+        plays[(*PARTS, SHORT).index(part)]()
         run.settle()
     except Stuck as stuck:
         run.recorder.add("trouble", what=str(stuck))
@@ -40,18 +44,17 @@ def play(distribution, folder, seed, seconds, first_port):
 
 
 class _Run:
-    def __init__(self, cluster, recorder, seed, whole):
-        self.cluster, self.recorder, self.seed, self.whole = cluster, recorder, seed, whole
+    def __init__(self, cluster, recorder, seed):
+        self.cluster, self.recorder, self.seed = cluster, recorder, seed
         self.calm, self.over = threading.Event(), threading.Event()
         self.api = self.audience = self.faults = None
         self.monitors, self.desks = {}, []
 
-    def begin(self):
-        self.recorder.add("run", whole=self.whole)
+    def begin(self, with_large_site):
         self.cluster.create()
         self.api = Api(self.cluster)
         wait_until("the cluster to serve", lambda: self.api.controllers_ready() and self.api.sites_served())
-        people = list(habits.people(self.seed, self.whole))
+        people = list(habits.people(self.seed, with_large_site))
         for person in people:
             self.recorder.add("person", **person)
         with ThreadPoolExecutor(12) as pool:
@@ -60,7 +63,7 @@ class _Run:
             self.monitors[half] = Monitor(half, self.cluster, self.recorder, self.seed)
             self._spawn(self.monitors[half].watch_until, self.over)
             wait_until("the forwarder's tables", self.monitors[half].up_to_date)
-        ports = {half: [*two, self.cluster.standby_port[half]] for half, two in self.cluster.agent_ports.items()}
+        ports = {half: two + self.cluster.standby_ports[half] for half, two in self.cluster.agent_ports.items()}
         self.audience = Audience(people, ports, self.cluster.folder, self.seed)
         wait_until("the audience to join", lambda: self.audience.watching() > 0.85 * len(people))
         self.faults = Faults(self.cluster, self.api, self.monitors, self.audience, self.recorder, self.seed)
@@ -73,29 +76,61 @@ class _Run:
         for thread in [self._spawn(job) for job in jobs]:
             thread.join()
 
-    def break_things(self, seconds):
-        terms = (now() + seconds, self.whole)
+    def short(self, seconds: int) -> None:
+        self._break_things(seconds - SHORT_AMBUSH_S, whole_deck=False)
+        self._restore_budgets()
+        self._ambushes().play_briefly(now() + SHORT_AMBUSH_S)
+
+    def lone(self) -> None:
+        """The relief comes after a cut that no site heard of, which must not have lengthened its hold."""
+        self.side_by_side(*(partial(self.faults.end_cuts_unheard, half, self.desks) for half in network.SITES_OF))
+        self.side_by_side(*(desk.cut_and_relieve for desk in self.desks))
+        self._break_things(DECK_S, whole_deck=True)
+
+    def controllers(self) -> None:
+        self._ambushes().play_all()
+        with self._budgets_varying():
+            self.faults.play_second_restarts()
+
+    def standbys(self) -> None:
+        """Standbys take over undisturbed, then as controllers fail, and then with two of three agents gone."""
+        halves = self._start_standbys()
+        with self._budgets_varying():
+            for site in network.SITES:
+                self._spawn(override_until, self.calm, self.desks[site], self.api, self.recorder, self.seed)
+            self.side_by_side(*(partial(half.play, 0) for half in halves))
+            controllers = partial(self.faults.play_controllers, now(), True)
+            self.side_by_side(controllers, *(partial(half.play, 1) for half in halves))
+            self._start_standbys()
+            self.side_by_side(*(half.play_three for half in halves))
+
+    def fallbacks(self) -> None:
+        self.cluster.back_up()
+        halves = [
+            Fallbacks(half, agents, self.monitors[half], self.desks, self.faults, self.cluster, self.api, self.seed)
+            for half, agents in zip(network.SITES_OF, self._start_standbys())
+        ]
+        self.side_by_side(*(half.play_link_cuts for half in halves))
+        for half in halves:
+            half.play_operator_cuts()
+        Restores(halves, self.monitors, self.desks, self.faults, self.cluster, self.recorder).play()
+
+    def _break_things(self, seconds: int, whole_deck: bool) -> None:
+        terms = (now() + seconds, whole_deck)
         decks = (partial(self.faults.play_sites, half, *terms) for half in network.SITES_OF)
         with self._budgets_varying():
             self.side_by_side(partial(self.faults.play_controllers, *terms), *decks)
 
-    def fail_over(self):
-        """Two controllers fail together. Then standbys take over: first undisturbed, and then as controllers fail."""
-        halves = [Takeovers(*half, self.faults, self.cluster, self.api, self.seed) for half in self.monitors.items()]
-        with self._budgets_varying():
-            self.faults.play_second_restarts()
-            self.side_by_side(*(half.start_standby for half in halves))
-            self.side_by_side(*(partial(half.play, 0) for half in halves))
-            controllers = partial(self.faults.play_controllers, now(), True)
-            self.side_by_side(controllers, *(partial(half.play, 1) for half in halves))
+    def _ambushes(self) -> Ambushes:
+        return Ambushes(self.faults, self.api, self.desks, self.monitors, self.recorder, self.seed)
 
-    def ambush(self):
-        self._restore_budgets()
-        ambushes = Ambushes(self.faults, self.api, self.desks, self.monitors, self.recorder, self.seed)
-        if self.whole:
-            ambushes.play_all()
-        else:
-            ambushes.play_briefly(now() + SHORT_AMBUSH_S)
+    def _start_standbys(self) -> list[Takeovers]:
+        halves = [
+            Takeovers(half, monitor, self.faults, self.cluster, self.api, self.seed)
+            for half, monitor in self.monitors.items()
+        ]
+        self.side_by_side(*(half.start_standby for half in halves))
+        return halves
 
     def settle(self):
         self._restore_budgets()

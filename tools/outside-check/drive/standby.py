@@ -1,4 +1,4 @@
-"""A viewer's check-ins with its site's standby, by "The standby" in docs/viewer-protocol.md."""
+"""A viewer's check-ins with its site's standbys, by "The standby" in docs/viewer-protocol.md."""
 
 from __future__ import annotations
 
@@ -9,26 +9,46 @@ from collections.abc import Callable
 class Standby:
     def __init__(self, check_in: Callable[[int, int], None], later: Callable[..., object], draw: random.Random) -> None:
         self._check_in, self._later, self._draw = check_in, later, draw
-        self.port = self._id = self._nonce = 0
+        self._nonces: dict[int, int] = {}  # by port, of those that were last named
+        self._formers: set[int] = set()
+        self._id = self._unanswered = 0
 
-    def named(self, port: int, its_id: int) -> None:
-        if (port, its_id) != (self.port, self._id):
-            self.port, self._id = port, its_id
-            self._start(0)
+    def named(self, ports: list[int], their_id: int) -> None:
+        if (ports, their_id) != (list(self._nonces), self._id):
+            self._formers = (self._formers | self._nonces.keys()) - set(ports)
+            self._nonces, self._id = {}, their_id
+            for port in ports:
+                self._start(port, 0)
+
+    def took_over(self, port: int, former: int) -> None:
+        self.named([other for other in dict.fromkeys([*self._nonces, former]) if other != port], 0)
+        self._formers.discard(port)
+
+    def port_asked(self, nonce: int) -> int:
+        """A former agent's port is its own nonce. 0 if nobody was asked under it."""
+        asked = {former: former for former in self._formers} | {n: port for port, n in self._nonces.items()}
+        return asked.get(nonce, 0)
 
     def answered(self, nonce: int) -> None:
-        if nonce == self._nonce:
-            self._start(self._draw.uniform(20, 26))
+        if (port := self.port_asked(nonce)) in self._nonces:
+            self._unanswered = 0
+            self._start(port, self._draw.uniform(20, 26))
 
     def ask(self) -> None:
-        if self.port:
-            self._check_in(self.port, self._nonce)
+        for port in self._nonces:
+            self._ask(port)
 
-    def _start(self, after_s: float) -> None:
-        self._nonce = self._draw.getrandbits(63) + 1
-        self._later(after_s, self._repeat, self._nonce, 1)
+    def _ask(self, port: int) -> None:
+        self._check_in(port, self._nonces[port])
+        self._unanswered += 1
+        for former in self._formers if self._unanswered > 3 else ():
+            self._check_in(former, former)
 
-    def _repeat(self, nonce: int, wait_s: float) -> None:
-        if nonce == self._nonce:
-            self.ask()
-            self._later(wait_s, self._repeat, nonce, min(4, 2 * wait_s))
+    def _start(self, port: int, after_s: float) -> None:
+        self._nonces[port] = self._draw.getrandbits(63) + 1
+        self._later(after_s, self._repeat, port, self._nonces[port], 1)
+
+    def _repeat(self, port: int, nonce: int, wait_s: float) -> None:
+        if nonce == self._nonces.get(port):
+            self._ask(port)
+            self._later(wait_s, self._repeat, port, nonce, min(4, 2 * wait_s))

@@ -25,7 +25,8 @@ class Takeovers:
         self._node, self._forwarder = f"owner-{half}", f"forwarder-{half}"
 
     def start_standby(self) -> None:
-        self._cluster.start([network.agents_of(self._half)[1]])
+        """Starts the next agent that is not running."""
+        self._cluster.start([network.agents_of(self._half)[len(self._cluster.running_agents(self._half))]])
         time.sleep(READY_S)
 
     def play(self, round_number: int) -> None:
@@ -42,14 +43,35 @@ class Takeovers:
         deck: list[Callable[[str], None]] = [partial(self._outlast, fault) for fault in lasting]
         deck += [self._stumble, self._stand_in, self._kill_with_old_forwarder, self._old_forwarder]
         random.Random(f"{self._seed} takeovers").shuffle(deck)
-        for card in deck[(list(network.SITES_OF).index(self._half) + round_number) % 2 :: 2]:
-            card(wait_until("one owner", self._owner))
+        self._deal(deck[(list(network.SITES_OF).index(self._half) + round_number) % 2 :: 2])
+
+    def play_three(self) -> None:
+        """Of three agents, the owner fails with either standby, or its successor fails as it takes over."""
+        self._deal([partial(self._fail_two, which, killed) for which in (0, 1) for killed in (True, False)])
+
+    def _deal(self, deck: list[Callable[[str], None]]) -> None:
+        for card in deck:
+            card(wait_until("an owner", lambda: self.owner(network.SITES_OF[self._half][0])))
             wait_until(f"{self._forwarder} to be mended", self._monitor.up_to_date)
             time.sleep(READY_S + self._draw.uniform(0, 1))
 
-    def _owner(self) -> str | None:
-        """The agent of the first site. After a brief pause the other may have some of the rest."""
-        found = self._api.agent_of(network.SITES_OF[self._half][0])
+    def _fail_two(self, which: int, killed: bool, owner: str) -> None:
+        second = [agent for agent in network.agents_of(self._half) if agent != owner][which]
+        faults, node, what = self._faults, self._node, "two of three"
+
+        def fault(agent: str) -> AbstractContextManager[None]:
+            if killed:
+                return faults.killed([agent], "kept", node, f"kill {what}")
+            return faults.paused(agent, f"pause {what}", node)
+
+        with fault(owner):
+            time.sleep(self._draw.choice((0, self._draw.uniform(0, 0.2))))
+            with fault(second):
+                time.sleep(AWAY_S)
+                wait_until("the third to take over", lambda: self._has_lost_all(owner) and self._has_lost_all(second))
+
+    def owner(self, site: int) -> str | None:
+        found = self._api.agent_of(site)
         return next((name for name, where in self._cluster.addresses(self._half).items() if where == found), None)
 
     def _outlast(self, fault: Callable[[str], AbstractContextManager[None]], owner: str) -> None:
@@ -67,9 +89,7 @@ class Takeovers:
             time.sleep(self._draw.uniform(0.1, 0.2))
 
     def _stand_in(self, owner: str) -> None:
-        both = network.agents_of(self._half)
-        links = [link for agent in both for link in both_ways(agent, CONTROLLERS)]
-        with self._faults.blocked("cut off", both[0], links):
+        with self._faults.cut_off(self._half):
             time.sleep(2.5)
             with self._faults.killed([owner], "kept", self._node):
                 time.sleep(AWAY_S)

@@ -17,7 +17,7 @@ class Viewer:
         self._known_agents = {f"127.0.0.1:{port}".encode(): port for port in agent_ports}
         self._send_to, self._later, self._recorder, self._random = send, later, recorder, random
         self.clock = self.channel = self._held = self._nonce = self._greeted = self._last_id = self._offset = 0
-        self.open, self._settled = {}, []
+        self.open, self._settled, self._newest = {}, [], 0
         self.asleep = 0.0  # since when
         self._checks_in, self._at_stand_in = person["checks_in"], False
         self._standby = Standby(self._check_in, later, random)
@@ -44,9 +44,9 @@ class Viewer:
 
     def request(self, channel, age_s, kbps):
         self._last_id = max(self._last_id + 1, int((now() + self._offset) * 1e6))
-        key = self.clock ^ self._last_id
+        key = self._newest = self.clock ^ self._last_id
         body = fixed64(1, self.clock) + number(2, self._last_id) + number(3, channel) + nested(4, self.device.encode())
-        self.open[key] = nested(5, body + nested(5, self._measurement(age_s, kbps)))
+        self.open[key] = nested(5, body + (nested(5, self._measurement(age_s, kbps)) if kbps else b""))
         self._recorder.add("request", viewer=self.id, key=key, channel=channel, port=self.agent_port)
         datagram = self._retry(key, 0.03)
         if self._random.random() < 0.1:
@@ -86,9 +86,12 @@ class Viewer:
             self._held, self.channel = place[:2]
         if self.clock and (welcome or place):
             self._say(nested(6, number(1, self._site_ms(now()))))
-        if answer and (answer[3] != network.PENDING or answer[4] == network.TOO_OLD):
+        if answer and (answer[3] != network.PENDING or answer[4] in (network.TOO_OLD, network.AGENT_CHANGED)):
+            newest = answer[1] ^ answer[2] == self._newest
             if body := self.open.pop(answer[1] ^ answer[2], None):
                 self._settled = self._settled[-11:] + [(answer[2], answer[1] ^ answer[2], body)]
+                if newest and (answer[3], answer[4]) == (network.PENDING, network.AGENT_CHANGED):
+                    self.request(0, 0, None)  # a leave that the new agent cannot trace is made anew
 
     def _follow(self, redirect):
         port = self._known_agents[redirect[1]]  # it sends nowhere else
@@ -98,18 +101,18 @@ class Viewer:
             self.move_to(port)
 
     def _hear_of_standby(self, standby: Message) -> None:
-        port = self._known_agents[standby[1]] if standby[1] else self._standby.port
-        if standby[4] and port != self.agent_port:
+        port = self._known_agents[standby[1]] if standby[1] else self._standby.port_asked(standby[3])
+        if standby[4] and port and port != self.agent_port:
             self._at_stand_in = True
             self.move_to(port)
         elif standby[3]:
             self._standby.answered(standby[3])
         else:
-            self._standby.named(port, standby[2])
+            named = [port, *(self._known_agents[other] for other in standby.all(5))]
+            self._standby.named([port for port in named if port], standby[2])
 
     def move_to(self, port: int) -> None:
-        if port == self._standby.port:
-            self._standby.named(self.agent_port, 0)
+        self._standby.took_over(port, self.agent_port)
         self._recorder.add("moved", viewer=self.id, port=port, former=self.agent_port)
         self.agent_port, self._nonce = port, 0
         self.greet()

@@ -1,9 +1,12 @@
 """budget: neither the ledger nor the forwarder exceeds the budget that the operator declared."""
 
+from __future__ import annotations
+
 import math
+from collections.abc import Iterator
 
 import network
-from judge.evidence import ledger_load, unless
+from judge.evidence import Evidence, ledger_load, unless
 
 
 def ledger_fits(e):
@@ -25,7 +28,7 @@ def declarations_bind_the_site(e):
         for d in calls:
             if d["state"] in ("in_force", "pending"):
                 end = min((n["sent"] for n in calls if n["sequence"] > d["sequence"]), default=math.inf)
-                bound = [s for s in e.during(site, d["sent"], end) if s.version >= d["version"]]
+                bound = [s for s in e.during(site, d["sent"], end) if s.version >= d.get("binds_from", d["version"])]
                 if d["state"] == "in_force" and d["t"] < end:  # the slower of two copies may be answered later
                     bound += e.during(site, d["t"], end)
                     bound = [s for s in bound if s.current and not _unwatched(e, s, d["t"])]
@@ -42,7 +45,22 @@ def _unwatched(e, state, moment):
     return any(state.t - 0.01 < kill["since"] < moment + 0.1 for kill in e.faults("forwarder", state.site, "kill"))
 
 
-def _readings(e):
+def in_force_means_saved(e: Evidence) -> Iterator[str | None]:
+    """It is not the answer while the disk is full, and it binds a forwarder that restarts with its own disk."""
+    for site, calls in e.by("site", "declared").items():
+        calls = [d for d in calls if not d["late"]]
+        for full in e.faults("forwarder", site, "full disk"):
+            for d in (d for d in calls if full["since"] < d["sent"] and d["t"] < full["t"]):
+                yield unless(d["state"] != "in_force", lambda: f"{d['t']:.3f} site {site}: in_force on a full disk")
+        for kill in e.faults("forwarder", site, "kill"):
+            back = next((s for s in e.during(site, kill["since"], math.inf) if s.link != s.previous_link != ""), None)
+            taken = [d["sequence"] for d in calls if d["state"] == "in_force" and d["t"] < kill["since"]]
+            if back and taken and kill["what"] in ("kill", "kill, full disk"):
+                most = max(d["kbps"] for d in calls if d["sequence"] >= max(taken) and d["sent"] < back.t)
+                yield unless(back.budget <= most, lambda: f"{back} came back with {back.budget}, not {most} kbit/s")
+
+
+def link_cuts(e):
     """Yields each link reading that is a shortage, and when it ended."""
     for readings in e.by("site", "capacity").values():
         for reading, end in zip(readings, [r["t"] for r in readings[1:]] + [math.inf]):
@@ -52,7 +70,7 @@ def _readings(e):
 
 def load_never_rises_past_the_link(e):
     """A reading is not acknowledged, so it counts once the agent has had a second in which to hear it."""
-    for reading, end in _readings(e):
+    for reading, end in link_cuts(e):
         site, start = reading["site"], reading["t"]
         for state in e.during(site, start, end):
             if state.follows and state.link == reading["link"] and state.planned_load > state.before.planned_load:
@@ -66,7 +84,7 @@ def load_never_rises_past_the_link(e):
 
 def link_readings_bind_the_site(e):
     """Once the site has been free of faults for 5 s, as docs/promises.md has it. One controller's do not count."""
-    for reading, end in _readings(e):
+    for reading, end in link_cuts(e):
         site = reading["site"]
         faults = e.faults("agent", site, "") + e.faults("forwarder", site, "")
         faults += [f for f in e.all("fault") if f["what"] in ("kill all", "second restart")]
@@ -109,6 +127,7 @@ CHECKS = {
     ledger_fits: 50,
     deliveries_fit: 1000,
     declarations_bind_the_site: 20,
+    in_force_means_saved: 0,
     load_never_rises_past_the_link: 0,
     link_readings_bind_the_site: 0,
     counters_obey: 100,

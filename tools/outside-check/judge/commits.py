@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import collections
+import contextlib
 import dataclasses
+import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from judge.evidence import Evidence, State
@@ -39,6 +41,7 @@ class Ledger:
     def __init__(self, seats: dict[int, Seat]) -> None:
         self.seats: dict[int, Seat] = {}
         self._kinds: dict[int, collections.Counter[tuple[int, int]]] = collections.defaultdict(collections.Counter)
+        self._costs: dict[tuple[int, int], dict[int, int]] = collections.defaultdict(dict)
         for viewer, seat in seats.items():
             self.put(viewer, seat)
 
@@ -52,6 +55,9 @@ class Ledger:
         if seat:
             self.seats[viewer] = seat
             self._kinds[seat.channel][seat[1:]] += 1
+        for costs in self._costs.values():
+            for changed in filter(None, (old, seat)):
+                costs.pop(changed.channel, None)
         return old
 
     def cost(self, keep: int = 4, picture: int = 4, only: int = 0) -> int:
@@ -59,12 +65,26 @@ class Ledger:
 
         With `only`, it is that channel's share.
         """
-        total = 0
-        for kinds in [self._kinds[only]] if only else self._kinds.values():
+        costs = self._costs[keep, picture]
+        for channel in ({only} if only else self._kinds.keys()) - costs.keys():
+            kinds = self._kinds[channel]
             kept = {kbps for kbps, priority in kinds if kbps and priority <= keep}
             least = min((kbps for kbps, priority in kinds if kbps and priority <= picture), default=0)
-            total += sum(kept) + (LOWEST if least and (not kept or least < min(kept)) else 0)
-        return total
+            costs[channel] = sum(kept) + (LOWEST if least and (not kept or least < min(kept)) else 0)
+        return costs[only] if only else sum(costs.values())
+
+    def sends(self, seat: Seat) -> bool:
+        return any(kbps == seat.kbps for kbps, _ in self._kinds[seat.channel])
+
+    def parked(self) -> set[Seat]:
+        return {Seat(channel, *kind) for channel, kinds in self._kinds.items() for kind in kinds if not kind[0]}
+
+    @contextlib.contextmanager
+    def supposing(self, seats: Mapping[int, Seat | None]) -> Iterator[None]:
+        true = {viewer: self.put(viewer, seat) for viewer, seat in seats.items()}
+        yield
+        for viewer, seat in true.items():
+            self.put(viewer, seat)
 
     def cost_with(self, viewer: int, channel: int, kbps: int, keep: int = 4, picture: int = 4, only: int = 0) -> int:
         """The same if the viewer had that tier in place of its own."""
@@ -83,16 +103,24 @@ class Commit:
     budget: int
     decided_after: float  # it was planned between this and `state.accepted`
     jumped: float  # when records last went by unseen
-    recent: list[tuple[float, int]]  # when requests were refused for budget lately, and their priorities
+    recent: list[tuple[float, Seat]]  # when requests were refused for budget lately, and the seats that they lack
     ledger: Ledger
     placements: list[Placement]
-    refusals: list[tuple[int, int]]  # viewer and channel, for budget
+    refusals: list[tuple[int, Seat]]  # for budget
+    follows_a_cut: bool  # it lowers the budget, or it answers for a cut that the site has held back or fallen back for
 
     def kept_kbps(self, priority: int) -> float:
-        """The most that the site may keep from this priority, for higher ones that it has refused."""
+        """The most that the site may keep from this priority's requests, for higher ones that it has refused."""
         if priority > 1 and self.decided_after <= self.jumped + KEPT_S:
             return math.inf
-        return LOWEST * sum(higher < priority for _, higher in self.recent)
+        return LOWEST * len({seat.channel for _, seat in self.recent if seat.priority < priority})
+
+    @functools.cached_property
+    def fits_a_cut(self) -> bool:
+        moves = {p.viewer: p.new._replace(kbps=p.present_kbps) for p in self.placements if p.new and p.is_move}
+        with self.ledger.supposing(moves):
+            over = self.ledger.cost() > self.budget
+        return self.follows_a_cut and over
 
     def __str__(self) -> str:
         return f"{self.state.t:.3f} site {self.state.site} record {self.version}"
@@ -103,34 +131,45 @@ def commits(e: Evidence) -> Iterator[Commit]:
         yield from _of_site(e, states)
 
 
-def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
-    def seated(rows: list[tuple[int, int, int]]) -> Ledger:
-        return Ledger({viewer: Seat(channel, kbps, e.people[viewer]["priority"]) for viewer, channel, kbps in rows})
+def delivered(state: State) -> Ledger:
+    return Ledger({viewer: Seat(held.channel, held.kbps, held.priority) for viewer, held in state.table.items()})
 
-    ledger, version, decided_after, jumped = Ledger({}), 0, 0.0, -math.inf
-    recent: list[tuple[float, int]] = []
-    for previous, state in zip([states[0], *states], states):
+
+def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
+    ledger, version, budget, decided_after, jumped = Ledger({}), 0, 0, 0.0, -math.inf
+    recent: list[tuple[float, Seat]] = []
+    for state in states:
         for decision in state.decisions:
             if "rows" in decision and decision["version"] > version:
-                ledger, version, jumped = seated(decision["rows"]), decision["version"], state.t
-            elif "changes" in decision and decision["version"] == version + 1:
-                version, placements = version + 1, []
-                for viewer, channel, kbps, reason, key in decision["changes"]:
-                    new = Seat(channel, kbps, e.people[viewer]["priority"]) if channel else None
-                    old, held = ledger.put(viewer, new), previous.table.get(viewer)
-                    present_kbps = old.kbps if old else 0
-                    if decision["mend"] and held and held.channel == channel:
-                        present_kbps = min(present_kbps, held.kbps)
-                    placements.append(Placement(viewer, old, new, reason, (viewer, key) in e.requests, present_kbps))
+                ledger = Ledger({viewer: Seat(*seat) for viewer, *seat in decision["rows"]})
+                version, budget, jumped = decision["version"], state.budget, state.t
+            elif "changes" in decision and decision["version"] == version + 1 and not decision["fallback"]:
+                mended = state.before if decision["mend"] else None
+                placements = [_place(e, ledger, state, mended, *change) for change in decision["changes"]]
                 # A record that settles a request was planned after that was sent.
-                for viewer, *_, key in [*decision["changes"], *decision["refusals"]]:
+                for viewer, *_, key, _ in [*decision["changes"], *decision["refusals"]]:
                     if request := e.requests.get((viewer, key)):
                         decided_after = max(decided_after, request.sent)
-                refusals = [(viewer, channel) for viewer, channel, _ in decision["refusals"]]
+                refusals = [(viewer, Seat(channel, LOWEST, rank)) for viewer, channel, _, rank in decision["refusals"]]
                 recent = [refusal for refusal in recent if refusal[0] > decided_after - KEPT_S]
-                recent += [(state.t, e.people[viewer]["priority"]) for viewer, _ in refusals]
-                budget = decision["budget"]
-                yield Commit(state, version, budget, decided_after, jumped, recent, ledger, placements, refusals)
+                recent += [(state.t, seat) for _, seat in refusals]
+                cut = decision["budget"] < budget or bool(mended and (mended.fallback or state.budget < mended.budget))
+                version, budget = version + 1, decision["budget"]
+                yield Commit(state, version, budget, decided_after, jumped, recent, ledger, placements, refusals, cut)
         if state.version > version:
-            ledger = seated([(viewer, held.channel, held.kbps) for viewer, held in state.table.items()])
-            version, jumped = state.version, jumped if state is states[0] else state.t
+            ledger, version, budget = delivered(state), state.version, state.budget
+            jumped = jumped if state is states[0] else state.t
+
+
+def _place(e: Evidence, ledger: Ledger, state: State, mended: State | None, *change: int) -> Placement:
+    viewer, channel, kbps, reason, key, priority = change
+    old, request = ledger.seats.get(viewer), e.requests.get((viewer, key))
+    new = Seat(channel, kbps, priority or (old.priority if old else 0)) if channel else None
+    ledger.put(viewer, new)
+    # A change of priority is carried out under the key of the viewer's last request.
+    reranks = request and old and new and old.priority != new.priority and old.channel == channel
+    requested = bool(request and not (reranks and request.settled < state.accepted))
+    present_kbps, held = old.kbps if old else 0, mended.table.get(viewer) if mended else None
+    if held and held.channel == channel:
+        present_kbps = min(present_kbps, held.kbps)
+    return Placement(viewer, old, new, reason, requested, present_kbps)

@@ -1,7 +1,11 @@
 """cut_off: a site without its controllers keeps its assignments, and within 2 s refuses joins and channel changes."""
 
+from __future__ import annotations
+
+import functools
+
 import network
-from judge.evidence import unless
+from judge.evidence import Evidence, unless
 
 NOTICE_S = 2
 
@@ -51,9 +55,15 @@ def requests_are_refused_once_noticed(e):
                     )
 
 
+@functools.cache
+def _first_heard(e: Evidence) -> dict[int, float]:
+    return {welcome["clock"]: welcome["t"] for welcome in reversed(e.all("welcome"))}
+
+
 def _made_under_the_running_agent(e, request, answered):
     """A request to an agent that has since died may have been passed on, so its successor must say PENDING."""
-    welcomed = max((w["t"] for w in e.welcomes[request.viewer] if w["t"] < request.sent), default=0)
+    clocks = [w["clock"] for w in e.welcomes[request.viewer] if w["t"] < request.sent]
+    welcomed = _first_heard(e)[clocks[-1]] if clocks else 0
     return not any(
         welcomed < kill["since"] + 0.5 and kill["since"] < answered
         for role in ("agent", "owner")

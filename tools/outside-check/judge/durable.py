@@ -1,17 +1,24 @@
 """durable: what anyone has heard is never lost or rewritten, and viewers are told of every change."""
 
+from __future__ import annotations
+
 import bisect
+import itertools
 import math
+from collections.abc import Iterator
 
-from judge.evidence import unless
+from judge.evidence import Evidence, unless
 
-MEND_S = TELL_S = 5  # docs/promises.md
+MEND_S = TELL_S = 5
+CLOCKS_S = 0.001  # the forwarder's clock is mapped by the least lag seen
 
 
 def numbers_mean_one_place(e):
+    """A record that a fallback held back may have the same number in the ledger, but is never delivered or told."""
     places = {}
     sightings = [(a["viewer"], *a["place"]) for a in e.all("assigned")]
-    sightings += [tuple(row[:4]) for kind in ("delivery", "ledger") for x in e.all(kind) for row in x["rows"]]
+    sightings += [tuple(row[:4]) for delivery in e.all("delivery") for row in delivery["rows"]]
+    sightings += [tuple(row[:4]) for x in e.all("ledger") for row in x["rows"] if (row[0], row[1]) not in e.fallen]
     for viewer, number, channel, kbps in set(sightings):
         if channel:
             places.setdefault((viewer, number), []).append((channel, kbps))
@@ -19,10 +26,26 @@ def numbers_mean_one_place(e):
         yield unless(len(seen) == 1, lambda: f"viewer {viewer}'s assignment {number} was each of {seen}")
 
 
+def nothing_is_told_before_it_is_saved(e: Evidence) -> Iterator[str | None]:
+    """A forwarder delivers what it has saved. One that was killed may not have shown its last deliveries."""
+    for site, states in e.states.items():
+        shown = [state for state in states if state.current]
+        highest = list(itertools.accumulate((max(state.rank) for state in shown), max))
+        for viewer in (viewer for viewer, person in e.people.items() if person["site"] == site):
+            for told in e.heard[viewer]:
+                first = bisect.bisect_left(highest, told["place"][0])
+                if first == len(shown) or shown[first].follows:
+                    yield unless(
+                        first < len(shown) and shown[first].t <= told["t"] + CLOCKS_S,
+                        lambda: f"{told['t']:.3f} viewer {viewer} heard of {told['place']} before it was delivered",
+                    )
+
+
 def ledger_keeps_what_was_heard(e):
     known = {}  # site: (time, version) of everything that anyone was shown
     for a in e.all("assigned"):
-        known.setdefault(e.people[a["viewer"]]["site"], []).append((a["t"], a["place"][0]))
+        if (a["viewer"], a["place"][0]) not in e.fallen:
+            known.setdefault(e.people[a["viewer"]]["site"], []).append((a["t"], a["place"][0]))
     for x in e.all("delivery") + e.all("ledger") + e.all("declared"):
         known.setdefault(x["site"], []).append((x["t"], x["version"]))
     for site, ledgers in e.by("site", "ledger").items():
@@ -37,7 +60,7 @@ def ledger_keeps_what_was_heard(e):
 
 
 def forwarder_matches_the_ledger(e):
-    states = {(state.site, state.version): state for state in e.every_state()}
+    states = {(state.site, state.version): state for state in e.every_state() if not state.fallback}
     for ledger in e.all("ledger"):
         if state := states.get((ledger["site"], ledger["version"])):
             differences = {tuple(row[:4]) for row in ledger["rows"]} ^ {(v, *h[:3]) for v, h in state.table.items()}
@@ -46,13 +69,13 @@ def forwarder_matches_the_ledger(e):
 
 def forwarder_keeps_its_table(e):
     for site, states in e.states.items():
-        bad_disks = [f["since"] for f in e.faults("forwarder", site, "kill, old", "kill, empty")]
+        bad_disks = [f["since"] for f in e.faults("forwarder", site, "kill, old", "kill, empty", "kill, full")]
         for last, state in zip(states, states[1:]):
-            if state.link != last.link or state.version < last.version:
+            if state.link != last.link or state.rank < last.rank:
                 excused = state.link != last.link and bisect.bisect(bad_disks, state.t) > bisect.bisect(
                     bad_disks, last.t - 0.01
                 )
-                yield unless(state.version >= last.version or excused, lambda: f"{state} came after {last.version}")
+                yield unless(state.rank >= last.rank or excused, lambda: f"{state} came after {last}")
 
 
 def bad_disks_are_mended(e):
@@ -60,10 +83,8 @@ def bad_disks_are_mended(e):
         for last, state in zip(states, states[1:]):
             if last.current and not state.current:
                 end = next((s.t for s in e.during(site, state.t, math.inf) if s.current), math.inf)
-                yield unless(
-                    end - state.t <= MEND_S + e.stalled(state.t, end),
-                    lambda: f"{state} stood for {end - state.t:.1f} s",
-                )
+                mended = e.within(MEND_S, state.t, end, e.faults("agent", site, "kill", "pause"))
+                yield unless(mended, lambda: f"{state} stood for {end - state.t:.1f} s")
 
 
 def everyone_is_told_in_the_end(e):
@@ -79,20 +100,16 @@ def everyone_is_told_in_the_end(e):
 
 
 def moved_viewers_are_told(e):
-    """Not within 20 s of a fault of the agent or the forwarder, which a viewer may need to find its agent again."""
+    """The time stands still only while the viewer sleeps, or no agent runs and can reach the forwarder."""
     audience_left = max((report["t"] for report in e.all("report")), default=0)
     for state, viewer, _, new in e.moves():
-        faults = e.faults("agent", state.site, "") + e.faults("forwarder", state.site, "")
-        if not any(f["since"] - TELL_S < state.t < f["t"] + 20 for f in faults):
-            told = next((a["t"] for a in e.heard[viewer] if a["place"][0] >= new.number), audience_left)
-            woke = (s["t"] for s in e.silences[viewer] if s["since"] < state.t + TELL_S and s["t"] <= told)
-            awake = max([state.t, *woke])
-            if any(f["since"] - TELL_S < awake < f["t"] for f in faults):
-                continue  # it woke into a fault
-            yield unless(
-                told - awake <= TELL_S or told - awake <= TELL_S + e.stalled(awake, told),
-                lambda: f"{state}: viewer {viewer} heard of {new} after {told - state.t:.1f} s",
-            )
+        told = next((a["t"] for a in e.heard[viewer] if a["place"][0] >= new.number), audience_left)
+        down = e.faults("agent", state.site, "kill", "pause")
+        down = down + e.faults("forwarder", state.site, "kill", "pause", "copy", "part")
+        yield unless(
+            e.within(TELL_S, state.t, told, down + e.silences[viewer]),
+            lambda: f"{state}: viewer {viewer} heard of {new} after {told - state.t:.1f} s",
+        )
 
 
 def declarations_are_kept(e):
@@ -109,6 +126,7 @@ def declarations_are_kept(e):
 
 CHECKS = {
     numbers_mean_one_place: 2000,
+    nothing_is_told_before_it_is_saved: 2000,
     ledger_keeps_what_was_heard: 50,
     forwarder_matches_the_ledger: 30,
     forwarder_keeps_its_table: 0,

@@ -7,10 +7,12 @@ import collections
 import dataclasses
 import functools
 import math
+from collections.abc import Sequence
 
 import network
 
 FRESH_S = 5
+SERVING_S = 5  # for controllers to serve again, once enough of them run
 
 Holding = collections.namedtuple("Holding", "number channel kbps leaving priority reason")
 
@@ -23,7 +25,9 @@ class State:
     t: float
     accepted: float  # when the forwarder took the install, before saving it
     link: str  # the monitor's connection
+    previous_link: str  # the same, unless this state was found on connecting
     version: int
+    fallback: int  # the number of the fallback that stands over that version, or 0
     budget: int
     table: dict
     current: bool  # false for a table from an old or empty disk
@@ -43,11 +47,17 @@ class State:
         return sum(kbps for _, kbps in {(h.channel, h.kbps) for h in self.table.values()})
 
     @property
+    def rank(self) -> tuple[int, int]:
+        return self.version, self.fallback
+
+    @property
     def one_record(self):
         return self.follows and self.version == self.before.version + 1
 
     def __str__(self):
-        return f"{self.t:.3f} site {self.site} version {self.version}"
+        return f"{self.t:.3f} site {self.site} version {self.version}" + f" fallback {self.fallback}" * bool(
+            self.fallback
+        )
 
 
 @dataclasses.dataclass
@@ -86,6 +96,14 @@ class Evidence:
         for site, deliveries in self.by("site", "delivery").items():
             self.states[site] = list(self._replay(deliveries))
         self._times = {site: [state.t for state in states] for site, states in self.states.items()}
+        self.fallen = {  # the viewers and numbers of assignments that no controller made
+            (viewer, held.number)
+            for state in self.every_state()
+            for viewer, held in (state.table.items() if state.fallback else ())
+            if held.number > state.version
+        }
+        for restore in self.all("restore"):
+            self._forget_what_no_site_had(restore["since"], restore["t"])
         self._sent = {(d["site"], d["sequence"]): d["kbps"] for d in self.all("declared") if not d["late"]}
         self.requests = {}
         self.requests_of = collections.defaultdict(list)
@@ -115,12 +133,12 @@ class Evidence:
     def during(self, site, start, end):
         """The states in effect at some time from start to end."""
         times = self._times.get(site, [])
-        return self.states[site][max(0, bisect.bisect(times, start) - 1) : bisect.bisect(times, end)]
+        return self.states.get(site, [])[max(0, bisect.bisect(times, start) - 1) : bisect.bisect(times, end)]
 
     def moves(self):
         """Changes of tier that were seen as they happened, and that the viewer had not asked for."""
         for state in self.every_state():
-            for viewer, old, new in state.changes if state.follows else ():
+            for viewer, old, new in state.changes if state.link == state.previous_link else ():
                 if old and new and old.channel == new.channel and old.kbps != new.kbps:
                     if not any(r.sent <= state.t <= r.settled + 0.01 for r in self.requests_of[viewer]):
                         yield state, viewer, old, new
@@ -160,6 +178,29 @@ class Evidence:
         """Seconds from start to end in which any of the tool's own processes was not being run."""
         return _overlap(self.all("stall"), start, end)
 
+    def within(self, limit_s: float, start: float, end: float, spans: Sequence[dict] = ()) -> bool:
+        """Whether start to end took no longer, apart from these spans and the tool's own stalls."""
+        if end - start <= limit_s or end == math.inf:
+            return end < math.inf
+        return end - start - _overlap([*spans, *self.all("stall")], start, end) <= limit_s
+
+    @functools.cache
+    def outages(self, site: int) -> list[dict]:
+        """Spans in which no record need reach the site. A failed owner or a single failed controller is none."""
+        central = ("kill all", "second restart", "isolate all")
+        spans = [f for f in self.all("fault") if f["what"].startswith(central)] + self.all("restore")
+        spans = [span | {"t": span["t"] + SERVING_S} for span in spans]
+        unheard = self.faults("owner", site, "mute")  # it is replaced only after 3 to 5 s
+        forwarder = self.faults("forwarder", site, "kill", "pause", "copy", "part")
+        return spans + unheard + forwarder + self.faults("agent", site, "")
+
+    def _forget_what_no_site_had(self, start: float, end: float) -> None:
+        """With every controller's disk go the records on their way, and versions restart until a site is adopted."""
+        self._events["ledger"] = [read for read in self.all("ledger") if not (start < read["t"] and read["sent"] < end)]
+        for d in self.all("declared"):
+            if start < d["t"] and d["sent"] < end:
+                d["binds_from"] = self.during(d["site"], end, end)[0].version + 1
+
     def _replay(self, deliveries):
         table, last, previous = {}, None, None
         for delivery in deliveries:
@@ -168,7 +209,7 @@ class Evidence:
                 table[viewer] = Holding(*fields)
                 if not table[viewer].channel:
                     del table[viewer]
-            current = not last or delivery["version"] >= last.version
+            current = not last or (delivery["version"], delivery["fallback"]) >= last.rank
             before = last if current else None
             follows = bool(before) and before is previous and not delivery["whole"]
             changes = []
@@ -183,7 +224,9 @@ class Evidence:
                 t,
                 t - delivery["saving"],
                 delivery["link"],
+                previous.link if previous else "",
                 delivery["version"],
+                delivery["fallback"],
                 delivery["budget"],
                 table,
                 current,

@@ -7,9 +7,9 @@ import math
 from collections.abc import Iterator
 
 import network
-from judge.evidence import Evidence, unless
+from judge.evidence import SERVING_S, Evidence, unless
 
-BIND_S = SERVING_S = 5  # docs/promises.md
+BIND_S = 5
 WINDOW_S = (-0.010, 0.030)
 
 Ambush = collections.namedtuple("Ambush", "cut fault fitted deposed")

@@ -14,20 +14,20 @@ MOST_HEADROOM = 1.32  # journal/internals/link-filter.md
 def moves_up_rest_on_a_fresh_report(e: Evidence) -> Iterator[str | None]:
     for state, viewer, old, new in e.moves():
         if new.kbps > max(old.kbps, network.LOWEST):
-            fresh = e.reported(viewer, state.accepted, state.accepted)
+            fresh = e.reported(viewer, state.accepted if state.follows else state.before.t, state.accepted)
             yield unless(
                 max(fresh, default=0) >= new.kbps,
                 lambda: f"{state}: viewer {viewer} rose from {old} to {new} on {fresh}",
             )
 
 
-def nobody_passes_its_committed_tier_unmeasured(e: Evidence) -> Iterator[str | None]:
-    """This covers mends, also of a table that an old or empty disk has lost."""
+def nobody_passes_its_installed_tier_unmeasured(e: Evidence) -> Iterator[str | None]:
+    """Record by record, so this also covers a raise that a later record of the same install hides."""
     for commit, move, fresh in _committed_moves(e):
         if move.old and move.new and move.new.kbps > max(move.old.kbps, network.LOWEST):
             held = commit.state.before and commit.state.before.table.get(move.viewer)
             stays = held and held.channel == move.new.channel and held.kbps >= move.new.kbps
-            yield unless(fresh and (stays or max(fresh) >= move.new.kbps), lambda: f"{commit}: {move} on {fresh}")
+            yield unless(stays or max(fresh, default=0) >= move.new.kbps, lambda: f"{commit}: {move} on {fresh}")
 
 
 def moves_down_for_the_link_rest_on_one(e: Evidence) -> Iterator[str | None]:
@@ -66,7 +66,7 @@ def late_reports_that_would_move_a_viewer(e: Evidence) -> Iterator[str | None]:
 
 CHECKS = {
     moves_up_rest_on_a_fresh_report: 50,
-    nobody_passes_its_committed_tier_unmeasured: 50,
+    nobody_passes_its_installed_tier_unmeasured: 50,
     moves_down_for_the_link_rest_on_one: 10,
     late_reports_that_would_move_a_viewer: 200,
 }

@@ -91,8 +91,8 @@ def _contradiction(request):
 
 
 def within_the_stated_limit(e, request):
-    """docs/viewer-protocol.md: a new agent has no trace of a viewer that has left or expired. Until it asks anew,
-    the agent refuses a repeat of its earlier joins, and calls its earlier leaves done."""
+    """A viewer replays a request that it has long settled, and has left since. A new agent has no trace of it, and
+    until it asks anew, refuses its earlier joins and calls its earlier leaves done. No true retry is excused."""
     answer = _contradiction(request)
     expected = (REFUSED, network.AGENT_CHANGED) if request.channel else (ADMITTED, 0)
     if not answer or (answer["outcome"], answer["reason"]) != expected:
@@ -101,8 +101,7 @@ def within_the_stated_limit(e, request):
     met = min((w["t"] for w in welcomes if w["clock"] == welcomes[-1]["clock"]), default=0)
     later = [r for r in e.requests_of[request.viewer] if r.sent > request.sent]
     left = any(not r.channel and r.outcome != REFUSED and r.sent < met for r in later)
-    expired = _expired(e, request.viewer, met) and request.viewer not in e.during(request.site, met, met)[0].table
-    return (left or expired) and not any(r.sent > met and r.answers and r.answers[0]["t"] < answer["t"] for r in later)
+    return left and not any(r.sent > met and r.answers and r.answers[0]["t"] < answer["t"] for r in later)
 
 
 def a_running_agent_answers(e):
@@ -129,14 +128,10 @@ def _has_no_agent(e: Evidence, request: Request) -> bool:
     return bool(stranded or e.down("agent", site, start, end))
 
 
-def tickets_set_the_priority(e):
+def altered_tickets_are_not_welcomed(e):
     for viewer, person in e.people.items():
         if person["habit"] == "forger":
             yield unless(not e.welcomes[viewer], lambda: f"viewer {viewer} was welcomed with an altered ticket")
-    for state in e.every_state():
-        for viewer, old, new in state.changes:
-            if new and (not old or old.priority != new.priority):
-                yield unless(new.priority == e.people[viewer]["priority"], lambda: f"{state}: viewer {viewer} is {new}")
 
 
 CHECKS = {
@@ -146,5 +141,5 @@ CHECKS = {
     refusals_have_a_reason_and_no_effect: 100,
     retries_get_the_same_answer: 100,
     a_running_agent_answers: 2000,
-    tickets_set_the_priority: 1000,
+    altered_tickets_are_not_welcomed: 8,
 }

@@ -1,38 +1,34 @@
 """priority: no record lowers, parks or refuses a viewer so that it is passed over, whatever reason it gives.
 
 A viewer is passed over when it is below its goal, and it alone could have a better tier if only lower priorities
-were lowered and free uplink were used.
+were lowered and free uplink were used. The last 1% counts, except when a viewer is lowered to fit a cut.
 """
 
 from __future__ import annotations
 
-import contextlib
+import functools
 import math
 from collections.abc import Iterator
 
-import network
-from judge.commits import Commit, Placement, Seat, commits
+from judge.claims import USABLE, goal_kbps, is_silent, may_claim, surely_claims
+from judge.commits import Commit, Ledger, Placement, Seat, commits
 from judge.evidence import Evidence, unless
 from network import LOWEST, TIERS
 
-USABLE = 0.99  # a site may hold back 1% from viewers who have a picture
 
-
-def better_tier(e: Evidence, commit: Commit, viewer: int, ceiling: int) -> int:
+def better_tier(e: Evidence, ledger: Ledger, viewer: int, ceiling: int, budget: int, to_fit_a_cut: bool) -> int:
     """The cheapest better tier that the viewer could have, or 0 if it is not passed over."""
-    ledger = commit.ledger
+    limit = USABLE * budget if to_fit_a_cut and ledger.seats[viewer].kbps else budget
+    return min(_in_reach(e, ledger, viewer, max(ceiling, LOWEST), limit), default=0)
+
+
+def _in_reach(e: Evidence, ledger: Ledger, viewer: int, ceiling: int, limit: float) -> list[int]:
+    """Lower priorities go to the slate only for a viewer that is parked."""
     channel, held, priority = ledger.seats[viewer]
     if not held:
-        # A cut may park nobody for the sake of a request. A resumption must leave that request's room alone.
-        cut = all(p.old and p.old.kbps for p in commit.placements if p.is_move and p.new and p.new.kbps)
-        parks = any(p.viewer == viewer for p in commit.placements)
-        room = commit.budget - (0 if cut and parks else commit.kept_kbps(priority))
-        return LOWEST if ledger.cost_with(viewer, channel, LOWEST, 0, priority) <= room else 0
-    if held >= _goal_kbps(e, viewer):
-        return 0
-    better = (kbps for kbps in TIERS if held < kbps <= ceiling)
-    limit = USABLE * commit.budget
-    return next((kbps for kbps in better if ledger.cost_with(viewer, channel, kbps, priority) <= limit), 0)
+        return [LOWEST] if ledger.cost_with(viewer, channel, LOWEST, 0, priority) <= limit else []
+    better = [kbps for kbps in TIERS if held < kbps <= ceiling and held < goal_kbps(e, viewer)]
+    return [kbps for kbps in better if ledger.cost_with(viewer, channel, kbps, priority) <= limit]
 
 
 def nobody_is_lowered_past_a_tier_that_fits(e: Evidence) -> Iterator[str | None]:
@@ -42,9 +38,9 @@ def nobody_is_lowered_past_a_tier_that_fits(e: Evidence) -> Iterator[str | None]
             if move.is_move and move.new and move.new.kbps < move.present_kbps:
                 reported = e.reported(move.viewer, commit.decided_after, commit.state.accepted)
                 ceiling = min([move.present_kbps, *reported])
-                if (case := (move.old, move.new, ceiling, _goal_kbps(e, move.viewer))) not in judged:
+                if (case := (move.old, move.new, ceiling, goal_kbps(e, move.viewer))) not in judged:
                     judged.add(case)
-                    kbps = better_tier(e, commit, move.viewer, ceiling)
+                    kbps = better_tier(e, commit.ledger, move.viewer, ceiling, commit.budget, commit.fits_a_cut)
                     yield unless(not kbps, lambda: f"{commit}: {move}, though {kbps} fits in {commit.budget}")
 
 
@@ -56,75 +52,96 @@ def nobody_is_admitted_to_the_slate(e: Evidence) -> Iterator[str | None]:
 
 
 def refused_only_when_nothing_makes_room(e: Evidence) -> Iterator[str | None]:
+    """Nothing is kept from a request that takes no more uplink."""
     for commit in commits(e):
-        for viewer, channel in commit.refusals:
-            priority = e.people[viewer]["priority"]
-            cost = commit.ledger.cost_with(viewer, channel, LOWEST, priority - 1) + commit.kept_kbps(priority)
-            wanted = _wanted_above(e, commit, priority) if cost <= commit.budget else 0
+        for viewer, (channel, _, priority) in commit.refusals:
+            cost: float = commit.ledger.cost_with(viewer, channel, LOWEST, priority - 1)
+            if commit.ledger.cost(priority - 1) < cost <= commit.budget:
+                cost += commit.kept_kbps(priority) + _wanted_above(e, commit, priority)
             if cost < math.inf:
                 yield unless(
-                    cost + wanted > commit.budget * (USABLE if wanted else 1),
-                    lambda: f"{commit}: viewer {viewer} was refused, yet {cost + wanted} of {commit.budget} would do",
+                    cost > commit.budget,
+                    lambda: f"{commit}: viewer {viewer} was refused, yet {cost} of {commit.budget} would do",
                 )
 
 
-def freed_room_goes_to_higher_ones_first(e: Evidence) -> Iterator[str | None]:
-    """While a viewer is passed over, lower priorities may spend more beyond their lowest tiers only what it leaves."""
-    for commit in commits(e):
-        for priority in (1, 2, 3):
-            takers = [p for p in commit.placements if p.new and p.new.priority > priority and _gains(p, p.new)]
-            if takers:
-                robbed = next(_robbed(e, commit, priority, takers), None)
-                yield unless(not robbed, lambda: f"{commit}: the room for viewer {robbed} went to {takers[0]}")
-
-
-def _gains(placement: Placement, new: Seat) -> bool:
-    return new.kbps > max(LOWEST, placement.old.kbps if placement.old and placement.is_move else 0)
-
-
-def _robbed(e: Evidence, commit: Commit, priority: int, takers: list[Placement]) -> Iterator[int]:
-    ledger = commit.ledger
-    if (load := ledger.cost()) + TIERS[-1] <= USABLE * commit.budget:
-        return
-    luxury = load - ledger.cost(priority)
-    with undone(commit, takers):
-        taken = load > ledger.cost() and luxury > ledger.cost() - ledger.cost(priority)
-    for viewer, seat in list(ledger.seats.items()) if taken else ():
-        if seat.priority == priority and seat.kbps < _goal_kbps(e, viewer) and _surely_fresh(e, viewer, commit):
-            kbps = better_tier(e, commit, viewer, TIERS[-1])
-            if kbps and ledger.cost_with(viewer, seat.channel, kbps) > max(USABLE * commit.budget, load):
-                yield viewer
-
-
-@contextlib.contextmanager
-def undone(commit: Commit, placements: list[Placement]) -> Iterator[None]:
-    for placement in placements:
-        commit.ledger.put(placement.viewer, placement.old)
-    yield
-    for placement in placements:
-        commit.ledger.put(placement.viewer, placement.new)
-
-
-def _goal_kbps(e: Evidence, viewer: int) -> int:
-    return network.GOAL_KBPS[e.people[viewer]["device"]]
-
-
 def _wanted_above(e: Evidence, commit: Commit, priority: int) -> int:
-    """All the groups that higher priorities could be waiting for."""
-    higher: list[tuple[int, Seat]] = [item for item in commit.ledger.seats.items() if item[1].priority < priority]
-    groups = {(seat.channel, k) for v, seat in higher for k in TIERS if seat.kbps < k <= _goal_kbps(e, v)}
+    """All the groups that higher priorities could really use. A tier that cannot fit anyway blocks nobody."""
+    groups = set()
+    for viewer, seat in list(commit.ledger.seats.items()):
+        if seat.priority < priority and seat.kbps < goal_kbps(e, viewer):
+            best = max(_in_reach(e, commit.ledger, viewer, goal_kbps(e, viewer), commit.budget), default=0)
+            if best and (not seat.kbps or may_claim(e, viewer, commit)):
+                groups.add((seat.channel, best))
     return sum(kbps for _, kbps in groups)
 
 
-def _surely_fresh(e: Evidence, viewer: int, commit: Commit) -> bool:
-    """Whether the viewer has reported an ample link on time for longer than any filter or delay on the way."""
-    person, start, end = e.people[viewer], commit.decided_after - 7, commit.state.t
-    if person["habit"] != "steady" or any(start < w["t"] for w in e.welcomes[viewer] if w["t"] < end + 7):
-        return False
-    if any(start < r.settled and r.sent < end for r in e.requests_of[viewer]):
-        return False
-    troubled = any(f["since"] < end and start < f["t"] for f in e.agent_faults(person["site"]))
-    return not troubled and e.stalled(start, end) < 1
+def freed_room_goes_to_higher_ones_first(e: Evidence) -> Iterator[str | None]:
+    """Each tier that a passed-over viewer could have stays within reach, without lowering those who gained."""
+    yield from (complaint for silent, complaint in _gains(e) if not silent)
+
+
+def silent_viewers_keep_their_claims(e: Evidence) -> Iterator[str | None]:
+    """The same for a viewer that was below its goal when last measured, in its first 15 s of silence."""
+    yield from (complaint for silent, complaint in _gains(e) if silent)
+
+
+@functools.cache
+def _gains(e: Evidence) -> list[tuple[bool, str | None]]:
+    cases = []
+    for commit in commits(e):
+        gainers = _gainers(commit)
+        for priority in (1, 2, 3):
+            takers = [p for p in gainers if p.new and p.new.priority > priority]
+            if takers and commit.ledger.cost() + TIERS[-1] > commit.budget:
+                cases += _take(e, commit, priority, takers)
+            elif takers:
+                cases.append((False, None))
+    return cases
+
+
+def _gainers(commit: Commit) -> list[Placement]:
+    """Those who rose, and requests that opened a group. A request takes no room if its group was being sent anyway."""
+    asked = [p for p in commit.placements if p.requested]
+    with commit.ledger.supposing({p.viewer: p.old for p in commit.placements} if asked else {}):
+        opened = [p for p in asked if p.new and not commit.ledger.sends(p.new)]
+    return opened + [p for p in commit.placements if p.is_move and p.new and p.new.kbps > p.present_kbps]
+
+
+def _take(e: Evidence, commit: Commit, priority: int, takers: list[Placement]) -> list[tuple[bool, str | None]]:
+    """One case for the measured viewers of this priority, and one for the silent if any has a claim."""
+    cases: dict[bool, str | None] = {False: None}
+    below = [(v, s) for v, s in commit.ledger.seats.items() if s.priority == priority and s.kbps < goal_kbps(e, v)]
+    for parked in (False, True):
+        alike = {(seat, goal_kbps(e, viewer)): viewer for viewer, seat in below if parked == (not seat.kbps)}
+        before = _reach(e, commit, alike, {p.viewer: _without_its_gain(p, parked) for p in takers})
+        pinned = {p.viewer: p.new._replace(priority=0) for p in takers if p.new and _has_gained(p, parked)}
+        after = _reach(e, commit, {kind: viewer for kind, viewer in alike.items() if before[kind]}, pinned)
+        for viewer, seat in below:
+            if (kind := (seat, goal_kbps(e, viewer))) in after:
+                lost = before[kind] - after[kind]
+                if lost or (True not in cases and not parked and e.people[viewer]["habit"] != "steady"):
+                    silent = not parked and is_silent(e, viewer, commit.state.accepted)
+                    if (lost or silent) and (parked or surely_claims(e, viewer, commit)):
+                        complaint = f"{commit}: viewer {viewer} at {seat} lost its room for {lost} to {takers[:2]}"
+                        cases[silent] = complaint if lost else None
+    return list(cases.items())
+
+
+def _has_gained(placement: Placement, over_the_parked: bool) -> bool:
+    """A resumption on the lowest tier waits for no viewer that has a picture."""
+    return placement.requested or over_the_parked or bool(placement.new and placement.new.kbps > LOWEST)
+
+
+def _without_its_gain(placement: Placement, over_the_parked: bool) -> Seat | None:
+    if placement.new and placement.is_move:
+        return placement.new._replace(kbps=max(placement.present_kbps, 0 if over_the_parked else LOWEST))
+    return placement.old
+
+
+def _reach(e: Evidence, commit: Commit, viewers: dict, seats: dict) -> dict[tuple[Seat, int], set[int]]:
+    with commit.ledger.supposing(seats if viewers else {}):
+        return {kind: set(_in_reach(e, commit.ledger, v, kind[1], commit.budget)) for kind, v in viewers.items()}
 
 
 CHECKS = {
@@ -132,4 +149,5 @@ CHECKS = {
     nobody_is_admitted_to_the_slate: 1000,
     refused_only_when_nothing_makes_room: 10,
     freed_room_goes_to_higher_ones_first: 10,
+    silent_viewers_keep_their_claims: 0,
 }

@@ -1,17 +1,19 @@
-"""recovery: room that comes free reaches the passed-over in time, and is kept for requests that were refused."""
+"""recovery: freed room reaches the passed-over in time, is kept after a refusal, and outlasts an ended cut."""
 
 from __future__ import annotations
 
 from collections.abc import Iterator
 
 import network
-from judge.commits import KEPT_S, Commit, Ledger, Seat, commits
-from judge.evidence import Evidence, unless
-from judge.priority import USABLE, undone
+from judge.claims import USABLE, goal_kbps, may_claim
+from judge.commits import KEPT_S, Commit, Seat, commits, delivered
+from judge.evidence import Evidence, State, unless
+from judge.priority import better_tier
 from network import LOWEST, TIERS
 
 HOLD_S = {1: 6, 2: 6, 3: 9, 4: 9}  # docs/planner.md: the longest after a first cut, by priority
 RAISE_S = 2
+RETURN_S = 10  # in which what waited for a cut-off site has surely arrived
 
 
 def the_passed_over_are_raised_in_time(e: Evidence) -> Iterator[str | None]:
@@ -34,7 +36,7 @@ def the_passed_over_are_raised_in_time(e: Evidence) -> Iterator[str | None]:
 
 def _passed_over(e: Evidence, commit: Commit) -> Iterator[tuple[int, Seat]]:
     ledger, known = commit.ledger, dict[Seat, bool]()
-    room = {p: USABLE * commit.budget - ledger.cost(p) - _claimed_kbps(e, ledger, p) for p in network.PRIORITIES}
+    room = {p: USABLE * commit.budget - ledger.cost(p) - _claimed_kbps(e, commit, p) for p in network.PRIORITIES}
     for viewer, seat in list(ledger.seats.items()):
         person, (channel, held, priority) = e.people[viewer], seat
         if person["habit"] == "steady" and 0 < held < network.GOAL_KBPS[person["device"]]:
@@ -45,53 +47,89 @@ def _passed_over(e: Evidence, commit: Commit) -> Iterator[tuple[int, Seat]]:
                 yield viewer, seat
 
 
-def _claimed_kbps(e: Evidence, ledger: Ledger, priority: int) -> int:
+def _claimed_kbps(e: Evidence, commit: Commit, priority: int) -> int:
     """The goals of higher priorities that may be unmeasured, and so keep a claim that they cannot use yet."""
-    unsteady = ((e.people[v], seat) for v, seat in ledger.seats.items() if e.people[v]["habit"] != "steady")
-    goals = ((seat, network.GOAL_KBPS[person["device"]]) for person, seat in unsteady)
-    groups = {(seat.channel, kbps) for seat, kbps in goals if seat.priority < priority and seat.kbps < kbps}
+    groups = {
+        (seat.channel, goal_kbps(e, viewer))
+        for viewer, seat in commit.ledger.seats.items()
+        if seat.priority < priority and e.people[viewer]["habit"] != "steady"
+        if seat.kbps < goal_kbps(e, viewer) and may_claim(e, viewer, commit)
+    }
     return sum(kbps for _, kbps in groups)
 
 
-def room_is_kept_after_a_refusal(e: Evidence) -> Iterator[str | None]:
-    """One case for each record that gives lower priorities more channels while a refused request would fit.
+def the_parked_resume_at_once(e: Evidence) -> Iterator[str | None]:
+    """One case for each spell in which a parked viewer's lowest tier fits. No hold and no kept room delays it."""
+    waiting: dict[int, dict[Seat, float]] = {site: {} for site in network.SITES}
+    for commit in commits(e):
+        ledger, site, moment = commit.ledger, commit.state.site, commit.state.t
+        fits = {s for s in ledger.parked() if ledger.cost_with(0, s.channel, LOWEST, 0, s.priority) <= commit.budget}
+        for seat in waiting[site].keys() - (() if commit.version == e.states[site][-1].version else fits):
+            since = waiting[site][seat]
+            yield unless(
+                e.within(RAISE_S, since, moment, e.outages(site)),
+                lambda: f"{commit}: {seat} stayed parked beside its room for {moment - since:.1f} s",
+            )
+        waiting[site] = {seat: waiting[site].get(seat, moment) for seat in fits}
 
-    A claim ends when the viewer asks again, or a request of its own or a higher priority is admitted to a new group.
+
+def room_is_kept_after_a_refusal(e: Evidence) -> Iterator[str | None]:
+    """One case for each record that gives lower priorities' requests more channels while a refused one would fit.
+
+    A claim ends when the viewer is admitted or leaves, or its priority or a higher one is admitted to a new channel.
     """
-    claims: dict[int, dict[int, tuple[int, float]]] = {site: {} for site in network.SITES}
+    claims: dict[int, dict[int, tuple[Seat, float]]] = {site: {} for site in network.SITES}
     for commit in commits(e):
         ledger, standing = commit.ledger, claims[commit.state.site]
-        served = min(_served(commit), default=5)
-        asked = {p.viewer for p in commit.placements if p.requested}
-        for viewer, (channel, since) in list(standing.items()):
-            priority = e.people[viewer]["priority"]
-            if viewer in asked or served <= priority or commit.state.accepted > since + KEPT_S:
+        asked = {p.viewer: p for p in commit.placements if p.requested}
+        with ledger.supposing({viewer: p.old for viewer, p in asked.items()}):
+            opened = [p.new.priority for p in asked.values() if p.new and not ledger.cost(0, only=p.new.channel)]
+        for viewer, (seat, since) in list(standing.items()):
+            lower = [p for p in asked.values() if p.new and p.new.priority > seat.priority]
+            if viewer in asked or min(opened, default=5) <= seat.priority or commit.state.accepted > since + KEPT_S:
                 del standing[viewer]
-            elif not ledger.cost(0, only=channel):
-                lower = [p for p in commit.placements if e.people[p.viewer]["priority"] > priority]
-                if any(p.new and p.new.kbps and (p.requested or (p.old and not p.old.kbps)) for p in lower):
-                    with undone(commit, lower):
-                        fitted, floor = ledger.cost_with(viewer, channel, LOWEST, 0) <= commit.budget, ledger.cost(0)
-                    if fitted and ledger.cost(0) > floor:
-                        fits = ledger.cost_with(viewer, channel, LOWEST, 0) <= commit.budget
-                        yield unless(
-                            fits or _resumes_the_last(commit),
-                            lambda: f"{commit}: viewer {viewer}, refused at {since:.3f}, lost its room to {lower[:3]}",
-                        )
-        standing.update({viewer: (channel, commit.decided_after) for viewer, channel in commit.refusals})
+            elif lower and not ledger.cost(0, only=seat.channel):
+                with ledger.supposing({p.viewer: p.old for p in lower}):
+                    fitted, floor = ledger.cost_with(viewer, seat.channel, LOWEST, 0) <= commit.budget, ledger.cost(0)
+                if fitted and ledger.cost(0) > floor:
+                    yield unless(
+                        ledger.cost_with(viewer, seat.channel, LOWEST, 0) <= commit.budget,
+                        lambda: f"{commit}: viewer {viewer}, refused at {since:.3f}, lost its room to {lower[:3]}",
+                    )
+        standing.update({viewer: (seat, commit.decided_after) for viewer, seat in commit.refusals})
 
 
-def _served(commit: Commit) -> list[int]:
-    """The priorities whose requests opened a channel."""
-    admitted = [p for p in commit.placements if p.requested]
-    with undone(commit, admitted):
-        return [p.new.priority for p in admitted if p.new and not commit.ledger.cost(0, only=p.new.channel)]
+def ended_cuts_move_nobody(e: Evidence) -> Iterator[str | None]:
+    """A cut that is declared and lifted while its site is cut off is never delivered, and lowers nobody."""
+    for site, calls in e.by("site", "declared").items():
+        for away in e.faults("agent", site, "cut off", "deafen"):
+            unheard = [d for d in calls if away["since"] < d["sent"] and not d["late"]]
+            taken = [d for d in unheard if d["t"] < away["t"] and d["state"] == "pending"]
+            before, *after = e.during(site, away["t"], away["t"] + RETURN_S)
+            for cut in (d for d in taken if after and d["kbps"] < before.planned_load):
+                later = [d["kbps"] for d in unheard if d["sequence"] > cut["sequence"] and d["sent"] < after[-1].t]
+                if later and any(d["sequence"] > cut["sequence"] for d in taken) and min(later) > cut["kbps"]:
+                    harm = next(_harm(e, after, cut), None)
+                    yield unless(not harm, lambda: f"{harm}, for a cut to {cut['kbps']} that had ended")
 
 
-def _resumes_the_last(commit: Commit) -> bool:
-    """Nobody stays parked while all the lowest tiers fit."""
-    resumes = any(p.is_move and p.old and not p.old.kbps for p in commit.placements)
-    return resumes and all(seat.kbps for seat in commit.ledger.seats.values())
+def _harm(e: Evidence, states: list[State], cut: dict) -> Iterator[str]:
+    for state in states:
+        if state.budget == cut["kbps"]:
+            yield f"{state} was delivered"
+        if any(decision["version"] == cut["version"] for decision in state.decisions):
+            ledger = delivered(state)
+            for viewer, old, new in state.changes:
+                ample = e.people[viewer]["habit"] != "swinging"
+                if ample and old and new and old.channel == new.channel and new.kbps < old.kbps:
+                    asked = any(r.sent <= state.t <= r.settled + 0.01 for r in e.requests_of[viewer])
+                    if not asked and better_tier(e, ledger, viewer, old.kbps, state.budget, to_fit_a_cut=True):
+                        yield f"{state} lowered viewer {viewer} from {old} to {new}"
 
 
-CHECKS = {the_passed_over_are_raised_in_time: 0, room_is_kept_after_a_refusal: 0}
+CHECKS = {
+    the_passed_over_are_raised_in_time: 0,
+    the_parked_resume_at_once: 0,
+    room_is_kept_after_a_refusal: 0,
+    ended_cuts_move_nobody: 0,
+}

@@ -9,8 +9,7 @@ import math
 from collections.abc import Iterator
 
 import network
-from judge.evidence import Evidence, Request, unless
-from judge.failover import SERVING_S
+from judge.evidence import SERVING_S, Evidence, Request, unless
 
 TAKEOVER_S = 2
 SLOW_TAKEOVER_S = 5 + TAKEOVER_S  # docs/standby.md: unheard by the controllers, or beside a forwarder that is down
@@ -52,9 +51,10 @@ def _admissions(e: Evidence, site: int) -> Iterator[tuple[int, int]]:
     moves = e.by("viewer", "moved")
     for state in e.states[site]:
         for decision in state.decisions:
-            for viewer, *_, key in decision.get("changes", ()):
+            for viewer, *_, key, _ in decision.get("changes", ()):
                 request = e.requests.get((viewer, key))
-                if request and not any(request.sent < move["t"] < state.t for move in moves[viewer]):
+                repeated = not request or request.settled < state.accepted  # as by a change of its priority
+                if request and not repeated and not any(request.sent < move["t"] < state.t for move in moves[viewer]):
                     yield decision["version"], request.port
 
 

@@ -1,63 +1,106 @@
 """Runs every check. A run fails for a broken promise, and also if it tested too little."""
 
-import collections
+from __future__ import annotations
 
-from judge import budget, cut_off, durable, failover, fresh, handoff, never_dropped, priority, recovery, standby
+import collections
+import dataclasses
+import math
+from collections.abc import Callable, Iterable
+from types import ModuleType
+
+from judge import budget, cut_off, durable, failover, fallback, fresh, handoff, never_dropped, overrides, priority
+from judge import recovery, standby
 from judge.evidence import Evidence
 
-PROMISES = (durable, budget, handoff, never_dropped, priority, recovery, fresh, cut_off, failover, standby)
+PROMISES: tuple[ModuleType, ...] = (
+    durable,
+    budget,
+    handoff,
+    never_dropped,
+    priority,
+    recovery,
+    overrides,
+    fresh,
+    cut_off,
+)
+PROMISES += fallback, failover, standby
 EXAMPLES = 3
 
 
-class Verdict:
-    def __init__(self):
-        self.lines, self.problems = [], []
+@dataclasses.dataclass
+class Tally:
+    """What one part came to."""
 
-    def passed(self):
+    cases: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+    broken: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+    hard_cases: dict[str, int] = dataclasses.field(default_factory=dict)
+    controllers_killed: int = 0
+    lines: list[str] = dataclasses.field(default_factory=list)
+    problems: list[str] = dataclasses.field(default_factory=list)
+
+
+@dataclasses.dataclass
+class Verdict:
+    lines: list[str]
+    problems: list[str]
+
+    def passed(self) -> bool:
         return not self.problems
 
-    def text(self):
+    def text(self) -> str:
         return "\n".join([*self.lines, "", *self.problems, "PASSED" if self.passed() else "FAILED"])
 
 
-def judge(events):
-    evidence, verdict = Evidence(events), Verdict()
-    whole = any(run["whole"] for run in evidence.all("run"))
-    verdict.lines.append(f"{'':<58}{'cases':>8}{'broken':>8}")
+def _checks() -> Iterable[tuple[str, Callable, int]]:
     for promise in PROMISES:
         for check, least in promise.CHECKS.items():
-            name = f"{promise.__name__.split('.')[-1]}: {check.__name__.replace('_', ' ')}"
-            cases = list(check(evidence))
-            broken = [case for case in cases if case]
-            verdict.lines.append(f"{name:<58}{len(cases):>8}{len(broken):>8}")
-            verdict.problems += [f"{name}: {case}" for case in broken[:EXAMPLES]]
-            if len(cases) < least or (whole and not cases):
-                verdict.problems.append(f"too thin: {name} needs {max(least, 1)} cases")
-    _judge_the_run(evidence, verdict, whole)
-    return verdict
+            yield f"{promise.__name__.split('.')[-1]}: {check.__name__.replace('_', ' ')}", check, least
 
 
-def _judge_the_run(evidence, verdict, whole):
+def tally(part: str, events: Iterable[dict]) -> Tally:
+    evidence, result = Evidence(events), Tally()
+    for name, check, _ in _checks():
+        cases = list(check(evidence))
+        broken = [case for case in cases if case]
+        result.cases[name], result.broken[name] = len(cases), len(broken)
+        result.problems += [f"{name}: {case}" for case in broken[:EXAMPLES]]
+    result.hard_cases = failover.hard_cases(evidence) | fallback.hard_cases(evidence)
+    _describe(part, evidence, result)
+    result.problems = [f"[{part}] {problem}" for problem in result.problems]
+    return result
+
+
+def verdict(tallies: list[Tally], whole: bool, short: bool) -> Verdict:
+    """Only a whole or a short run can be too thin, since a part alone leaves some checks without a case."""
+    lines, thin = [f"{'':<66}{'cases':>8}{'broken':>8}"], []
+    for name, _, least in _checks():
+        cases, needed = sum(t.cases[name] for t in tallies), max(least, 1) if whole else least if short else 0
+        lines.append(f"{name:<66}{cases:>8}{sum(t.broken[name] for t in tallies):>8}")
+        thin += [f"{name} needs {needed} cases"] if cases < needed else []
+    lines.append("")
+    for case in tallies[0].hard_cases:
+        count = sum(t.hard_cases[case] for t in tallies)
+        lines.append(f"{case.capitalize()}: {count}")
+        thin += [f"no {case}"] if whole and not count else []
+    if (whole or short) and not any(t.controllers_killed for t in tallies):
+        thin.append("no controller was killed")
+    problems = [problem for t in tallies for problem in t.problems] + [f"too thin: {what}" for what in thin]
+    return Verdict(lines + [line for t in tallies for line in t.lines], problems)
+
+
+def _describe(part: str, evidence: Evidence, result: Tally) -> None:
+    sent = ", ".join(f"{len(evidence.all(kind))} {kind}s" for kind in ("report", "request", "answer"))
+    stalled_s = evidence.stalled(0, math.inf)
+    result.lines += ["", f"[{part}] {len(evidence.people)} viewers, {sent}. The tool stalled for {stalled_s:.1f} s."]
     faults = [fault for fault in evidence.all("fault") if fault["what"] != "copy"]
     fired = collections.Counter((f["node"].split("-")[0], f["what"]) for f in faults if f["fired"])
-    verdict.lines.append("")
+    result.controllers_killed = sum(role == "controller" and what.startswith("kill") for role, what in fired)
     for role in ("controller", "agent", "owner", "forwarder"):
-        counts = [f"{what} ({count})" for (of, what), count in sorted(fired.items()) if of == role]
-        verdict.lines.append(f"Faults of {role}s: {'; '.join(counts) or 'none'}")
-    for case, count in failover.hard_cases(evidence).items():
-        verdict.lines.append(f"{case.capitalize()}: {count}")
-        if not count and whole:
-            verdict.problems.append(f"too thin: no {case}")
-    verdict.lines += standby.figures(evidence)
-    sent = ", ".join(f"{len(evidence.all(kind))} {kind}s" for kind in ("report", "request", "answer"))
-    stalled_s = evidence.stalled(0, float("inf"))
-    verdict.lines.append(f"{len(evidence.people)} viewers, {sent}. The tool itself stalled for {stalled_s:.1f} s.")
+        if counts := [f"{what} ({count})" for (of, what), count in sorted(fired.items()) if of == role]:
+            result.lines.append(f"Faults of {role}s: {'; '.join(counts)}")
+    result.lines += standby.figures(evidence)
     if limited := sum(never_dropped.within_the_stated_limit(evidence, r) for r in evidence.requests.values()):
-        verdict.lines.append(
-            f"Old requests of departed viewers that a new agent answered differently (a stated limit): {limited}"
-        )
-    verdict.problems += [f"did not fire: {f['what']} of {f['node']}" for f in faults if not f["fired"]]
-    if not any(role == "controller" and what.startswith("kill") for role, what in fired):
-        verdict.problems.append("too thin: no controller was killed")
-    verdict.problems += [f"trouble: {trouble['what']}" for trouble in evidence.all("trouble")[:EXAMPLES]]
-    verdict.problems += [f"viewer {bad['viewer']} got a wrong tag" for bad in evidence.all("bad_tag")[:EXAMPLES]]
+        result.lines.append(f"Replays from viewers that had left, which a new agent answered differently: {limited}")
+    result.problems += [f"did not fire: {f['what']} of {f['node']}" for f in faults if not f["fired"]]
+    result.problems += [f"trouble: {trouble['what']}" for trouble in evidence.all("trouble")[:EXAMPLES]]
+    result.problems += [f"viewer {bad['viewer']} got a wrong tag" for bad in evidence.all("bad_tag")[:EXAMPLES]]
