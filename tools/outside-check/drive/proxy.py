@@ -6,6 +6,7 @@ A blocked direction holds its bytes, and any close, until it is healed, as TCP d
 import asyncio
 import collections
 import multiprocessing
+import os
 import threading
 
 from record import Recorder
@@ -95,6 +96,7 @@ async def _serve(links, pipe):
 
 
 def _main(links, folder, pipe):
+    os.setsid()  # as the audience does
     recorder = Recorder(folder, "proxies")
     loop = asyncio.new_event_loop()
     loop.set_exception_handler(lambda *_: None)  # links that are still open at the end

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import contextlib
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import network
 from drive.cluster import CONTROLLERS, Cluster, wait_until
@@ -36,11 +36,10 @@ class Restores:
             (site, kbps), (dark_site, dark_kbps), since = falling.choose(), dark.choose(), now()
             half = network.half_of(dark_site)
             with self._faults.killed([f"forwarder-{half}"], "kept"):
-                time.sleep(0.2)  # records are committed that it never gets
                 agents = self._cluster.running_agents(half) if restarts else []
-                with self._faults.killed(CONTROLLERS, "empty"), self._faults.without_controllers():
-                    with falling.cut_with(contextlib.nullcontext, site, kbps), ThreadPoolExecutor() as pool:
-                        with self._faults.killed(agents, "kept", f"agent-{half}", "kill"):
+                with falling.cut_with(partial(self._faults.cut_off, network.half_of(site)), site, kbps):
+                    with self._faults.killed(CONTROLLERS, "empty"), self._faults.without_controllers():
+                        with self._faults.killed(agents, "kept", f"agent-{half}", "kill"), ThreadPoolExecutor() as pool:
                             list(pool.map(self._cluster.restore, CONTROLLERS))
                 self._desks[dark_site].declare(dark_kbps)
                 time.sleep(3)

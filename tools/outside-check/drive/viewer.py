@@ -7,6 +7,11 @@ from drive.wire import Message, fixed64, nested, number
 from record import now
 
 
+def _longer(wait_s: float, since: float) -> float:
+    """The pause doubles up to 1 s, and is then a quarter of the time waited, up to 2 s."""
+    return min(2 * wait_s, max(1, (now() - since) / 4), 2)
+
+
 class Viewer:
     def __init__(self, person, agent_ports, send, later, recorder, random):
         self.id, self.site, self.device = person["viewer"], person["site"], person["device"]
@@ -35,7 +40,7 @@ class Viewer:
         """Says Hello until it is welcomed."""
         if not self._nonce:
             self._nonce, self._greeted = self._random.getrandbits(63) + 1, now()
-            self._repeat_hello(self._nonce)
+            self._repeat_hello(self._nonce, 0.4)
 
     def report(self, age_s, kbps):
         datagram = self._say(nested(4, self._measurement(age_s, kbps)))
@@ -48,7 +53,7 @@ class Viewer:
         body = fixed64(1, self.clock) + number(2, self._last_id) + number(3, channel) + nested(4, self.device.encode())
         self.open[key] = nested(5, body + (nested(5, self._measurement(age_s, kbps)) if kbps else b""))
         self._recorder.add("request", viewer=self.id, key=key, channel=channel, port=self.agent_port)
-        datagram = self._retry(key, 0.03)
+        datagram = self._retry(key, 0.03, now())
         if self._random.random() < 0.1:
             self._later(self._random.choice((0, self._random.uniform(0, 35))), self._send, datagram)
 
@@ -56,7 +61,7 @@ class Viewer:
         if self._settled:
             self._repeat(*self._random.choice(self._settled)[1:])
 
-    def hear(self, datagram):
+    def hear(self, datagram, arrived):
         if self.asleep:
             return
         message = Message(datagram[wire.HEADER.size : -8])
@@ -81,7 +86,7 @@ class Viewer:
         if self._random.random() < 0.03:
             return  # as if lost, so that requests are retried after they have taken effect
         if welcome and welcome[1] == self._nonce:
-            self._welcomed(welcome)
+            self._welcomed(welcome, arrived)
         if place and place[0] > self._held:
             self._held, self.channel = place[:2]
         if self.clock and (welcome or place):
@@ -90,6 +95,8 @@ class Viewer:
             newest = answer[1] ^ answer[2] == self._newest
             if body := self.open.pop(answer[1] ^ answer[2], None):
                 self._settled = self._settled[-11:] + [(answer[2], answer[1] ^ answer[2], body)]
+                if newest:
+                    self.open.clear()  # older ones need no more retries
                 if newest and (answer[3], answer[4]) == (network.PENDING, network.AGENT_CHANGED):
                     self.request(0, 0, None)  # a leave that the new agent cannot trace is made anew
 
@@ -126,34 +133,34 @@ class Viewer:
         if not self.asleep:
             self._send_to(self.agent_port, datagram)
 
-    def _welcomed(self, welcome):
+    def _welcomed(self, welcome, arrived):
         if welcome[2] != self.clock:
             self._last_id = 0
             for made_us, key, body in self._settled[-3:]:  # again, just when their times look right on the new clock
                 if (wait_s := made_us / 1e6 - welcome[3] / 1000) > 0:
                     self._later(wait_s + self._random.uniform(0, 2), self._repeat, key, body)
-        self.clock, self._offset, self._nonce = welcome[2], welcome[3] / 1000 - now(), 0
+        self.clock, self._offset, self._nonce = welcome[2], welcome[3] / 1000 - arrived, 0
         if self._checks_in and welcome[10]:
             self._epoch = welcome[10]
-        self._recorder.add("welcome", viewer=self.id, clock=self.clock, lag=now() - self._greeted, now_ms=welcome[3])
-        if now() - self._greeted > 0.25:  # its idea of site time may be that far behind
-            self._later(0.5, self.greet)
+        self._recorder.add("welcome", viewer=self.id, clock=self.clock, lag=arrived - self._greeted, now_ms=welcome[3])
 
     def _repeat(self, key: int, body: bytes) -> None:
         self._recorder.add("repeat", viewer=self.id, key=key)
         self._say(body)
 
-    def _repeat_hello(self, nonce):
+    def _repeat_hello(self, nonce, wait_s):
         if nonce == self._nonce:
             body = nested(3, nested(1, self._claims) + fixed64(2, nonce))
             self._send(wire.seal(self.site, self.id, body, self._secret))
             if now() - self._greeted > 0.1:
                 self._standby.ask()
-            self._later(self._random.uniform(0.4, 0.8), self._repeat_hello, nonce)
+            self._later(
+                wait_s * self._random.uniform(1, 1.5), self._repeat_hello, nonce, _longer(wait_s, self._greeted)
+            )
 
-    def _retry(self, key, wait_s):
+    def _retry(self, key, wait_s, since):
         if key in self.open:
-            self._later(wait_s, self._retry, key, min(1, 2 * wait_s))
+            self._later(wait_s, self._retry, key, _longer(wait_s, since), since)
             if wait_s > 0.2:  # it has waited 0.21 s
                 self._standby.ask()
             return self._say(self.open[key])

@@ -33,7 +33,7 @@ def surely_claims(e: Evidence, viewer: int, commit: Commit) -> bool:
     times = _timely_reports(e, viewer)
     lately = times[bisect.bisect(times, end - SILENT_CLAIM_S) : bisect.bisect(times, commit.decided_after - DIGEST_S)]
     measured = next((moment for moment in reversed(lately) if _proven(e, viewer, moment)), None)
-    if not measured or any(measured - PROVEN_S < r.settled and r.sent < end for r in e.requests_of[viewer]):
+    if not measured or e.asking(viewer, measured - PROVEN_S, end):
         return False
     held = (state.table.get(viewer) for state in e.during(site, measured - DIGEST_S, end) if state.current)
     return all(holding and holding.kbps < goal_kbps(e, viewer) for holding in held)

@@ -145,7 +145,7 @@ def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
                 version, budget, jumped = decision["version"], state.budget, state.t
             elif "changes" in decision and decision["version"] == version + 1 and not decision["fallback"]:
                 mended = state.before if decision["mend"] else None
-                placements = [_place(e, ledger, state, mended, *change) for change in decision["changes"]]
+                placements = [_place(e, ledger, state, decision, *change) for change in decision["changes"]]
                 # A record that settles a request was planned after that was sent.
                 for viewer, *_, key, _ in [*decision["changes"], *decision["refusals"]]:
                     if request := e.requests.get((viewer, key)):
@@ -161,14 +161,14 @@ def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
             jumped = jumped if state is states[0] else state.t
 
 
-def _place(e: Evidence, ledger: Ledger, state: State, mended: State | None, *change: int) -> Placement:
+def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: int) -> Placement:
+    mended = state.before if decision["mend"] else None
     viewer, channel, kbps, reason, key, priority = change
     old, request = ledger.seats.get(viewer), e.requests.get((viewer, key))
     new = Seat(channel, kbps, priority or (old.priority if old else 0)) if channel else None
     ledger.put(viewer, new)
-    # A change of priority is carried out under the key of the viewer's last request.
     reranks = request and old and new and old.priority != new.priority and old.channel == channel
-    requested = bool(request and not (reranks and request.settled < state.accepted))
+    requested = bool(request and not (reranks and e.repeats(request, decision["version"], state)))
     present_kbps, held = old.kbps if old else 0, mended.table.get(viewer) if mended else None
     if held and held.channel == channel:
         present_kbps = min(present_kbps, held.kbps)

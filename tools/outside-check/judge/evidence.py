@@ -50,10 +50,6 @@ class State:
     def rank(self) -> tuple[int, int]:
         return self.version, self.fallback
 
-    @property
-    def one_record(self):
-        return self.follows and self.version == self.before.version + 1
-
     def __str__(self):
         return f"{self.t:.3f} site {self.site} version {self.version}" + f" fallback {self.fallback}" * bool(
             self.fallback
@@ -70,6 +66,7 @@ class Request:
     port: int  # of the agent that it was first sent to
     answers: list = dataclasses.field(default_factory=list)
     final: dict | None = None  # the first answer that was not PENDING
+    closed: float = math.inf  # when it or a newer request was settled, which ends its retries
 
     @property
     def outcome(self):
@@ -117,6 +114,10 @@ class Evidence:
                 request.answers.append(answer)
                 if not request.final and answer["outcome"] != network.PENDING:
                     request.final = answer
+        for requests in self.requests_of.values():
+            closed = math.inf
+            for request in reversed(requests):
+                request.closed = closed = min(closed, request.settled)
 
     def all(self, kind):
         return self._events[kind]
@@ -140,8 +141,20 @@ class Evidence:
         for state in self.every_state():
             for viewer, old, new in state.changes if state.link == state.previous_link else ():
                 if old and new and old.channel == new.channel and old.kbps != new.kbps:
-                    if not any(r.sent <= state.t <= r.settled + 0.01 for r in self.requests_of[viewer]):
+                    if not self.asking(viewer, state.t - 0.01, state.t):
                         yield state, viewer, old, new
+
+    def asking(self, viewer: int, start: float, end: float) -> bool:
+        return any(r.sent <= end and start <= r.closed for r in self.requests_of[viewer])
+
+    def repeats(self, request: Request, version: int, state: State) -> bool:
+        """Whether an earlier record carried it out. A change of priority is made under the viewer's last request."""
+        return self._first_versions[request.viewer, request.key] < version or request.settled < state.accepted
+
+    @functools.cached_property
+    def _first_versions(self) -> dict[tuple[int, int], int]:
+        records = [d for state in self.every_state() for d in state.decisions if "changes" in d]
+        return {(viewer, key): d["version"] for d in reversed(records) for viewer, *_, key, _ in d["changes"]}
 
     def reported(self, viewer: int, start: float, end: float) -> list[int]:
         """The rates in those of its reports that a decision between these times could rest on."""

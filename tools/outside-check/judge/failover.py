@@ -60,14 +60,14 @@ def hard_cases(e):
     moved = (
         sum(bool(old and new) and old.kbps != new.kbps for _, old, new in state.changes)
         for state in e.every_state()
-        if state.one_record
+        if state.follows
     )
     return {
         "faults timed against an operator's cut": sum(not a.cut["by_link"] for a in timed),
         "faults timed against a link's cut": sum(a.cut["by_link"] for a in timed),
         "leaders deposed by a brief pause": sum(a.deposed for a in brief),
         "faults just after another controller's restart": sum(a.cut["warming"] for a in timed),
-        f"records that moved over {network.LARGE_MOVE} viewers": sum(count > network.LARGE_MOVE for count in moved),
+        f"installs that moved over {network.LARGE_MOVE} viewers": sum(count > network.LARGE_MOVE for count in moved),
     }
 
 

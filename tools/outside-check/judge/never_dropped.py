@@ -110,7 +110,8 @@ def a_running_agent_answers(e):
         sent_on[hint["viewer"]].append(hint["t"])
     for request in e.requests.values():
         hints = sent_on[request.viewer]
-        replies = [a["t"] for a in request.answers[:1]] + hints[bisect.bisect(hints, request.sent) :][:1]
+        newer = (r for r in e.requests_of[request.viewer] if r.sent >= request.sent)  # its retries end with theirs
+        replies = [a["t"] for r in newer for a in r.answers[:1]] + hints[bisect.bisect(hints, request.sent) :][:1]
         start, end = request.sent, min(replies, default=math.inf)
         if end - start <= ANSWER_S:
             yield None

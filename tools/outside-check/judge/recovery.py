@@ -122,7 +122,7 @@ def _harm(e: Evidence, states: list[State], cut: dict) -> Iterator[str]:
             for viewer, old, new in state.changes:
                 ample = e.people[viewer]["habit"] != "swinging"
                 if ample and old and new and old.channel == new.channel and new.kbps < old.kbps:
-                    asked = any(r.sent <= state.t <= r.settled + 0.01 for r in e.requests_of[viewer])
+                    asked = e.asking(viewer, state.t - 0.01, state.t)
                     if not asked and better_tier(e, ledger, viewer, old.kbps, state.budget, to_fit_a_cut=True):
                         yield f"{state} lowered viewer {viewer} from {old} to {new}"
 

@@ -53,8 +53,8 @@ def _admissions(e: Evidence, site: int) -> Iterator[tuple[int, int]]:
         for decision in state.decisions:
             for viewer, *_, key, _ in decision.get("changes", ()):
                 request = e.requests.get((viewer, key))
-                repeated = not request or request.settled < state.accepted  # as by a change of its priority
-                if request and not repeated and not any(request.sent < move["t"] < state.t for move in moves[viewer]):
+                first = request and not e.repeats(request, decision["version"], state)
+                if request and first and not any(request.sent < move["t"] < state.t for move in moves[viewer]):
                     yield decision["version"], request.port
 
 
