@@ -150,6 +150,10 @@ class Cluster:
     def running_agents(self, half: str) -> list[str]:
         return [name for name in network.agents_of(half) if name in self._processes and self._runs(name)]
 
+    def pids(self) -> dict[str, int]:
+        with self._lock:
+            return {name: process.pid for name, process in self._processes.items() if process.returncode is None}
+
     def stopped(self):
         return [name for name in self._commands if name in self._processes and not self._runs(name)]
 

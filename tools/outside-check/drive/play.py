@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import network
-from drive import habits
+from drive import habits, starvation
 from drive.ambush import Ambushes
 from drive.api import Api
 from drive.audience import Audience
@@ -52,6 +52,7 @@ class _Run:
 
     def begin(self, with_large_site):
         self.cluster.create()
+        self._spawn(starvation.watch_until, self.over, self.cluster.pids, self.recorder)
         self.api = Api(self.cluster)
         wait_until("the cluster to serve", lambda: self.api.controllers_ready() and self.api.sites_served())
         people = list(habits.people(self.seed, with_large_site))

@@ -1,12 +1,15 @@
-"""TCP proxies between the nodes, in a process of their own.
+"""Proxies between the nodes, in a process of their own.
 
 A blocked direction holds its bytes, and any close, until it is healed, as TCP does across a partition.
+It drops its datagrams.
 """
 
 import asyncio
 import collections
+import contextlib
 import multiprocessing
 import os
+import socket
 import threading
 
 from record import Recorder
@@ -82,10 +85,28 @@ def _handler(port, out, back):
     return handle
 
 
+def _relay_datagrams(listen: int, port: int, out: _Gate, back: _Gate) -> None:
+    """A link has one dialler, so whatever does not come from the dialled port comes from it."""
+    relay = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    dialled = dialler = ("127.0.0.1", port)
+
+    def pass_on() -> None:
+        nonlocal dialler
+        with contextlib.suppress(BlockingIOError):
+            datagram, sender = relay.recvfrom(2048)
+            dialler = dialler if sender == dialled else sender
+            if not (back if sender == dialled else out).blocks:
+                relay.sendto(datagram, dialler if sender == dialled else dialled)
+
+    relay.bind(("127.0.0.1", listen))
+    asyncio.get_running_loop().add_reader(relay, pass_on)
+
+
 async def _serve(links, pipe):
     gates = collections.defaultdict(_Gate)
     for a, b, listen, port in links:
         await asyncio.start_server(_handler(port, gates[a, b], gates[b, a]), "127.0.0.1", listen)
+        _relay_datagrams(listen, port, gates[a, b], gates[b, a])
     pipe.send("listening")
     try:
         while True:

@@ -87,6 +87,7 @@ class Evidence:
             self._events[event["kind"]].append(event)
         self.people = {person["viewer"]: person for person in self.all("person")}
         self.reports, self.heard, self.welcomes = (self.by("viewer", k) for k in ("report", "assigned", "welcome"))
+        self._stalls = self.all("stall") + self.all("starved")
         self.silences = self.by("viewer", "silence")
         self.offsets = {clock["link"]: clock["offset"] for clock in self.all("clock")}
         self.states = collections.defaultdict(list)
@@ -188,14 +189,14 @@ class Evidence:
         return _overlap(self.faults(role, site, "kill", "pause", "copy"), start, end)
 
     def stalled(self, start, end):
-        """Seconds from start to end in which any of the tool's own processes was not being run."""
-        return _overlap(self.all("stall"), start, end)
+        """Seconds from start to end in which the tool, or a node's working thread, was waiting for a core."""
+        return _overlap(self._stalls, start, end)
 
     def within(self, limit_s: float, start: float, end: float, spans: Sequence[dict] = ()) -> bool:
-        """Whether start to end took no longer, apart from these spans and the tool's own stalls."""
+        """Whether start to end took no longer, apart from these spans and the waits for a core."""
         if end - start <= limit_s or end == math.inf:
             return end < math.inf
-        return end - start - _overlap([*spans, *self.all("stall")], start, end) <= limit_s
+        return end - start - _overlap([*spans, *self._stalls], start, end) <= limit_s
 
     @functools.cache
     def outages(self, site: int) -> list[dict]:

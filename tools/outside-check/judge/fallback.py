@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from judge.budget import link_cuts
 from judge.commits import delivered
+from judge.durable import CLOCKS_S
 from judge.evidence import Evidence, State, unless
 from judge.priority import better_tier
 
@@ -80,7 +81,7 @@ def it_needs_a_controller_heard_within_500_ms(e: Evidence) -> Iterator[str | Non
         away = [f["since"] for f in e.faults("agent", state.site, "cut off", "deafen") if f["since"] < made < f["t"]]
         since = min(away, default=made)
         yield unless(
-            made - since <= LEASE_S + e.stalled(since, since + LEASE_S),
+            made - since <= LEASE_S + CLOCKS_S,
             lambda: f"{state} was made {made - since:.3f} s after the site was cut off",
         )
 

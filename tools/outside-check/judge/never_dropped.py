@@ -92,10 +92,9 @@ def _contradiction(request):
 
 def within_the_stated_limit(e, request):
     """A viewer replays a request that it has long settled, and has left since. A new agent has no trace of it, and
-    until it asks anew, refuses its earlier joins and calls its earlier leaves done. No true retry is excused."""
+    until it asks anew, refuses its earlier joins. No true retry is excused."""
     answer = _contradiction(request)
-    expected = (REFUSED, network.AGENT_CHANGED) if request.channel else (ADMITTED, 0)
-    if not answer or (answer["outcome"], answer["reason"]) != expected:
+    if not answer or not request.channel or (answer["outcome"], answer["reason"]) != (REFUSED, network.AGENT_CHANGED):
         return False
     welcomes = [w for w in e.welcomes[request.viewer] if w["t"] <= answer["t"]]
     met = min((w["t"] for w in welcomes if w["clock"] == welcomes[-1]["clock"]), default=0)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import collections
 import dataclasses
-import math
 from collections.abc import Callable, Iterable
 from types import ModuleType
 
@@ -90,8 +89,13 @@ def verdict(tallies: list[Tally], whole: bool, short: bool) -> Verdict:
 
 def _describe(part: str, evidence: Evidence, result: Tally) -> None:
     sent = ", ".join(f"{len(evidence.all(kind))} {kind}s" for kind in ("report", "request", "answer"))
-    stalled_s = evidence.stalled(0, math.inf)
-    result.lines += ["", f"[{part}] {len(evidence.people)} viewers, {sent}. The tool stalled for {stalled_s:.1f} s."]
+    moments = [counters["t"] for counters in evidence.all("counters")] or [0]
+    run_s = moments[-1] - moments[0]
+    stalled_s = evidence.stalled(moments[0], moments[-1])
+    result.lines += [
+        "",
+        f"[{part}] {len(evidence.people)} viewers, {sent}. Short of a core for {stalled_s:.0f} s of {run_s:.0f}.",
+    ]
     faults = [fault for fault in evidence.all("fault") if fault["what"] != "copy"]
     fired = collections.Counter((f["node"].split("-")[0], f["what"]) for f in faults if f["fired"])
     result.controllers_killed = sum(role == "controller" and what.startswith("kill") for role, what in fired)
