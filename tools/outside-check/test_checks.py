@@ -132,6 +132,7 @@ DOCTORED = [
         change("ledger", owner=owner(2, 2)),
     ),
     (standby.takeovers_settle_requests, change("low admitted", t=4.1)),
+    (standby.takeovers_settle_requests, change("owner dies", what="pause"), change("low admitted", t=4.1)),
     (standby.takeovers_restore_service, change("low admitted", outcome=REFUSED)),
     (failover.two_controllers_serve_after_a_restart, change("restart", started=24.9)),
     (failover.cuts_outlast_their_leader, change("ambush", t=4.9)),

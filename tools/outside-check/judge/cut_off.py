@@ -45,10 +45,9 @@ def requests_are_refused_once_noticed(e):
             if request.site == site and request.channel and noticed < request.sent < end:
                 answers = [a for a in request.answers if a["t"] < end]
                 if answers and _made_under_the_running_agent(e, request, answers[0]["t"]):
-                    born = max(
-                        (k["t"] for k in e.faults("agent", site, "kill") if k["since"] < request.sent), default=0
-                    )
-                    grace = born + NOTICE_S + e.stalled(born, born + NOTICE_S)  # a new agent has to notice too
+                    downs = e.faults("agent", site, "kill", "pause")
+                    back = max((down["t"] for down in downs if down["since"] < request.sent), default=0)
+                    grace = back + NOTICE_S + e.stalled(back, back + NOTICE_S)  # only a running agent can notice
                     yield unless(
                         request.outcome == network.REFUSED and request.settled <= max(answers[0]["t"], grace),
                         lambda: f"{request} and first heard {answers[0]}",

@@ -106,8 +106,17 @@ def _takeovers(e: Evidence) -> list[tuple[dict, float, list[Request]]]:
                     if r.site in sites and fault["since"] < r.settled and r.sent < fault["t"] and not cut_off
                     if e.people[r.viewer]["checks_in"] and _newest(e, r)
                 ]
-                found.append((fault, float(SLOW_TAKEOVER_S if slow else TAKEOVER_S), met))
+                found.append((fault, SLOW_TAKEOVER_S if slow else TAKEOVER_S + _patience_s(e, sites[0], fault), met))
     return found
+
+
+def _patience_s(e: Evidence, site: int, fault: dict) -> float:
+    """docs/standby.md: a standby that has itself stalled twice in 20 s gives a silent owner 2 s."""
+    agents = network.agents_of(network.half_of(site))
+    stalls = e.faults("agent", site, "pause") + e.faults("owner", site, "pause", "brief pause")
+    stalls += [wait for wait in e.all("starved") if wait["node"] in agents and wait["t"] - wait["since"] > 0.1]
+    lately = sum(fault["since"] - 20 < stall["t"] < fault["since"] for stall in stalls)
+    return 2 if lately >= 2 and not fault["what"].startswith("kill") else 0
 
 
 def _newest(e: Evidence, request: Request) -> bool:
