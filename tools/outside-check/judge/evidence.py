@@ -87,7 +87,8 @@ class Evidence:
             self._events[event["kind"]].append(event)
         self.people = {person["viewer"]: person for person in self.all("person")}
         self.reports, self.heard, self.welcomes = (self.by("viewer", k) for k in ("report", "assigned", "welcome"))
-        self._stalls = self.all("stall") + self.all("starved")
+        self._stalls = _merged(self.all("stall") + self.all("starved"))
+        self._stall_ends = [stall["t"] for stall in self._stalls]
         self.silences = self.by("viewer", "silence")
         self.offsets = {clock["link"]: clock["offset"] for clock in self.all("clock")}
         self.states = collections.defaultdict(list)
@@ -190,13 +191,13 @@ class Evidence:
 
     def stalled(self, start, end):
         """Seconds from start to end in which the tool, or a node's working thread, was waiting for a core."""
-        return _overlap(self._stalls, start, end)
+        return _overlap(self._stalls_in(start, end), start, end)
 
     def within(self, limit_s: float, start: float, end: float, spans: Sequence[dict] = ()) -> bool:
         """Whether start to end took no longer, apart from these spans and the waits for a core."""
         if end - start <= limit_s or end == math.inf:
             return end < math.inf
-        return end - start - _overlap([*spans, *self._stalls], start, end) <= limit_s
+        return end - start - _overlap([*spans, *self._stalls_in(start, end)], start, end) <= limit_s
 
     @functools.cache
     def outages(self, site: int) -> list[dict]:
@@ -207,6 +208,9 @@ class Evidence:
         unheard = self.faults("owner", site, "mute")  # it is replaced only after 3 to 5 s
         forwarder = self.faults("forwarder", site, "kill", "pause", "copy", "part")
         return spans + unheard + forwarder + self.faults("agent", site, "")
+
+    def _stalls_in(self, start: float, end: float) -> list[dict]:
+        return self._stalls[bisect.bisect(self._stall_ends, start) : bisect.bisect(self._stall_ends, end) + 1]
 
     def _forget_what_no_site_had(self, start: float, end: float) -> None:
         """With every controller's disk go the records on their way, and versions restart until a site is adopted."""
@@ -256,6 +260,16 @@ class Evidence:
 
 def ledger_load(ledger):
     return sum(kbps for _, kbps in {tuple(row[2:4]) for row in ledger["rows"]})
+
+
+def _merged(spans: list[dict]) -> list[dict]:
+    merged: list[dict] = []
+    for span in sorted(spans, key=lambda span: span["since"]):
+        if merged and span["since"] <= merged[-1]["t"]:
+            merged[-1]["t"] = max(merged[-1]["t"], span["t"])
+        else:
+            merged.append({"since": span["since"], "t": span["t"]})
+    return merged
 
 
 def _overlap(spans, start, end):
