@@ -45,7 +45,7 @@ final class SummaryTable {
             row("  operator cuts", waits(summary.at("/time_to_fit_by_source_ms/operator"), "viewers"));
         }
         if (whole("/time_to_fit_failed_ms/n") > 0) {
-            row("  controller failed", waits(summary.path("time_to_fit_failed_ms"), "viewers"));
+            row("  a node failed", waits(summary.path("time_to_fit_failed_ms"), "viewers"));
         }
         for (int i = 0; cuts.size() > 1 && i < Math.min(MOST_CUTS_LISTED, cuts.size()); i++) {
             row(
