@@ -300,7 +300,8 @@ final class PriorityOracle {
     }
 
     private void judgeKeptRoom(SiteState rest, SiteState after, int bestChanged) {
-        long floorKbps = after.fallenKbps(viewer -> true);
+        boolean tookRoom = after.fallenKbps(viewer -> true) > rest.fallenKbps(viewer -> true);
+        long floorKbps = after.floorKbps(viewer -> true);
         for (Refused refusal : refused.values()) {
             int rank = refusal.viewer.rank();
             boolean couldFit =
@@ -308,7 +309,7 @@ final class PriorityOracle {
             if (rank < bestChanged
                     && nowMs < refusal.atMs + KEPT_MS
                     && couldFit
-                    && floorKbps > rest.fallenKbps(viewer -> true)) {
+                    && tookRoom) {
                 require(floorKbps + refusal.neededKbps <= after.budgetKbps(), "its kept room was taken", refusal);
             }
         }
