@@ -29,6 +29,7 @@ public final class Draft {
     private final Long2ObjectLinkedOpenHashMap<Seat> edited;
     private final Int2ObjectLinkedOpenHashMap<GroupSizes> sizesByChannel;
     private boolean prefetched;
+    private boolean reseatedParked;
     private long loadKbps;
     private int size;
 
@@ -67,6 +68,11 @@ public final class Draft {
 
     public boolean hasNewLineup() {
         return ledger.configVersion() != lineup.version();
+    }
+
+    /** Whether anyone began on the slate, by the ledger or by a mend. */
+    public boolean beganWithParked() {
+        return ledger.parked() > 0 || reseatedParked;
     }
 
     /** Whether anyone is somewhere else than it was. */
@@ -166,6 +172,7 @@ public final class Draft {
 
     /** The same for a seat that starts a viewer of the ledger afresh. */
     void reseat(Seat seat) {
+        reseatedParked |= seat.kbps == 0;
         Seat earlier = edited.put(seat.viewer, seat);
         GroupSizes sizes = sizes(seat.channel);
         loadKbps += sizes.add(earlier == null ? ledger.kbps(seat.slot) : earlier.kbps, -1) + sizes.add(seat.kbps, 1);

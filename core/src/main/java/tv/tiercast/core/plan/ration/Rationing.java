@@ -67,7 +67,7 @@ public final class Rationing {
         this.cut = cut;
         denied |= !site.fit(budgetKbps, cut);
         // A fit leaves no room for those that it parked itself, unless they could ride up into an open group.
-        boolean mayResume = draft.ledger.parked() > 0 || site.strandedAnyone();
+        boolean mayResume = draft.beganWithParked() || site.strandedAnyone();
         for (int rank = 0; rank < Priorities.COUNT && mayResume; rank++) {
             resume(rank);
         }

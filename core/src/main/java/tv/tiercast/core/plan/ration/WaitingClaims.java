@@ -73,7 +73,7 @@ final class WaitingClaims {
 
     private Above through(int lastRank, long[] stayKbps) {
         long[] resumableKbps = new long[lastRank + 1];
-        for (int rank = 0; rank <= lastRank && (draft.ledger.parked() > 0 || site.parkedAnyone()); rank++) {
+        for (int rank = 0; rank <= lastRank && (draft.beganWithParked() || site.parkedAnyone()); rank++) {
             resumableKbps[rank] = pictureRoomKbps(rank);
         }
         boolean any = false;
