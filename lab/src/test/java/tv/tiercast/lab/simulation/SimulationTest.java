@@ -41,6 +41,7 @@ class SimulationTest {
         "FALLBACK, 260",
         "FALLBACK, 289",
         "FALLBACK, 374",
+        "FALLBACK, 810240",
         "DEFAULT, 353",
         "DEFAULT, 5822",
         "DEFAULT, 5868"
