@@ -18,6 +18,13 @@ final class InstalledTiers {
     /** The newest version that an earlier owner is known to have installed; 0 if this replica heard none. */
     private long formerVersion;
 
+    /** The same by the log, which is older but survives a restart. */
+    private long loggedVersion;
+
+    void onApplied(SiteRecord record) {
+        loggedVersion = Math.max(loggedVersion, record.getInstalledVersion());
+    }
+
     /** An owner that never installed its own grant has only repeated what its forwarder's disk said. */
     void onOwnerReplaced(long installedVersion, long grantedVersion) {
         if (installedVersion >= grantedVersion) {
@@ -41,7 +48,8 @@ final class InstalledTiers {
                     staying.put(mend.getViewer(i), NO_BOUND);
                 }
             }
-            Long2IntMap lowest = history.lowestKbpsSince(Math.max(formerVersion, mend.getTableVersion()), staying::get);
+            long installedVersion = Math.max(Math.max(formerVersion, loggedVersion), mend.getTableVersion());
+            Long2IntMap lowest = history.lowestKbpsSince(installedVersion, staying::get);
             for (int i = 0; i < count; i++) {
                 int slot = ledger.slotOf(mend.getViewer(i));
                 bounded.addMostKbps(

@@ -101,6 +101,7 @@ public final class Site implements SiteView {
         }
         SiteRecord record = step.record();
         count(record);
+        installedTiers.onApplied(record);
         if (record.hasOwner() || step.encoded().hasAdopted()) {
             changeOwner();
         }

@@ -298,6 +298,10 @@ public final class SiteLead {
     }
 
     private Step step(SiteRecord.Builder record) {
+        long installedVersion = site.session.contact.installedVersion();
+        if (installedVersion >= site.session.firstVersion && installedVersion < record.getVersion()) {
+            record.setInstalledVersion(installedVersion);
+        }
         return Step.of(record.setWallMs(host.node().wallMs().getAsLong()).build());
     }
 }

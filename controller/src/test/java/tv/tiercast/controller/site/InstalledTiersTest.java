@@ -47,6 +47,13 @@ class InstalledTiersTest {
     }
 
     @Test
+    void aRestartedControllerLearnsFromItsLogThatARiseWasInstalled() {
+        tiers.onApplied(SiteRecord.newBuilder().setInstalledVersion(4).build());
+
+        assertThat(bound(table(2, 2, 2_500)).getMostKbpsList()).containsExactly(800);
+    }
+
+    @Test
     void withNoWordOfWhatWasInstalledTheLowestTierSinceTheTableCounts() {
         tiers.onOwnerReplaced(2, 5);
 

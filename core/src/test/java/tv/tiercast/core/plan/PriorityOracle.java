@@ -306,10 +306,7 @@ final class PriorityOracle {
             int rank = refusal.viewer.rank();
             boolean couldFit =
                     after.fallenKbps(viewer -> viewer.rank() <= rank) + refusal.neededKbps <= after.budgetKbps();
-            if (rank < bestChanged
-                    && nowMs < refusal.atMs + KEPT_MS
-                    && couldFit
-                    && tookRoom) {
+            if (rank < bestChanged && nowMs < refusal.atMs + KEPT_MS && couldFit && tookRoom) {
                 require(floorKbps + refusal.neededKbps <= after.budgetKbps(), "its kept room was taken", refusal);
             }
         }
