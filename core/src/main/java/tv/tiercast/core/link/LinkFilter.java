@@ -245,14 +245,15 @@ public final class LinkFilter extends ReportWindow {
 
     private int freshState(int[] ladderKbps, boolean upstream, int count, long nowMs) {
         if (!has(0, CAPACITY) && (upstream || !isEnough(count))) {
-            return LinkState.of(snap(ladderKbps, tierKbps), 0, upstream ? 0 : LinkState.THIN);
+            return LinkState.of(keepOrRise(ladderKbps, 0), 0, upstream ? 0 : LinkState.THIN);
         }
         if (!isEnough(count)) {
             double offerKbps = corroborated(ladderKbps, offerKbps(count), count);
             return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), 0, count) | (count == 1 ? LinkState.THIN : 0);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
-            return LinkState.of(snap(ladderKbps, mostKbps(count)), 0);
+            // This channel's lowest tier is no ground for a tier of the viewer's next channel.
+            return LinkState.of(snap(ladderKbps, mostKbps(count)), 0, mostKbps(count) < ladderKbps[0] ? LinkState.UNPROVEN : 0);
         }
         if (hasSteppedDown(count, ladderKbps[0])) {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
@@ -373,10 +374,10 @@ public final class LinkFilter extends ReportWindow {
 
     /** A state whose ceiling is the offer, less what the hold-downs forbid, but never below the present tier. */
     private int held(int[] ladderKbps, double offerKbps, int allowed, int lossPpm, int count) {
-        int offered = snap(ladderKbps, Math.max(tierKbps, offerKbps));
+        int offered = keepOrRise(ladderKbps, offerKbps);
         int ceiling = allowed >= offered
                 ? offered
-                : Math.min(offered, snap(ladderKbps, Math.max(tierKbps, Math.max(allowed, yieldedKbps))));
+                : Math.min(offered, keepOrRise(ladderKbps, Math.max(allowed, yieldedKbps)));
         boolean unproven = has(0, CAPACITY) && mostKbps(count) < ceiling;
         int flags = (ceiling < offered ? LinkState.HELD_DOWN : 0) | (unproven ? LinkState.UNPROVEN : 0);
         return LinkState.of(
@@ -392,6 +393,11 @@ public final class LinkFilter extends ReportWindow {
     private int withSpare(double limitKbps) {
         int twentieths = (int) Math.max(0, Math.min(MAX_SPARE_TWENTIETHS, 20 * (limitKbps - tierKbps) / tierKbps));
         return tierKbps + tierKbps * Integer.highestOneBit(twentieths) / 20;
+    }
+
+    /** The present tier counts even if this ladder lacks it, since the leader may still plan with an older catalog. */
+    private int keepOrRise(int[] ladderKbps, double kbps) {
+        return Math.max(tierKbps, snap(ladderKbps, kbps));
     }
 
     /** The highest tier at or below a rate, or the lowest. */

@@ -43,6 +43,23 @@ class LinkFilterTest {
     }
 
     @Test
+    void aTierThatANewCatalogLacksIsNotTakenAwayForTheLink() {
+        filter.report(1000, 1000, 1700, ABSENT, 0, 0);
+        filter.report(2000, 2000, 1700, ABSENT, 0, 0);
+
+        assertThat(LinkState.ceilingKbps(state(filter, 1000, 2000))).isGreaterThanOrEqualTo(1000);
+    }
+
+    @Test
+    void aLowestTierThatTheLinkCannotCarryIsUnproven() {
+        for (long nowMs = 1000; nowMs <= 4000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, 97, ABSENT, 0, 0);
+        }
+
+        assertThat(LinkState.has(state(filter, 400, 4000), LinkState.UNPROVEN)).isTrue();
+    }
+
+    @Test
     void aLoneReportIsMarkedThin() {
         filter.report(1000, 1000, 9000, ABSENT, 0, 0);
         assertThat(LinkState.has(state(filter, 400, 1000), LinkState.THIN)).isTrue();
