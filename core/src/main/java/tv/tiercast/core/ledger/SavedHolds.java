@@ -100,9 +100,11 @@ public final class SavedHolds {
         }
         if (record.hasHolds()) {
             long nowMs = Math.max(carriedMs, record.getHolds().getNowMs());
+            // A leader that has not heard the site repeats the saved time, which is no newer for that.
+            boolean repeated = saved.hasSiteMs() && nowMs == saved.getNowMs();
             saved = record.getHolds().toBuilder()
                     .setNowMs(nowMs)
-                    .setWallMs(record.getWallMs())
+                    .setWallMs(repeated ? saved.getWallMs() : record.getWallMs())
                     .clearReservations()
                     .build();
             record.getRefusalsList()

@@ -253,7 +253,8 @@ public final class LinkFilter extends ReportWindow {
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
             // This channel's lowest tier is no ground for a tier of the viewer's next channel.
-            return LinkState.of(snap(ladderKbps, mostKbps(count)), 0, mostKbps(count) < ladderKbps[0] ? LinkState.UNPROVEN : 0);
+            return LinkState.of(
+                    snap(ladderKbps, mostKbps(count)), 0, mostKbps(count) < ladderKbps[0] ? LinkState.UNPROVEN : 0);
         }
         if (hasSteppedDown(count, ladderKbps[0])) {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
@@ -143,6 +144,22 @@ class ClaimsTest {
     }
 
     @Test
+    void keptRoomLapsesThoughALeaderHasPlannedWithoutTheSitesTime() {
+        TestSite site = new TestSite(LINEUP, 400);
+        site.join(1, 1, BASIC, 400);
+        assertThat(site.tune(2, 2, "tv", PREMIUM).getRefusalsList()).hasSize(1);
+        site.leave(1);
+        site.nowMs += 11_000;
+        site.ledger.apply(new SitePlanner()
+                .plan(site.ledger, LINEUP, new Measurements(), Work.of(Budgets.of(500)), SitePlanner.NO_SITE_TIME)
+                .setWallMs(site.wallMs())
+                .build());
+        site.takeOver(true);
+
+        assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
+    }
+
+    @Test
     void laterRisesDoNotPutOffARaise() {
         TestSite site = new TestSite(3, LINEUP, 5000);
         site.tune(1, 1, "tv", PREMIUM);
@@ -265,5 +282,18 @@ class ClaimsTest {
         site.leave(2);
 
         assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
+    }
+
+    @Test
+    void maxGroupsRefusesNobodyOnceTheBudgetHasComeBack() {
+        TestSite site = new TestSite(LINEUP, 10_000);
+        int[] ceilings = {800, 1500, 2500, 4500};
+        for (int i = 0; i < ceilings.length; i++) {
+            site.join(i + 1, 1, CRITICAL, ceilings[i]);
+        }
+        site.tune(5, 2, "tv", BASIC);
+        site.budget(100_000);
+
+        assertThat(site.join(6, 1, BASIC, 400).getRefusalsList()).isEmpty();
     }
 }

@@ -43,6 +43,9 @@ final class Admission {
         long[] stayKbps = claims.stayKbps(seat.rank);
         long keptKbps = site.survey.keptKbps(level);
         long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
+        // A site still counts as short for a while after its budget has come back.
+        boolean binds = holds.wasScarce()
+                && draft.loadKbps() + draft.cache.topKbps > holds.budgetKbps() - holds.budgetKbps() / 100;
         swap(present, seat);
 
         long budgetKbps = holds.budgetKbps();
@@ -70,7 +73,7 @@ final class Admission {
                     new Obstacle(Screening.refusal(request, Reason.UNPLAYABLE).build(), 0);
         } else if (lackedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
-        } else if (ofReservedKbps > 0 || (holds.wasScarce() && entered.position.beats(entered.menu.last(), level))) {
+        } else if (ofReservedKbps > 0 || (binds && entered.position.beats(entered.menu.last(), level))) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofReservedKbps), 0);
         } else if (ofClaimedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofClaimedKbps), takenKbps + reservedKbps);
