@@ -115,9 +115,8 @@ def a_running_agent_answers(e):
         if end - start <= ANSWER_S:
             yield None
         elif not _has_no_agent(e, request):
-            yield unless(
-                end - start <= ANSWER_S + e.stalled(start, end), lambda: f"{request} and waited {end - start:.2f} s"
-            )
+            timely = e.within(ANSWER_S, start, end, e.faults("agent", request.site, "kill", "pause"))
+            yield unless(timely, lambda: f"{request} and waited {end - start:.2f} s")
 
 
 def _has_no_agent(e: Evidence, request: Request) -> bool:

@@ -27,7 +27,7 @@ def deliveries_carry_the_right_priority(e: Evidence) -> Iterator[str | None]:
                 priority == state.table[viewer].priority
                 and start <= state.t
                 and e.within(APPLY_S, end, max(end, state.t), e.outages(site))
-                for priority, start, end in spells
+                for priority, start, end in reversed(spells)
             )
         )
         first = next(wrong, None)
