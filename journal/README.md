@@ -82,6 +82,7 @@ The pages in `internals/` are different: they describe the present workings of [
 - [unread-reports](unread-reports.md): The checker learns of dropped reports from the kernel's counters, viewer by viewer.
 - [checking-the-fallback](checking-the-fallback.md): How a lawful fallback is told from a broken promise, and the faults that this found.
 - [independent-check](independent-check.md): A second check was written from the manual alone.
+- [outside-check-fallbacks](outside-check-fallbacks.md): That check plays fallbacks, overrides and restores too, and measures starvation.
 - [outside-check-of-failovers](outside-check-of-failovers.md): That check was extended to standbys, double faults and raises.
 - [measuring](measuring.md): A run's summary is a function of its history.
 - [generator](generator.md): How the lab plays two million viewers on a few cores.
