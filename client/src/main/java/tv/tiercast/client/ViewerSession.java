@@ -36,6 +36,9 @@ public final class ViewerSession {
     /** One slow reply may have been a fault that is over, so it lengthens the first pause only this many times. */
     private static final long FIRST_RETRY_GROWTH = 8;
 
+    /** After so long, a slow reply says nothing about the next. */
+    private static final long SLOW_REPLY_COUNTS_US = 2_000_000;
+
     private static final long HINTED_HELLO_EVERY_US = 100_000;
     private static final long RESYNC_US = 200_000_000;
     private static final long SLOW_WELCOME_US = 500_000;
@@ -76,6 +79,7 @@ public final class ViewerSession {
     /** As long as the agent last took to reply. If it is overloaded, quicker retries would be part of why. */
     private long firstRetryUs = FIRST_RETRY_US;
 
+    private long repliedUs;
     private long resyncPauseUs = RESYNC_US;
 
     private long nonce;
@@ -126,6 +130,7 @@ public final class ViewerSession {
             throw new IllegalStateException("cannot ask for channel " + channel + (busy() ? " while busy" : ""));
         }
         wantedChannel = channel;
+        firstRetryUs = nowUs - repliedUs > SLOW_REPLY_COUNTS_US ? FIRST_RETRY_US : firstRetryUs;
         if (welcomed && !moving) {
             sendRequest(nowUs);
         } else {
@@ -264,7 +269,7 @@ public final class ViewerSession {
             atStandIn = false;
         }
         helloAtUs = NEVER;
-        onReplyAfter(waitedUs);
+        onReplyAfter(waitedUs, nowUs);
         // An agent that stays slow is asked ever more rarely.
         long slowPauseUs = resyncPauseUs == RESYNC_US ? RESYNC_AFTER_SLOW_WELCOME_US : 4 * resyncPauseUs;
         resyncPauseUs = slow ? Math.min(RESYNC_US / 2, slowPauseUs) : RESYNC_US;
@@ -290,7 +295,7 @@ public final class ViewerSession {
         long waitedUs = nowUs - requestSinceUs;
         if (!heardAnswer) {
             heardAnswer = true;
-            onReplyAfter(waitedUs);
+            onReplyAfter(waitedUs, nowUs);
         }
         if (!isFinal && answer.getReason() != Reason.AGENT_CHANGED) {
             if (!heardPending && !moving) {
@@ -310,7 +315,8 @@ public final class ViewerSession {
         }
     }
 
-    private void onReplyAfter(long waitedUs) {
+    private void onReplyAfter(long waitedUs, long nowUs) {
+        repliedUs = nowUs;
         long longestUs = Math.min(STEADY_RETRY_US, FIRST_RETRY_GROWTH * firstRetryUs);
         firstRetryUs = Math.min(longestUs, Math.max(FIRST_RETRY_US, waitedUs));
     }

@@ -90,6 +90,18 @@ class ViewerSessionTest implements SessionHost {
     }
 
     @Test
+    void aSlowReplyOfLongAgoDoesNotPutOffTheNextRetry() {
+        Request slow = ask();
+        passMs(1_000);
+        hear(ToViewer.newBuilder().setAnswer(answer(slow, Outcome.ADMITTED, Reason.REQUESTED)));
+        passMs(3_000);
+        session.request(8, nowUs);
+        sent.clear();
+        passMs(30);
+        assertThat(sent).hasSize(1);
+    }
+
+    @Test
     void asksTheNewAgentAboutTheOldRequestBeforeMakingANewOne() {
         Request old = ask();
         identify();
