@@ -55,7 +55,9 @@ final class SiteFallback {
     void advance(Shard shard, long capacityKbps, long nowMs) {
         Ledger delivered = backlog.delivered();
         due = false;
-        Budget declared = passed.addOverdue(delivered.budget(), backlog.budget(), nowMs);
+        Budget overdue = passed.addOverdue(delivered.budget(), backlog.budget(), nowMs);
+        // A standby hears late of the records that its owner installs, so it cannot tell that one is overdue.
+        Budget declared = claim.owned() || !takeover.ownerIsAlive() ? overdue : delivered.budget();
         if (delivered.loadKbps() <= Math.min(capacityKbps, Budgets.effectiveKbps(declared))) {
             overSinceMs = NEVER;
             tableRead = false;

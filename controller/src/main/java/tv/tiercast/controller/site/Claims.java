@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.wire.PeerMessage;
@@ -24,6 +26,7 @@ final class Claims {
 
     private final SiteLog log;
     private final SiteHost host;
+    private final Set<AgentLink> standbys = new LinkedHashSet<>(0);
     private @Nullable Claim claim;
     private @Nullable SiteSnapshot offered;
     private long nextAskMs = Long.MIN_VALUE;
@@ -50,6 +53,7 @@ final class Claims {
                 || log.ledger().owner().getEpoch() <= attach.getFailedEpoch()
                 || (wantsIt && isWitnessed(ownerSilentMs));
         if (wantsIt) {
+            noteStandby(origin.link());
             boolean mayHoldMore = isAhead(message) || (attach.getTableUnread() && !log.isOwned());
             hold(new Claim(origin, message, host.nowMs(), vacant && !mayHoldMore));
         }
@@ -83,6 +87,11 @@ final class Claims {
             nextAskMs = message.hasAttach() ? nextAskMs : host.nowMs() + HOLD_MS / 2;
             reply(origin, ToSite.newBuilder().setWantSnapshot(true));
         }
+    }
+
+    /** Sends it to the agents that have asked for the site, one of which may have to act for an owner that has failed. */
+    void tellStandbys(ToSite.Builder message) {
+        standbys.stream().filter(AgentLink::isOpen).forEach(link -> host.outbox().add(link, message));
     }
 
     boolean hasWork() {
@@ -153,6 +162,12 @@ final class Claims {
         }
         lastBidMs = nowMs;
         return ownerSilentMs >= STANDBY_SILENCE_MS && nowMs - firstBidMs >= HOLD_MS;
+    }
+
+    private void noteStandby(@Nullable AgentLink link) {
+        if (link != null && standbys.add(link)) {
+            standbys.removeIf(other -> !other.isOpen());
+        }
     }
 
     private void hold(Claim next) {

@@ -86,8 +86,9 @@ public final class Site implements SiteView {
         Declaration declaration = item.getDeclaration().getDeclaration();
         if (isConnected()
                 && Budgets.effectiveKbps(Budgets.take(ledger().budget(), declaration)) < ledger().loadKbps()) {
-            session.feed.send(
-                    ToSite.newBuilder().setSite(id()).addPassedOn(declaration).build());
+            ToSite.Builder cut = ToSite.newBuilder().setSite(id()).addPassedOn(declaration);
+            session.feed.send(cut.build());
+            claims.tellStandbys(cut);
         }
         declarations.settle(log, session.contact, host);
     }

@@ -48,6 +48,17 @@ class AgentFailoverTest {
     }
 
     @Test
+    void aStandbyFitsAnOperatorsCutBeforeItOwnsTheSite() {
+        JsonNode summary = play(FLEET + """
+                events:
+                  - {at_s: 3.95, do: pause, node: agent-of-site-0, for_s: 1}
+                  - {at_s: 4, do: budget, sites: 0, to_share_of_need: 0.3, by: operator}
+                """);
+
+        assertThat(summary.at("/fallbacks/sites").asInt()).isEqualTo(1);
+    }
+
+    @Test
     void faultsOfAnythingButTheActiveAgentChangeNoOwner() {
         JsonNode summary = play(FLEET + """
                 events:
