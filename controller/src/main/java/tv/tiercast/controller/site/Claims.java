@@ -91,7 +91,9 @@ final class Claims {
 
     /** Sends it to the agents that have asked for the site, one of which may have to act for an owner that has failed. */
     void tellStandbys(ToSite.Builder message) {
-        standbys.stream().filter(AgentLink::isOpen).forEach(link -> host.outbox().add(link, message));
+        standbys.stream()
+                .filter(AgentLink::isOpen)
+                .forEach(link -> host.outbox().add(link, message));
     }
 
     boolean hasWork() {
