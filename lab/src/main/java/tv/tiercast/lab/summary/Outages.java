@@ -70,7 +70,7 @@ final class Outages {
                         .flatMap(outage -> outage.fault.getNodesList().stream())
                         .distinct()
                         .count()
-                >= controllers;
+                >= Math.max(1, controllers);
     }
 
     boolean deciderFailedAround(int site, long atUs) {

@@ -125,10 +125,10 @@ class SummaryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1, 0", "3, 0, 1"})
-    void aSiteIsLeftOutOnlyWithEveryControllerDown(int down, int counted, int leftOut) {
+    @CsvSource({"2, 400, 1, 0", "3, 500, 1, 0", "3, 400, 0, 1"})
+    void aSiteIsLeftOutOnlyWithEveryControllerDownForLongerThanTheLease(int down, int fromMs, int counted, int leftOut) {
         for (int controller = 0; controller < down; controller++) {
-            history.fault(500 + controller, Fault.Kind.KILL, Fault.Target.CONTROLLER, "controller-" + controller, 0);
+            history.fault(fromMs + controller, Fault.Kind.KILL, Fault.Target.CONTROLLER, "controller-" + controller, 0);
         }
         JsonNode summary = cutAndFit();
 
