@@ -28,7 +28,7 @@ final class FallbackDrills {
     private static final double[] SHARES = {0.3, 0.5, 0.3, 0.05, 0.3, 0.9, 0.2};
 
     /** A copy of a site's table, and the lineup under which it was planned. */
-    record SiteCopy(Ledger table, Lineup lineup) {}
+    record SiteCopy(Ledger table, Lineup lineup, boolean owned) {}
 
     private final Loop loop;
     private final List<Lane> lanes;
@@ -76,7 +76,8 @@ final class FallbackDrills {
                 return;
             }
             // A site that is still filling up would use the first rounds without reaching the planner's loops.
-            if (site.table.size() >= LEAST_VIEWERS_TO_HURRY || !pace.isHurrying()) {
+            // A standby takes the slow pace, and leaves the machine's cores to the owners.
+            if ((site.owned && site.table.size() >= LEAST_VIEWERS_TO_HURRY) || !pace.isHurrying()) {
                 pauseNanos = pace.pauseNanosAfter(loop.nowNanos() - startNanos);
             }
         }

@@ -100,10 +100,17 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     /** Gives a copy of the n-th site, counting round, or null if it could not fall back. Any thread may call it. */
     void copySite(int n, Consumer<FallbackDrills.@Nullable SiteCopy> then) {
         loop.execute(() -> {
-            Ledger table = List.copyOf(sites.values()).get(n % sites.size()).delivered();
+            Site site = List.copyOf(sites.values()).get(n % sites.size());
+            Ledger table = site.delivered();
             Lineup lineup = ladders.lineup();
             boolean usable = lineup != null && lineup.version() == table.configVersion() && table.loadKbps() > 0;
-            then.accept(usable && lineup != null ? new FallbackDrills.SiteCopy(new Ledger(table), lineup) : null);
+            then.accept(
+                    usable && lineup != null
+                            ? new FallbackDrills.SiteCopy(
+                                    new Ledger(table),
+                                    lineup,
+                                    site.whereabouts().toUs() != null)
+                            : null);
         });
     }
 

@@ -126,7 +126,8 @@ class SummaryTest {
 
     @ParameterizedTest
     @CsvSource({"2, 400, 1, 0", "3, 500, 1, 0", "3, 400, 0, 1"})
-    void aSiteIsLeftOutOnlyWithEveryControllerDownForLongerThanTheLease(int down, int fromMs, int counted, int leftOut) {
+    void aSiteIsLeftOutOnlyWithEveryControllerDownForLongerThanTheLease(
+            int down, int fromMs, int counted, int leftOut) {
         for (int controller = 0; controller < down; controller++) {
             history.fault(fromMs + controller, Fault.Kind.KILL, Fault.Target.CONTROLLER, "controller-" + controller, 0);
         }
