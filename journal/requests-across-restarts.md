@@ -80,7 +80,7 @@ final answer.
 | Tell the two apart by `held_number` | A viewer that left and is joining again holds a number too |
 | Keep each site's last departures in the ledger, with their keys, and a mark for the newest one forgotten | It would work, if clients also ask anew on "no longer known" for requests behind the mark. It changes the ledger, its snapshots and every client, for the sake of repeats that the protocol tells clients not to make |
 
-None is built, so for joins this remains a departure from the design. For leaves, see [several agent failures](several-agent-failures.md).
+The last was [built later](remembering-leaves.md), which mends the first and fourth cases.
 
 ## Limits
 

@@ -61,7 +61,7 @@ A new agent that finds no trace of a viewer cannot tell whether this leave ended
 
 That was not exact: a client that repeated a settled leave three times still heard `ADMITTED`, and a web player at once. The count is gone. A leave's record has its key, so an agent that saw
 the record says `ADMITTED`, and any other says "not known" for good. Never refusing a leave would also have ended the contradiction, but an old client makes a new request only when it is refused.
-The price is that an old client, whose answer was lost just as a lone agent restarted, goes on retrying a leave that is done. A departed viewer's old join is still refused, as [before](requests-across-restarts.md).
+The price was that an old client, whose answer was lost just as a lone agent restarted, went on retrying a leave that was done. So the first option was [built after all](remembering-leaves.md).
 
 ## A cleared override
 

@@ -40,8 +40,9 @@ class ReturningAgentTest {
         assertThat(outcomesOf(leave)).hasSize(5).containsOnly(PENDING);
     }
 
+    /** A 0.2.0 client asks for nothing else until its leave has a final answer. */
     @Test
-    void aLeaveWhoseAnswerWasLostIsMadeAnew() {
+    void aLeaveWhoseAnswerWasLostIsCalledDoneByEveryLaterAgent() {
         viewer.deaf = true;
         viewer.ask(0);
         rig.run(1);
@@ -49,8 +50,47 @@ class ReturningAgentTest {
         rig.run(100);
         rig.agent.restart();
         viewer.deaf = false;
+        assertThat(viewer.outcome(1_000).getId()).isEqualTo(leave.getRequest().getId());
+
+        assertThat(outcomesAfterARestart(leave)).containsExactly(ADMITTED);
+    }
+
+    @Test
+    void soIsTheLeaveOfAViewerWithoutASession() {
+        viewer.ask(0);
+        viewer.outcome(1_000);
+        viewer.ask(0);
+        rig.run(1);
+        FromViewer idle = lastSent();
         assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
-        assertThat(outcomesOf(leave)).containsOnly(PENDING);
+
+        assertThat(outcomesAfterARestart(idle)).containsExactly(ADMITTED);
+    }
+
+    @Test
+    void aJoinIsNotRefusedOnceItsViewerHasLeft() {
+        viewer.ask(6);
+        rig.run(1);
+        FromViewer join = lastSent();
+        assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
+        viewer.ask(0);
+        viewer.outcome(1_000);
+
+        assertThat(outcomesAfterARestart(join)).containsExactly(PENDING);
+    }
+
+    @Test
+    void aLeaveThatNeverArrivedIsRefusedThoughItsViewerHasNoSession() {
+        viewer.ask(0);
+        viewer.outcome(1_000);
+        rig.agent.kill();
+        viewer.ask(0);
+        rig.run(10);
+        FromViewer lost = lastSent();
+        rig.agent.restart();
+
+        assertThat(viewer.outcome(2_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(outcomesOf(lost)).contains(REFUSED);
     }
 
     @Test
@@ -104,6 +144,14 @@ class ReturningAgentTest {
         rig.startAgent("second", SECOND, StartingRole.STANDBY);
         rig.run(5_000);
         assertThat(rig.holdings).containsKey(1L);
+    }
+
+    private List<Answer.Outcome> outcomesAfterARestart(FromViewer request) {
+        rig.agent.restart();
+        rig.run(3_000);
+        viewer.answers.clear();
+        repeat(request);
+        return outcomesOf(request);
     }
 
     private FromViewer lastSent() {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.core.ledger.Departures;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -237,6 +238,11 @@ public final class Site implements Standing {
             return Reason.CUT_OFF;
         }
         return lane.forwarder().down(nowMs) ? Reason.FORWARDER_DOWN : null;
+    }
+
+    @Override
+    public Departures departures() {
+        return backlog.installed().departures();
     }
 
     @Override

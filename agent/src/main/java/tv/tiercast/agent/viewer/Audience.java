@@ -71,7 +71,6 @@ public final class Audience {
         priorities.onCaughtUp();
         for (Session session : sessions.all()) {
             int slot = ledger.slotOf(session.viewer);
-            session.requests.inheritedMember = slot != Ledger.NONE;
             session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
             if (session.isMember()) {
                 silence.resume(session);

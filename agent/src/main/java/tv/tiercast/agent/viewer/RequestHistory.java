@@ -21,16 +21,11 @@ final class RequestHistory {
     @Nullable
     Ask inherited;
 
-    /** The key of its last admitted request, and whether it was a member, when this agent took the site. */
+    /** The key of its last admitted request, if it was a member when this agent took the site. */
     long inheritedKey;
-
-    boolean inheritedMember;
 
     /** The key of the last request of an earlier agent that this one has given a final answer. */
     long judgedInheritedKey;
-
-    /** The key of the leave that last ended its session, if this agent has seen that record. */
-    long leftKey;
 
     long newestId;
     private long forgottenId;

@@ -164,9 +164,7 @@ final class RequestQueue {
     /** Returns whether the request has stopped waiting. A leave is never refused: its viewer may not ask twice. */
     private boolean dispose(Ask ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
-        if (open && history.underWay == null && ask.isLeave() && !ask.session.isMember()) {
-            settle(ask, ask.admitted(), nowMs);
-        } else if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
+        if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
             history.waiting = null;
             history.underWay = ask;
             ask.session.requestUnderWay = true;
@@ -214,16 +212,17 @@ final class RequestQueue {
             return ask.pending(); // we have been replaced, and do not know it yet
         }
         RequestHistory history = ask.session.requests;
-        if (ask.key() == (ask.isLeave() ? history.leftKey : history.inheritedKey)) {
+        long lastKey = history.inheritedKey != 0 || ask.session.isMember() ? history.inheritedKey : site.departures().keyOf(ask.session.viewer);
+        if (ask.key() == lastKey) {
             return ask.admitted();
         }
         // A later request may have wiped out the trace of this one. Its viewer is then not waiting for it any more.
-        boolean movedOn = history.newestId != 0 && history.judgedInheritedKey != ask.key();
-        if (movedOn || ViewerClock.isLaterRequest(history.inheritedKey, ask.madeUnder, ask.id)) {
+        boolean movedOn = history.newestId != 0 || ViewerClock.isLaterRequest(lastKey, ask.madeUnder, ask.id);
+        if (movedOn && history.judgedInheritedKey != ask.key()) {
             return ask.pending().setReason(Reason.TOO_OLD);
         }
-        if (ask.isLeave() && !history.inheritedMember) {
-            return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been refused, and a later one done
+        if (ask.isLeave() && history.inheritedKey == 0 && site.departures().isFull()) {
+            return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been done, and forgotten
         }
         history.judgedInheritedKey = ask.key();
         return ask.refused(Reason.AGENT_CHANGED);

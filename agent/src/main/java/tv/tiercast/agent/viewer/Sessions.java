@@ -201,9 +201,7 @@ final class Sessions {
                     place(ledger, slot, nowMs);
                 } else if (change.getGone()) {
                     // It may have heard a fallback's number, which is above this record's.
-                    Session session = findOrAdd(change.getViewer());
-                    end(session, ledger.version(), change.getReason());
-                    session.requests.leftKey = change.getRequestKey();
+                    end(findOrAdd(change.getViewer()), ledger.version(), change.getReason());
                 }
             }
         }

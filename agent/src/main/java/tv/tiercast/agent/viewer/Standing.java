@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.ledger.Departures;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -9,6 +10,9 @@ public interface Standing {
     long clockId();
 
     Whereabouts whereabouts();
+
+    /** Those of the installed ledger. */
+    Departures departures();
 
     /** Why a join or channel change must be refused now, if it must. */
     @Nullable

@@ -38,6 +38,7 @@ public final class Ledger {
     private long throughSeq;
     private long configVersion;
     private SavedHolds holds = new SavedHolds();
+    private Departures departures = new Departures(List.of());
     private int unusedSum;
 
     /** An empty ledger at version 0, with a budget of nothing. */
@@ -59,6 +60,7 @@ public final class Ledger {
         throughSeq = original.throughSeq;
         configVersion = original.configVersion;
         holds = new SavedHolds(original.holds.toMessage());
+        departures = new Departures(original.departures);
     }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
@@ -72,6 +74,7 @@ public final class Ledger {
         ledger.configVersion = snapshot.getConfigVersion();
         ledger.deviceNames.addAll(snapshot.getDeviceNamesList());
         ledger.holds = new SavedHolds(snapshot.getHolds());
+        ledger.departures = new Departures(snapshot.getDeparturesList());
         IntSet rationed = new IntOpenHashSet(snapshot.getRationedList());
         for (int i = 0; i < snapshot.getViewerCount(); i++) {
             if (ledger.contains(snapshot.getViewer(i))) {
@@ -139,7 +142,8 @@ public final class Ledger {
                 .setOwner(owner)
                 .setThroughSeq(throughSeq)
                 .setConfigVersion(configVersion)
-                .addAllDeviceNames(deviceNames);
+                .addAllDeviceNames(deviceNames)
+.addAllDepartures(departures.all());
         if (holds.saved().hasUplink()) {
             header.setHolds(holds.toMessage());
         }
@@ -215,6 +219,10 @@ public final class Ledger {
 
     public SavedHolds holds() {
         return holds;
+    }
+
+    public Departures departures() {
+        return departures;
     }
 
     public boolean contains(long viewer) {
@@ -312,6 +320,7 @@ public final class Ledger {
     private void applyChecked(SiteRecord record) {
         version = record.getVersion();
         holds.apply(record);
+        departures.apply(record);
         if (record.hasBudget()) {
             setBudget(record.getBudget());
         }
@@ -326,7 +335,7 @@ public final class Ledger {
             configVersion = record.getConfigVersion();
         }
         for (int i = 0; i < record.getChangesCount(); i++) {
-            applyChange(record.getChanges(i));
+            applyChange(record.getChanges(i), record.getWallMs());
         }
         for (int i = 0; i < record.getLapsedClaimsCount(); i++) {
             members.setRationed(record.getLapsedClaims(i), false);
@@ -336,9 +345,10 @@ public final class Ledger {
         }
     }
 
-    private void applyChange(Change change) {
+    private void applyChange(Change change, long wallMs) {
         int slot = slotOf(change.getViewer());
         if (change.getGone()) {
+            departures.onGone(change, wallMs);
             if (slot != NONE) {
                 members.remove(slot);
             }

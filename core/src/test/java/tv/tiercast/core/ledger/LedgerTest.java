@@ -33,6 +33,36 @@ class LedgerTest {
     }
 
     @Test
+    void leavesAreRememberedThroughCopiesUntilTheirTimeIsUp() {
+        Change.Builder gone = Change.newBuilder().setGone(true);
+        ledger.apply(next().setWallMs(1_000)
+                .addChanges(gone.setViewer(1).setRequestKey(11).setReason(Reason.LEFT))
+                .addChanges(gone.setViewer(2).setRequestKey(12).setReason(Reason.EXPIRED))
+                .build());
+        ledger = new Ledger(Ledger.fromSnapshot(ledger.snapshot()));
+        ledger.apply(next().setWallMs(1_000 + Departures.LIFE_MS).build());
+        assertThat(ledger.departures().keyOf(1)).isEqualTo(11);
+        assertThat(ledger.departures().keyOf(2)).isZero();
+
+        ledger.apply(next().setWallMs(1_001 + Departures.LIFE_MS).build());
+        assertThat(ledger.departures().keyOf(1)).isZero();
+    }
+
+    @Test
+    void aLedgerSaysWhenItHasNoRoomForMoreLeaves() {
+        SiteRecord.Builder record = next();
+        for (int viewer = 1; viewer <= Departures.MAX_SIZE + 1; viewer++) {
+            record.addIdleLeavesBuilder().setViewer(viewer).setRequestKey(viewer);
+        }
+        assertThat(ledger.departures().isFull()).isFalse();
+        ledger.apply(record.build());
+
+        assertThat(ledger.departures().isFull()).isTrue();
+        assertThat(ledger.departures().keyOf(1)).isZero();
+        assertThat(ledger.departures().keyOf(2)).isEqualTo(2);
+    }
+
+    @Test
     void aSnapshotKeepsSourcesAndHasNoColumnForThemUnlessThereAreSome() {
         Change.Builder join =
                 Change.newBuilder().setChannel(1).setPriority(Priority.BASIC).setDevice("tv");

@@ -64,6 +64,8 @@ public final class RecordWriter {
                     .setGone(true)
                     .setRequestKey(request.getRequestKey())
                     .setReason(request.getExpired() ? Reason.EXPIRED : Reason.LEFT));
+        } else if (request.getChannel() == 0 && !request.getExpired()) {
+            record.addIdleLeavesBuilder().setViewer(seat.viewer).setRequestKey(request.getRequestKey());
         }
     }
 
