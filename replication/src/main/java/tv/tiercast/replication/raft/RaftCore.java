@@ -1,5 +1,6 @@
 package tv.tiercast.replication.raft;
 
+import tv.tiercast.replication.wire.Append;
 import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
@@ -127,7 +128,7 @@ public final class RaftCore {
         }
         requestedPrevious = message.getAppend().getPrevious();
         boolean led = leads();
-        node.handle(Messages.decode(from, message));
+        node.handle(Messages.decode(from, message.hasAppend() ? untilOwnRemoval(message) : message));
         if (from == soleFellow
                 && message.getVote().getGranted()
                 && message.getTerm() == term()
@@ -201,6 +202,30 @@ public final class RaftCore {
     public void trim(long heldByAll) {
         log.setHeldByAll(heldByAll);
         log.trim(state.lastApplied());
+    }
+
+    /** MicroRaft ends when it applies its own removal, and then fails on any later change of members in the same append. */
+    private PeerMessage untilOwnRemoval(PeerMessage message) {
+        Append append = message.getAppend();
+        long previous = append.getPrevious().getIndex();
+        long removal = Long.MAX_VALUE;
+        if (state.committedGroupMembers().isKnownMember(Model.endpoint(self))
+                && !state.effectiveGroupMembers().isKnownMember(Model.endpoint(self))) {
+            removal = state.effectiveGroupMembers().getLogIndex();
+        }
+        for (int i = 0; i < append.getEntriesCount(); i++) {
+            removal = removesSelf(append.getEntries(i)) ? Math.min(removal, previous + 1 + i) : removal;
+        }
+        if (removal > append.getCommit()) {
+            return message;
+        }
+        int kept = (int) Math.min(append.getEntriesCount(), Math.max(0, removal - previous));
+        return message.toBuilder()
+                .setAppend(append.toBuilder()
+                        .setCommit(removal)
+                        .clearEntries()
+                        .addAllEntries(append.getEntriesList().subList(0, kept)))
+                .build();
     }
 
     private boolean removesSelf(Entry entry) {

@@ -234,6 +234,27 @@ class RaftCoreTest {
         assertThat(core(2, stored).isRemoved()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaTakesNothingThatFollowsItsOwnRemoval(boolean loggedBefore) {
+        RaftCore removed = core(2, founding(3));
+        PeerMessage.Builder message = PeerMessage.newBuilder().setTerm(1);
+        message.getAppendBuilder()
+                .setPrevious(Positions.of(1, 1))
+                .addEntries(change(Entry.MembersChange.Kind.REMOVE, 2, List.of(0, 1)));
+        if (loggedBefore) {
+            removed.receive(0, message.build());
+            message.getAppendBuilder().setPrevious(Positions.of(1, 2)).clearEntries();
+        }
+        message.getAppendBuilder()
+                .setCommit(2)
+                .addEntries(change(Entry.MembersChange.Kind.ADD_LEARNER, 3, List.of(0, 1, 3)));
+        removed.receive(0, message.build());
+
+        assertThat(removed.isRemoved()).isTrue();
+        assertThat(removed.last().getIndex()).isEqualTo(2);
+    }
+
     private static Entry change(Entry.MembersChange.Kind kind, int member, List<Integer> all) {
         Entry.Builder entry = Entry.newBuilder().setTerm(1);
         entry.getChangeBuilder()
