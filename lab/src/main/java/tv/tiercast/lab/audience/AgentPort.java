@@ -83,6 +83,7 @@ final class AgentPort {
     }
 
     private void sendCopy(InetSocketAddress to, int length, long measuredUs, int delayMs) {
+        lane.counts.countReport(); // also one that the scenario delays past its end
         if (delayMs == 0) {
             emitReport(to, lane.buffer, length);
         } else {
@@ -92,7 +93,6 @@ final class AgentPort {
     }
 
     private void emitReport(InetSocketAddress to, byte[] data, int length) {
-        lane.counts.countReport();
         unread.onReport(to);
         port.sendBundled(to, data, length);
     }
