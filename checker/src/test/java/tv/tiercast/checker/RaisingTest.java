@@ -48,6 +48,20 @@ class RaisingTest {
     }
 
     @Test
+    void theClockStandsStillAfterALateTakeover() {
+        assertThat(agentFailed().changesOwner().waitsUntil(34).broken()).isEmpty();
+        assertThat(agentFailed().waitsUntil(34).broken()).containsExactly("priority");
+        assertThat(agentFailed().changesOwner().waitsUntil(42).broken()).containsExactly("priority");
+    }
+
+    private static Story agentFailed() {
+        return recovered(AMPLE)
+                .waitsUntil(15)
+                .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 0.1)
+                .waitsUntil(22);
+    }
+
+    @Test
     void aRestartBesideADeadControllerStopsTheClockForFiveSeconds() {
         assertThat(restartedBesideADeadOne(12.4).waitsUntil(60).broken())
                 .as("too soon for the first to count as absent")

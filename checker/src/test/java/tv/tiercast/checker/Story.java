@@ -1,5 +1,6 @@
 package tv.tiercast.checker;
 
+import tv.tiercast.protocol.ledger.Owner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -197,6 +198,11 @@ final class Story {
     /** The same for a record that answers a mend. */
     Story mends(Holding.Builder... holdings) {
         return commitsMend(holdings).install();
+    }
+
+    Story changesOwner() {
+        return commits(SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(version)))
+                .install();
     }
 
     Story commitsMend(Holding.Builder... holdings) {

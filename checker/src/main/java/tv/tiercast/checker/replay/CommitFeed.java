@@ -103,6 +103,9 @@ final class CommitFeed {
 
     private void onRecord(SiteRecord record, Function<Viewer, Place> held) {
         version = record.getVersion();
+        if (record.hasOwner()) {
+            site.outages().onNewOwner(acceptedUs);
+        }
         configVersion = record.getConfigVersion() == 0 ? configVersion : record.getConfigVersion();
         List<Placement> placements = new ArrayList<>(record.getChangesCount());
         for (Change change : record.getChangesList()) {

@@ -1,5 +1,7 @@
 package tv.tiercast.checker.replay;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,9 +29,17 @@ public final class Outages {
     private static final long STALE_US = 5_000_000;
 
     private final List<FaultSpan> spans = new ArrayList<>();
+    private final NavigableSet<Long> takeoversUs = new TreeSet<>();
 
     void add(FaultSpan span) {
         spans.add(span);
+    }
+
+    /** A failed owner's successor may come well after the fault has ended, and viewers can find it only then. */
+    void onNewOwner(long atUs) {
+        if (any(atUs - REFILL_US, atUs, span -> span.hits(Fault.Target.AGENT))) {
+            takeoversUs.add(atUs);
+        }
     }
 
     public List<FaultSpan> during(long fromUs, long untilUs) {
@@ -66,7 +76,9 @@ public final class Outages {
 
     /** Whether the site's agent had all the reports that were sent for a decision between these times. */
     public boolean reportsReachedAgent(long fromUs, long untilUs) {
-        return !any(fromUs - REFILL_US, untilUs, span -> span.hits(Fault.Target.AGENT) || leavesAgentWithoutKeys(span));
+        Long takeoverUs = takeoversUs.floor(untilUs);
+        return (takeoverUs == null || takeoverUs < fromUs - REFILL_US)
+                && !any(fromUs - REFILL_US, untilUs, span -> span.hits(Fault.Target.AGENT) || leavesAgentWithoutKeys(span));
     }
 
     /** An agent that restarts beside a forwarder that has lost its table gets its keys only from the controllers. */
