@@ -169,6 +169,23 @@ class LoweringTest {
     }
 
     @Test
+    void aSurvivingStandbyNeedNotHaveMendedTheTableBeforeANewOwnerDoes() {
+        for (boolean ownerFails : new boolean[] {true, false}) {
+            Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 400);
+            story.header.setAgentsPerSite(2);
+            story.at(7).reported(2, 50_000, 50_000, 50_000).delivers(holds(2, 1, 4_500, Reason.RECOVERY));
+            story.at(10).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
+            if (ownerFails) {
+                story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
+            }
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(11);
+            story.shows(story.delivery().setWhole(true).setVersion(0));
+            assertThat(story.mends(holds(2, 1, 400, Reason.HOLD_DOWN)).broken())
+                    .isEqualTo(ownerFails ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
     void theLastPercentExcusesNoLoweringButACuts() {
         for (int budgetKbps : new int[] {5_999, 6_000}) {
             Story story = new Story()

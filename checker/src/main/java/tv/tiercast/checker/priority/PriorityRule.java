@@ -237,8 +237,7 @@ public final class PriorityRule implements Rule {
     private void checkLowerings(Commit commit, PassedOver after) {
         // A site that has lost its table cannot know which rises it installed, and may give none back unmeasured.
         boolean forgot = commit.kind() == Commit.Kind.MEND
-                && site.forgotTable(
-                        Math.min(site.seenUntilUs(), commit.acceptedUs()) - Site.SLACK_US, commit.acceptedUs());
+                && site.mendsOldTable(commit.acceptedUs());
 
         for (Placement move : commit.placements()) {
             int presentKbps = commit.presentKbps(move);

@@ -45,6 +45,7 @@ public final class Site {
     private final List<Gap> gaps = new ArrayList<>();
     private long gapSinceUs = Long.MIN_VALUE / 2;
     private boolean inGap = true;
+    private boolean rolledBack;
     private long seenUntilUs = Long.MIN_VALUE / 2;
     private long readingKbps = Long.MAX_VALUE;
     private long readingSinceUs;
@@ -194,6 +195,20 @@ public final class Site {
                                 .distinct()
                                 .count()
                         >= Math.max(1, run.agentsPerSite());
+    }
+
+    /**
+     * Whether the delivery being replayed was planned by an agent that knew only an old disk's table. A standby may know
+     * better, but the owner's successor can reach a restarted forwarder before it.
+     */
+    public boolean mendsOldTable(long atUs) {
+        long fromUs = Math.min(seenUntilUs, atUs) - SLACK_US;
+        return forgotTable(fromUs, atUs)
+                || (rolledBack && outages().any(fromUs, atUs, span -> span.is(Fault.Kind.KILL, Fault.Target.AGENT)));
+    }
+
+    void setRolledBack(boolean older) {
+        rolledBack = older;
     }
 
     /** Counts a case that could have been a violation. */
