@@ -42,6 +42,7 @@ The pages in `internals/` are different: they describe the present workings of [
 - [freshness-gate](freshness-gate.md): The agent holds back a record whose measurements have expired, and asks for a mend.
 - [noticing-a-cut-off](noticing-a-cut-off.md): A site holds requests back early, and refuses them later.
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
+- [remembering-leaves](remembering-leaves.md): The ledger keeps the keys of recent leaves, so any agent gives a retry the same answer.
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
 - [showing-a-fallback](showing-a-fallback.md): While a fallback stands, `why` claims no tier, and counts come from the site.

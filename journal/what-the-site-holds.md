@@ -39,3 +39,18 @@ offer the ledger while the new owner was alive.
 the version that is saved, and a declaration is `pending` until that covers it. We had rejected reserving space because it does nothing for a
 failing disk. It is cheap for a full one, though: the log already zeroed its next file ahead of time, and gave up at the first failure to do so, with
 megabytes of zeros still unused.
+
+## A standby beside a restarted forwarder
+
+An ended cut still lowered viewers when the owner died, the forwarder restarted, and the leader had restarted or was new (default 6100299, fallback 6100333).
+Nobody vouched for the table, although a standby had followed the forwarder up to exactly that version. The standby is no sure witness, since it may have missed the last
+install, so it still makes no fallback over such a table. But its word is as good as the last report that a replica heard, and the leader now takes it in the same way.
+
+A standby can also lose the race to restore an old disk's table. It reached the forwarder 0.1 and 0.5 s after the restarted owner in fallback 5800444 and tight 4300112.
+The mend then takes the safe side, and an unmeasured viewer may lose a rise until its next reports. The new owner could wait for standbys instead, but it cannot know that there are any, and
+the old table, with its wrong channels and budget, would be delivered meanwhile. We did not build that.
+
+## A ladder that the leader did not have yet
+
+Viewers were lowered for their "own link" with ample room (default 6400246, tight 6300580). We guessed at states surveyed under a fallback, which did explain two other seeds. Here the agent had
+new settings before a partitioned leader, and rounded the present tier down to the new ladder. A state's ceiling now falls below the present tier only if reports say so.

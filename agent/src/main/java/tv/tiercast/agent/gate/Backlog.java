@@ -24,6 +24,7 @@ public final class Backlog {
     private Ledger installed;
     private @Nullable FallbackOverlay fallback;
     private boolean tableDoubted;
+    private boolean followed;
     private long version;
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
@@ -106,7 +107,13 @@ public final class Backlog {
         return !tableDoubted || installed.owner().getClockId() == ownClockId;
     }
 
+    /** Whether we had this table from the forwarder while it ran, and not just from its disk. */
+    boolean isFollowed() {
+        return followed;
+    }
+
     void onTableRead(boolean reloaded) {
+        followed |= !reloaded;
         tableDoubted = reloaded;
     }
 
@@ -164,6 +171,7 @@ public final class Backlog {
         List<Step> done = List.copyOf(head);
         head.clear();
         tableDoubted = false;
+        followed = true;
         fallback = null;
         SiteSnapshot snapshot = Step.lastSnapshot(done);
         if (snapshot != null) {
@@ -176,6 +184,7 @@ public final class Backlog {
     /** Takes a forwarder's table that is newer than {@link #installed}. */
     void adopt(SiteSnapshot table) {
         installed = Ledger.fromSnapshot(table);
+        followed = false;
         fallback = null;
         steps.removeIf(step -> step.version <= table.getVersion());
         if (steps.isEmpty()) {

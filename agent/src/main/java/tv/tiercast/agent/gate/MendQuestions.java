@@ -14,7 +14,8 @@ final class MendQuestions {
         Mend.Builder question = Mend.newBuilder()
                 .setHeldThrough(backlog.version())
                 .setTableVersion(held.version())
-                .setWitnessed(backlog.isWitnessed(ownClockId));
+                .setWitnessed(backlog.isWitnessed(ownClockId))
+                .setFollowed(backlog.isFollowed());
         listMoved(backlog, question);
         FallbackOverlay fallback = backlog.fallback();
         if (fallback != null) {

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.core.ledger.Departures;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,6 +15,7 @@ import tv.tiercast.agent.viewer.Reception;
 import tv.tiercast.agent.viewer.Standing;
 import tv.tiercast.agent.viewer.ViewerClock;
 import tv.tiercast.agent.viewer.Whereabouts;
+import tv.tiercast.core.ledger.Departures;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Table;

@@ -212,7 +212,9 @@ final class RequestQueue {
             return ask.pending(); // we have been replaced, and do not know it yet
         }
         RequestHistory history = ask.session.requests;
-        long lastKey = history.inheritedKey != 0 || ask.session.isMember() ? history.inheritedKey : site.departures().keyOf(ask.session.viewer);
+        long lastKey = history.inheritedKey != 0 || ask.session.isMember()
+                ? history.inheritedKey
+                : site.departures().keyOf(ask.session.viewer);
         if (ask.key() == lastKey) {
             return ask.admitted();
         }

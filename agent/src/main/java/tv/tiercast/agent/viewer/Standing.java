@@ -1,7 +1,7 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.core.ledger.Departures;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Departures;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** What the viewers' side needs to know of its site. */

@@ -1,9 +1,9 @@
 package tv.tiercast.checker.replay;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
@@ -78,7 +78,10 @@ public final class Outages {
     public boolean reportsReachedAgent(long fromUs, long untilUs) {
         Long takeoverUs = takeoversUs.floor(untilUs);
         return (takeoverUs == null || takeoverUs < fromUs - REFILL_US)
-                && !any(fromUs - REFILL_US, untilUs, span -> span.hits(Fault.Target.AGENT) || leavesAgentWithoutKeys(span));
+                && !any(
+                        fromUs - REFILL_US,
+                        untilUs,
+                        span -> span.hits(Fault.Target.AGENT) || leavesAgentWithoutKeys(span));
     }
 
     /** An agent that restarts beside a forwarder that has lost its table gets its keys only from the controllers. */

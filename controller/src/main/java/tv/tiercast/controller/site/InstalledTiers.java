@@ -34,7 +34,9 @@ final class InstalledTiers {
 
     /** The mend as the planner should see it, for a record that has this budget. */
     Mend bound(Mend mend, Ledger ledger, ViewerHistory history, long budgetKbps) {
-        boolean trusted = mend.getWitnessed() || (formerVersion > 0 && mend.getTableVersion() >= formerVersion);
+        long knownVersion = Math.max(formerVersion, loggedVersion);
+        boolean trusted = mend.getWitnessed()
+                || ((formerVersion > 0 || mend.getFollowed()) && mend.getTableVersion() >= knownVersion);
         Mend.Builder bounded = mend.toBuilder().clearMostKbps();
         if (!trusted || budgetKbps <= mend.getUnheardCut().getCutKbps()) {
             bounded.clearUnheardCut();
@@ -48,7 +50,7 @@ final class InstalledTiers {
                     staying.put(mend.getViewer(i), NO_BOUND);
                 }
             }
-            long installedVersion = Math.max(Math.max(formerVersion, loggedVersion), mend.getTableVersion());
+            long installedVersion = Math.max(knownVersion, mend.getTableVersion());
             Long2IntMap lowest = history.lowestKbpsSince(installedVersion, staying::get);
             for (int i = 0; i < count; i++) {
                 int slot = ledger.slotOf(mend.getViewer(i));

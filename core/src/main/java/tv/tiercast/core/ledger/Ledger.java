@@ -143,7 +143,7 @@ public final class Ledger {
                 .setThroughSeq(throughSeq)
                 .setConfigVersion(configVersion)
                 .addAllDeviceNames(deviceNames)
-.addAllDepartures(departures.all());
+                .addAllDepartures(departures.all());
         if (holds.saved().hasUplink()) {
             header.setHolds(holds.toMessage());
         }

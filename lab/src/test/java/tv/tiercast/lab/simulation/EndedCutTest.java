@@ -41,6 +41,15 @@ class EndedCutTest {
     }
 
     @Test
+    void norWhenOnlyAStandbyRemembersTheTable() {
+        assertThat(lowerings(CUT.formatted("at_s: 7, for_s: 3") + """
+                          - {at_s: 5, do: kill, node: agent-of-site-0, for_s: 15}
+                          - {at_s: 6, do: kill, node: forwarder-of-site-0, for_s: 1}
+                          - {at_s: 5, do: kill, node: all-controllers, for_s: 0.1}
+                        """)).isZero();
+    }
+
+    @Test
     void aCutThatStillStandsIsApplied() {
         assertThat(lowerings(CUT.formatted("at_s: 7"))).isGreaterThan(30);
     }

@@ -1,6 +1,5 @@
 package tv.tiercast.replication.raft;
 
-import tv.tiercast.replication.wire.Append;
 import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
@@ -20,6 +19,7 @@ import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.function.Consumer;
 import tv.tiercast.replication.Replica;
+import tv.tiercast.replication.wire.Append;
 import tv.tiercast.replication.wire.Checkpoint;
 import tv.tiercast.replication.wire.Entry;
 import tv.tiercast.replication.wire.Entry.MembersChange;
