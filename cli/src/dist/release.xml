@@ -25,6 +25,9 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>tools/**</include>
+        <!-- Where the manual's links expect them. -->
+        <include>journal/**</include>
+        <include>*/src/main/protobuf/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -42,6 +42,8 @@ class InstallGuideIT {
         assertThat(Files.readString(output)).containsPattern("channel 2 .*kbit/s");
         assertThat(home.resolve("tiercast-0.3.0/systemd/tiercast-agent.service"))
                 .exists();
+        assertThat(home.resolve("tiercast-0.3.0/protocol/src/main/protobuf/tiercast/viewer.proto"))
+                .exists();
     }
 
     private static String onFreePorts(String guide, Ports ports) {
