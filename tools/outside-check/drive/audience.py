@@ -118,4 +118,7 @@ def _main(people, agents, recorded, seed, pipe):
     loop.add_reader(pipe, answer)
     recorder.watch_loop(loop)
     loop.run_forever()
+    for viewer in viewers.values():
+        if viewer.asleep:  # the run was cut short, and its silence must still be recorded
+            viewer.wake()
     recorder.close()
