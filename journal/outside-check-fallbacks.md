@@ -22,8 +22,9 @@ fault, and played no fallback, override, restore or full disk. It was extended a
 | `durable`, `budget`, `cut_off` | A forwarder came back with a bad disk while a fallback stood. A second restore, 50 to 70 ms after the first, wiped the fallback. One site sent 247,500 kbit/s into a link of 134,408 until it was in touch again. | 2 of 2 tries |
 | `cut_off` | Paused agents read the controllers' last words on waking, took them for fresh, and fell back over 2 s after being cut off. | 2 of 2 tries |
 | `priority` | A viewer that was lowered after minutes of silence got a new 15 s claim at the next change of leader, and requests were refused for it. | 4 of 1,109 refusals |
+| `cut_off` | Such agents also sent on the requests of their first quarter second awake, which then stayed pending until the cut-off ended. | 22 of 3,425 requests |
 
-All three were fixed. An agent that was short of a core 85% of the time once went back to holding requests for 0.2 s, 35 s into a cut-off, before it refused
+The first three were fixed, and did not recur in one more run each. An agent that was short of a core 85% of the time once went back to holding requests for 0.2 s, 35 s into a cut-off, before it refused
 them. The check fails that, and it was not traced further.
 
 ## Where the tool was wrong
