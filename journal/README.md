@@ -45,6 +45,8 @@ The pages in `internals/` are different: they describe the present workings of [
 - [remembering-leaves](remembering-leaves.md): The ledger keeps the keys of recent leaves, so any agent gives a retry the same answer.
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
+- [takeover-calls](takeover-calls.md): A new owner calls waiting viewers first, and a standby fits an operator's cut.
+- [lease](lease.md): Echoes of the agent's own time, by link and by UDP, let a site fall back under loss.
 - [showing-a-fallback](showing-a-fallback.md): While a fallback stands, `why` claims no tier, and counts come from the site.
 - [two-findings-that-were-the-labs](two-findings-that-were-the-labs.md): A dying process passed for a restarted one, and a simulated cut-off was wider than its record.
 - [agent-speed](agent-speed.md): What made reports and moves cheap in the agent.

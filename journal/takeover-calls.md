@@ -51,3 +51,19 @@ A moved viewer now stays unmeasured until the round reaches it, like any other: 
 
 We had guessed that advancing every site every 10 ms was a large cost. It is about 0.01 of a core for 60 sites, so we left it. No single method takes over 6% of an owner.
 What would help is fewer wake-ups, and looking up a batch of sessions at once so that the cache misses overlap. Neither was built.
+
+## Against 0.1.0
+
+The same 600 sites on the quiet machine, for the 22 s after the cold start, with a link's storm, an operator's, and no fault. The builds ran in turn.
+
+| | `4f030bc`, three runs | With standbys, two runs | Without, one run |
+|---|---|---|---|
+| Cold start, s | 13.1, 11.9, 10.5 | 14.9, 14.4 | 11.6 |
+| Join p99, ms | 36, 34, 32 | 62, 50 | 55 |
+| Time-to-fit p50, ms | 67, 60, 56 | 56, 55 | 56 |
+| Time-to-fit p99, ms | 100, 88, 90 | 98, 107 | 114 |
+| Cores of agents | 2.7, 2.7, 2.5 | 4.6, 4.5 | 3.2 |
+| Cores of all nodes | 7.2, 6.7, 6.2 | 9.8, 9.2 | 7.9 |
+
+So standbys add 17 to 24% to all nodes, but 40% to the agents, and 3 s to the cold start. The slower joins and storms are there without standbys too.
+Requests wait while a fallback stands, which may explain the joins; we did not check.
