@@ -25,7 +25,9 @@ one of each number, so a standby simply acts if the owner has not in 40 ms. In a
 only 40 sites a second.
 
 **An operator's cut is passed on.** Followers apply large entries late, so a controller cannot tell whether the record is on its way. Each therefore passes the
-declaration on at once, and the site does the waiting.
+declaration on at once, and the site does the waiting. We first let it wait 15 ms (`12056c12`), so that a healthy leader's plan, which has the measurements, would
+usually win. At full peak it did not: 285 of 360 sites fell back all the same, and a storm's median was 36 to 44 ms. With 1 ms it was 25 to 28, so that stays. Those were
+one run each, and the first storm and one with a second fault are left out of both ranges.
 
 ## Warm code
 
@@ -58,6 +60,8 @@ No stage dominates, and the spread is several times the work. One undisturbed si
 
 - **Raising the serving threads' priority** (`nice -15`) starved the lab's viewers: their lag went from 2.6 to 19 ms, and the p99 from 53 to 86.
 - **Lowering the compiler's priority, with the viewers as a batch job,** gave a cold start of 88 s. The hosts were busy then, and the run before it had been poor too, so this proves little.
+- **Taking the trap flags off agents and forwarders, with one collector thread and a quarter as many collections,** was to shorten the cold start at full peak. It took 49 s
+  against 44, and the first three storms had a p99 of 169 to 262 ms against 80 to 139. The later ones were a little quicker.
 - **Bundling the tellings** (UDP segmentation) would be quick in the lab, where a lane's viewers share one address. Real viewers do not, so we did not try it.
 
 ## Wrong guesses about safety

@@ -10,8 +10,8 @@ import tv.tiercast.protocol.ledger.Declaration;
 
 /** Operators' cuts that a controller has passed on to a site, until their records come. */
 final class PassedCuts {
-    /** A healthy leader's record follows within this time, and its plan has the measurements. */
-    static final long PATIENCE_MS = 15;
+    /** Only a record that is right behind is waited for. In a storm, most come later than a fallback is done. */
+    static final long PATIENCE_MS = 1;
 
     /** By now the site has fallen back, or has had no right to. */
     private static final long KEPT_MS = 500;
