@@ -1,9 +1,10 @@
 # What `tiercast demo --video` plays: real pictures through a link cut, a crash of the forwarder, and the way back up.
 name: demo-video
 data_plane: linux
+seed: 3
 duration_s: 40
-sites: {count: 1, viewers: 10, spread: 0, uplink_mbps: 100}
-channels: {count: 6, zipf: 0.5}
+sites: {count: 1, viewers: 12, spread: 0, uplink_mbps: 100}
+channels: {count: 12}
 links: {phone: fiber, tablet: fiber, tv: fiber}
 zaps_per_hour: 0
 turnover_per_hour: 0
