@@ -38,6 +38,9 @@ public final class Shard {
     private static final long RENEW_EVERY_MS = 30;
 
     private static final long NEVER = Long.MAX_VALUE;
+    /** Within the 2 s in which a cut-off must be noticed, and longer than any round trip that a site can work with. */
+    private static final long LONGEST_UNPROVED_MS = 1_750;
+
     private static final long FIRST_HEDGE_MS = 50;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
 
@@ -90,7 +93,11 @@ public final class Shard {
      * which costs nothing if the doubt passes.
      */
     public boolean takesRequests(long nowMs) {
-        return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS;
+        // After our own pause, frames that waited in the sockets look new. Only an echo shows their age.
+        long provedMs = leaseRenewedMs();
+        return route != null
+                && nowMs - servedMs <= UNHEARD_AFTER_MS
+                && (provedMs == 0 || nowMs - provedMs <= LONGEST_UNPROVED_MS);
     }
 
     /** When a replica is last proved to have spoken; long ago if none has, or if one is of a release that knows no fallbacks. */
