@@ -215,6 +215,10 @@ class PlannerBenchmark {
                 timings.start();
                 SiteRecord.Builder planned = sites.get(i).plan(works.get(i));
                 SiteRecord record = planned == null ? null : planned.build();
+                while (apply && !works.get(i).requests().isEmpty() && record.getThroughSeq() == 0) {
+                    sites.get(i).ledger.apply(record); // it raised others first, which the request pays for
+                    record = sites.get(i).plan(works.get(i)).build();
+                }
                 timings.stop();
                 if (record != null) {
                     timings.decided(record);
