@@ -49,6 +49,7 @@ public final class SavedHolds {
                 .setChannel(refusal.getChannel())
                 .setPriority(refusal.getPriority())
                 .setKbps(refusal.getNeededKbps())
+                .setDevice(refusal.getDevice())
                 .setAtMs(atMs)
                 .build());
     }

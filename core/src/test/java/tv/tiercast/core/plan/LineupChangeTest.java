@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
@@ -33,6 +34,17 @@ class LineupChangeTest {
         site.nowMs += 60_000;
 
         assertMoves(network -> network.getChannelsBuilder(0).removeTiers(4), 1, 2500);
+    }
+
+    @Test
+    void aRefusalKeepsTheLowestTierOfTheNewCatalog() {
+        site.budget(800);
+        assertThat(site.tune(3, 2, "tv", Priority.PREMIUM).getRefusalsList()).hasSize(1);
+        change(network -> network.getChannelsBuilder(1).removeTiers(0));
+        site.leave(1);
+        site.leave(2);
+
+        assertThat(site.tune(4, 1, "tv", STANDARD).getRefusalsList()).hasSize(1);
     }
 
     @Test

@@ -96,6 +96,7 @@ final class Admission {
         int neededKbps = ladder.kbps(Integer.numberOfTrailingZeros(seat.wish().options()));
         return Screening.refusal(request, reason)
                 .setPriority(request.getPriority())
+                .setDevice(request.getDevice())
                 .setNeededKbps(neededKbps)
                 .setFreeKbps(lackedKbps == 0 ? 0 : (int) Math.max(0, neededKbps - lackedKbps))
                 .build();

@@ -119,13 +119,24 @@ final class WaitingClaims {
         Int2IntOpenHashMap byChannel = new Int2IntOpenHashMap();
         for (Reservation reservation : reservations) {
             int higher = Priorities.rank(reservation.getPriority());
-            if (higher < rank
-                    && reservation.getKbps() <= roomKbps[higher] + vacatedKbps(reservation.getViewer())
+            int kbps = higher < rank ? lowestKbps(reservation) : 0;
+            if (kbps > 0
+                    && kbps <= roomKbps[higher] + vacatedKbps(reservation.getViewer())
                     && reservation.getViewer() != asker) {
-                byChannel.mergeInt(reservation.getChannel(), reservation.getKbps(), Math::max);
+                byChannel.mergeInt(reservation.getChannel(), kbps, Math::max);
             }
         }
         return byChannel.values().intStream().asLongStream().sum();
+    }
+
+    /** In the present lineup, which may be newer than the refusal. Older releases saved no device. */
+    private int lowestKbps(Reservation reservation) {
+        Ladder ladder = draft.lineup.ladder(reservation.getChannel());
+        int device = draft.lineup.device(reservation.getDevice());
+        if (ladder == null || device < 0) {
+            return ladder == null ? 0 : reservation.getKbps();
+        }
+        return ChannelSurvey.costKbps(ladder, Integer.lowestOneBit(ladder.playable(device)));
     }
 
     /** The most that a viewer's leaving could take off the lowest tiers. */
