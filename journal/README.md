@@ -11,6 +11,8 @@ The pages in `internals/` are different: they describe the present workings of [
 - [planner](planner.md): A knapsack is solved level by level, and an exact search checks each cut.
 - [entitlement-and-fit](entitlement-and-fit.md): What a viewer is entitled to is decided apart from who gets it, so no pass edits a finished plan.
 - [one-thing-per-record](one-thing-per-record.md): While the budget binds, a record does only one thing.
+- [refusals-in-a-shortage](refusals-in-a-shortage.md): Why so many requests are refused in a deep shortage, and in what order.
+- [planning-a-fallback](planning-a-fallback.md): A fallback plans for cohorts, and costs about the moves of the central plan.
 - [planner-speed](planner-speed.md): A cut was made cheaper without changing its decisions.
 - [promise-conflicts](promise-conflicts.md): How the planner settles promises that pull against each other.
 - [damping](damping.md): A viewer's link is damped with four reports and its past moves, since averages would break the 5 s rule.

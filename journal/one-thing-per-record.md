@@ -52,7 +52,7 @@ At 5% of need the same run refused 6.6%, 20.5%, 21.8% and 21.8% of channel chang
 The ledger's `rationed` mark is only as new as a viewer's last move. Writing a record whenever a link crossed its viewer's goal would have kept it true, at
 the cost of records that move nobody. The leader instead remembers where the mark is out of date, and a successor falls back on the mark.
 That was not enough for sleepers: in long simulations their claims came back at every takeover, and requests were refused with a third of the budget free.
-So a claim that lapses is now recorded, and clears the mark.
+So a claim that lapses is now recorded, and clears the mark. [Later](refusals-in-a-shortage.md#claims-belong-in-the-ledger), every change of it was.
 
 A viewer that falls silent passes through a window of one report, whose ceiling is its present tier. It looked as if it were at its goal, and lost its claim.
 Giving such a viewer no link state at all worked, but a player that has sent one report would have been shown as unmeasured, and a test of web players said so. The

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
@@ -14,6 +13,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** Viewer 1 is a TV on channel 1 at 4,500 kbit/s, and viewer 2 a phone on channel 4 at 2,500. */
