@@ -169,19 +169,18 @@ class LoweringTest {
     }
 
     @Test
-    void aSurvivingStandbyNeedNotHaveMendedTheTableBeforeANewOwnerDoes() {
-        for (boolean ownerFails : new boolean[] {true, false}) {
+    void aSiteForgetsItsTableOnlyIfEveryAgentHasFailedThoughOneWasTakenOverLongAgo() {
+        for (int pausedS : new int[] {20, 2}) {
             Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 400);
             story.header.setAgentsPerSite(2);
             story.at(7).reported(2, 50_000, 50_000, 50_000).delivers(holds(2, 1, 4_500, Reason.RECOVERY));
-            story.at(10).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
-            if (ownerFails) {
-                story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
-            }
-            story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(11);
+            story.at(8).coveredPause("first-agent", pausedS).waitsUntil(20);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
+                    .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(21);
             story.shows(story.delivery().setWhole(true).setVersion(0));
             assertThat(story.mends(holds(2, 1, 400, Reason.HOLD_DOWN)).broken())
-                    .isEqualTo(ownerFails ? List.of() : List.of("priority"));
+                    .isEqualTo(pausedS == 20 ? List.of() : List.of("priority"));
         }
     }
 

@@ -309,15 +309,25 @@ final class Story {
 
     /** A fault of the controllers hits all three. */
     Story fault(Fault.Kind kind, Fault.Target target, String detail, double forS) {
-        int id = run.size();
-        run(RunEvent.newBuilder()
-                .setFault(Fault.newBuilder()
+        return fault(
+                Fault.newBuilder()
                         .addAllNodes(target == Fault.Target.CONTROLLER ? List.of("c0", "c1", "c2") : List.of())
-                        .setId(id)
                         .setKind(kind)
                         .setTarget(target)
-                        .setDetail(detail)
-                        .addSites(0)));
+                        .setDetail(detail),
+                forS);
+    }
+
+    /** An agent is paused beside a ready standby. */
+    Story coveredPause(String node, double forS) {
+        return fault(
+                Fault.newBuilder().addNodes(node).setKind(Fault.Kind.PAUSE).setTarget(Fault.Target.AGENT).setCovered(true),
+                forS);
+    }
+
+    private Story fault(Fault.Builder fault, double forS) {
+        int id = run.size();
+        run(RunEvent.newBuilder().setFault(fault.setId(id).addSites(0)));
         run.add(RunEvent.newBuilder()
                 .setAtUs(nowUs + Math.round(forS * 1e6))
                 .setFaultUndone(FaultUndone.newBuilder().setId(id))

@@ -236,7 +236,7 @@ public final class PriorityRule implements Rule {
     /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
     private void checkLowerings(Commit commit, PassedOver after) {
         // A site that has lost its table cannot know which rises it installed, and may give none back unmeasured.
-        boolean forgot = commit.kind() == Commit.Kind.MEND && site.mendsOldTable(commit.acceptedUs());
+        boolean forgot = commit.kind() == Commit.Kind.MEND && site.forgotTable(Math.min(site.seenUntilUs(), commit.acceptedUs()) - Site.SLACK_US, commit.acceptedUs());
 
         for (Placement move : commit.placements()) {
             int presentKbps = commit.presentKbps(move);
@@ -246,8 +246,10 @@ public final class PriorityRule implements Rule {
                 continue;
             }
             Viewer viewer = move.viewer();
-            Ceiling kept =
-                    ceilings.toKeep(move, commit).atMost(forgot ? move.viewer().lowestKbpsOnChannel() : presentKbps);
+            // A tier that was never delivered may have been a rise from one that a snapshot hides.
+            boolean undelivered = move.from().number() > site.table().version();
+            int sureKbps = !forgot ? presentKbps : undelivered ? 0 : viewer.lowestKbpsOnChannel();
+            Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
             boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
             Ceiling ceiling = measured

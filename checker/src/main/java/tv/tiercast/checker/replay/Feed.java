@@ -63,7 +63,6 @@ final class Feed {
         if (!afterGap) {
             passTime(atUs);
         }
-        site.setRolledBack(mending != null);
         commits.beforeDelivery(delivery, atUs, this::held);
         if (delivery.getWhole() || (older && mending == null)) {
             mending = new Long2ObjectOpenHashMap<>();

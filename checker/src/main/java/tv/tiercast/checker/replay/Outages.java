@@ -29,10 +29,24 @@ public final class Outages {
     private static final long STALE_US = 5_000_000;
 
     private final List<FaultSpan> spans = new ArrayList<>();
+    private final List<FaultSpan> agentFaults = new ArrayList<>();
     private final NavigableSet<Long> takeoversUs = new TreeSet<>();
 
-    void add(FaultSpan span) {
+    /** {@code whole} is the same fault for as long as its node suffered it, even if a standby took the site. */
+    void add(FaultSpan span, FaultSpan whole) {
         spans.add(span);
+        if (whole.hits(Fault.Target.AGENT)) {
+            agentFaults.add(whole);
+        }
+    }
+
+    /** How many of the site's agents had a fault between these times. */
+    long failedAgents(long fromUs, long untilUs) {
+        return agentFaults.stream()
+                .filter(span -> span.fromUs() <= untilUs && span.untilUs() >= fromUs)
+                .map(span -> span.fault().getNodesList())
+                .distinct()
+                .count();
     }
 
     /** A failed owner's successor may come well after the fault has ended, and viewers can find it only then. */

@@ -39,7 +39,7 @@ public final class RunFacts {
         }
         allowBases(history.header().getNetwork());
         List<FaultSpan> spans = history.faults();
-        spans.forEach(span -> addFault(asItHitsSites(span, spans)));
+        spans.forEach(span -> addFault(asItHitsSites(span, spans), span));
         for (RunEvent event : history.runEvents()) {
             switch (event.getBodyCase()) {
                 case DECLARATION_SENT ->
@@ -129,11 +129,11 @@ public final class RunFacts {
                 : span;
     }
 
-    private void addFault(FaultSpan span) {
+    private void addFault(FaultSpan span, FaultSpan whole) {
         faults++;
         List<Integer> sites = span.hits(Fault.Target.CONTROLLER)
                 ? List.copyOf(sites())
                 : span.fault().getSitesList();
-        sites.forEach(site -> outages(site).add(span));
+        sites.forEach(site -> outages(site).add(span, whole));
     }
 }

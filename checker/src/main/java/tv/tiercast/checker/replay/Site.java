@@ -45,7 +45,6 @@ public final class Site {
     private final List<Gap> gaps = new ArrayList<>();
     private long gapSinceUs = Long.MIN_VALUE / 2;
     private boolean inGap = true;
-    private boolean rolledBack;
     private long seenUntilUs = Long.MIN_VALUE / 2;
     private long readingKbps = Long.MAX_VALUE;
     private long readingSinceUs;
@@ -187,28 +186,8 @@ public final class Site {
 
     /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
     public boolean forgotTable(long fromUs, long untilUs) {
-        List<FaultSpan> faults = outages().during(fromUs, untilUs);
-        return faults.stream().anyMatch(span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())
-                && faults.stream()
-                                .filter(span -> span.hits(Fault.Target.AGENT))
-                                .map(span -> span.fault().getNodesList())
-                                .distinct()
-                                .count()
-                        >= Math.max(1, run.agentsPerSite());
-    }
-
-    /**
-     * Whether the delivery being replayed was planned by an agent that knew only an old disk's table. A standby may know
-     * better, but the owner's successor can reach a restarted forwarder before it.
-     */
-    public boolean mendsOldTable(long atUs) {
-        long fromUs = Math.min(seenUntilUs, atUs) - SLACK_US;
-        return forgotTable(fromUs, atUs)
-                || (rolledBack && outages().any(fromUs, atUs, span -> span.is(Fault.Kind.KILL, Fault.Target.AGENT)));
-    }
-
-    void setRolledBack(boolean older) {
-        rolledBack = older;
+        return outages().any(fromUs, untilUs, span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())
+ && outages().failedAgents(fromUs, untilUs)                        >= Math.max(1, run.agentsPerSite());
     }
 
     /** Counts a case that could have been a violation. */
