@@ -46,9 +46,10 @@ An ended cut still lowered viewers when the owner died, the forwarder restarted,
 Nobody vouched for the table, although a standby had followed the forwarder up to exactly that version. The standby is no sure witness, since it may have missed the last
 install, so it still makes no fallback over such a table. But its word is as good as the last report that a replica heard, and the leader now takes it in the same way.
 
-A standby can also lose the race to restore an old disk's table. It reached the forwarder 0.1 and 0.5 s after the restarted owner in fallback 5800444 and tight 4300112.
-The mend then takes the safe side, and an unmeasured viewer may lose a rise until its next reports. The new owner could wait for standbys instead, but it cannot know that there are any, and
-the old table, with its wrong channels and budget, would be delivered meanwhile. We did not build that.
+A standby could also lose the race to restore an old disk's table. It reached the forwarder 0.1 s after a restarted owner, and left the table to that owner (fallback 5800444).
+We first took this for a cost of a rise or two, and let the checker allow it. That was wrong: the same race lost a whole fallback that the standby still held (fallback 8300568).
+An agent that knows the table only from a disk now waits 400 ms, as agents redial every 250 ms. A standby restores the table beside an owner whose grant it never saw installed.
+The old table is delivered that much longer, also where there is no standby, since a new agent cannot know that.
 
 ## A ladder that the leader did not have yet
 

@@ -321,7 +321,11 @@ final class Story {
     /** An agent is paused beside a ready standby. */
     Story coveredPause(String node, double forS) {
         return fault(
-                Fault.newBuilder().addNodes(node).setKind(Fault.Kind.PAUSE).setTarget(Fault.Target.AGENT).setCovered(true),
+                Fault.newBuilder()
+                        .addNodes(node)
+                        .setKind(Fault.Kind.PAUSE)
+                        .setTarget(Fault.Target.AGENT)
+                        .setCovered(true),
                 forS);
     }
 

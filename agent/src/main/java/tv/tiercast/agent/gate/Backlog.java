@@ -112,8 +112,9 @@ public final class Backlog {
         return followed;
     }
 
-    void onTableRead(boolean reloaded) {
-        followed |= !reloaded;
+    /** @param news the table was ahead of the one that we knew */
+    void onTableRead(boolean reloaded, boolean news) {
+        followed = !reloaded || (followed && !news);
         tableDoubted = reloaded;
     }
 
@@ -184,7 +185,6 @@ public final class Backlog {
     /** Takes a forwarder's table that is newer than {@link #installed}. */
     void adopt(SiteSnapshot table) {
         installed = Ledger.fromSnapshot(table);
-        followed = false;
         fallback = null;
         steps.removeIf(step -> step.version <= table.getVersion());
         if (steps.isEmpty()) {

@@ -136,6 +136,11 @@ public final class Gate {
         return needsMend && !askForMend(capacityKbps) ? release(sentVersion, nowMs, capacityKbps) : List.of();
     }
 
+    /** Whether the site has viewers, and all that we know of what they hold comes from a disk that may be old. */
+    boolean knowsOnlyTheDisk() {
+        return !backlog.isFollowed() && MendQuestions.mayHaveLostFallback(backlog, ownClockId);
+    }
+
     /** The forwarder found that steps which we had let through expired before it could apply them. */
     void expire(long throughVersion) {
         for (Step step : backlog.steps().subList(0, backlog.countThrough(throughVersion))) {

@@ -35,6 +35,9 @@ public final class Installer {
     /** Telling a fallback's viewers goes before asking the controllers to take it in. */
     private static final long TELLING_MS = 20;
 
+    /** Longer than another agent takes to dial a forwarder that has come back. */
+    private static final long STANDBYS_TURN_MS = 400;
+
     /** Refusals that a fresh look at the table sorts out. */
     private static final Set<Rejected.Cause> PASSING = Set.of(
             Rejected.Cause.EXPIRED,
@@ -73,6 +76,7 @@ public final class Installer {
     private final Listener listener;
     private ByteString savedNote = ByteString.EMPTY;
     private boolean linked;
+    private long linkedSinceMs = NEVER;
     private int tablesAwaited;
     private long retryAtMs = NEVER;
     private long sentVersion;
@@ -133,6 +137,7 @@ public final class Installer {
     public void onLink(boolean up, long epoch) {
         awaitedSinceMs = NEVER;
         linked = up;
+        linkedSinceMs = NEVER;
         takesFallbacks = false;
         tablesAwaited = 0;
         readTable(epoch);
@@ -160,7 +165,7 @@ public final class Installer {
     /**
      * Catches up with a table that is ahead of us, and mends one that is behind.
      *
-     * @param epoch under which to mend it; 0 to leave that to another agent
+     * @param epoch under which to mend it; 0 to leave that to the owner
      */
     public void onTable(Table table, long epoch, ByteString note) {
         if (tablesAwaited == 0 || --tablesAwaited > 0) {
@@ -169,13 +174,16 @@ public final class Installer {
         savedNote = table.getNote();
         SiteSnapshot held = table.getSnapshot();
         Ledger installed = backlog.installed();
+        boolean news = held.getVersion() > installed.version();
         takesFallbacks = table.getTakesFallbacks();
         FallbackOverlay fallback = backlog.fallback();
         boolean lostFallback = held.getVersion() == installed.version()
                 && fallback != null
                 && startsWith(fallback.message(), table.getFallback())
                 && !fallback.message().equals(table.getFallback());
-        if ((held.getVersion() < installed.version() || lostFallback) && epoch != 0) {
+        // An owner whose grant we never saw installed may be a new agent, which knows only what the disk says.
+        long mendEpoch = epoch == 0 && table.getEpoch() > installed.owner().getEpoch() ? table.getEpoch() : epoch;
+        if ((held.getVersion() < installed.version() || lostFallback) && mendEpoch != 0) {
             LOG.warn(
                     "Site {}: the forwarder is back at version {}; restoring {}",
                     site,
@@ -183,12 +191,12 @@ public final class Installer {
                     installed.version());
             savedNote = note;
             Install.Builder restore = Install.newBuilder()
-                    .setEpoch(epoch)
+                    .setEpoch(mendEpoch)
                     .setRestores(true)
                     .setSnapshot(installed.snapshot())
                     .setNote(note);
             send(fallback == null ? restore : restore.setFallback(fallback.message()));
-        } else if (held.getVersion() > installed.version()) {
+        } else if (news) {
             gate.forgetMend();
             if (backlog.stepAt(held.getVersion()) != null) {
                 confirm(held.getVersion());
@@ -198,7 +206,7 @@ public final class Installer {
             }
         }
         sentVersion = backlog.installed().version();
-        backlog.onTableRead(table.getReloaded());
+        backlog.onTableRead(table.getReloaded(), news);
         follow(table.getFallback());
     }
 
@@ -280,6 +288,7 @@ public final class Installer {
     public void advance(
             long epoch, ByteString note, long capacityKbps, boolean cutOff, boolean fallingBack, long nowMs) {
         backlog.fold(sentVersion);
+        linkedSinceMs = Math.min(linkedSinceMs, nowMs);
         if (awaitedSinceMs != NEVER && backlog.installed().version() >= awaitedVersion) {
             slowDisk = nowMs - awaitedSinceMs > SLOW_DISK_MS;
             awaitedSinceMs = NEVER;
@@ -296,6 +305,9 @@ public final class Installer {
         }
         if (fallingBack || (backlog.fallback() == null ? backlog.version() <= sentVersion : nowMs < tellingUntilMs)) {
             return;
+        }
+        if (nowMs - linkedSinceMs < STANDBYS_TURN_MS && gate.knowsOnlyTheDisk()) {
+            return; // a standby may be about to restore a later table, or a fallback
         }
         Versions waiting = new Versions(sentVersion, backlog.version());
         // A cut-off site's table stands still, whatever becomes of the link or of the held steps' dates.

@@ -236,7 +236,9 @@ public final class PriorityRule implements Rule {
     /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
     private void checkLowerings(Commit commit, PassedOver after) {
         // A site that has lost its table cannot know which rises it installed, and may give none back unmeasured.
-        boolean forgot = commit.kind() == Commit.Kind.MEND && site.forgotTable(Math.min(site.seenUntilUs(), commit.acceptedUs()) - Site.SLACK_US, commit.acceptedUs());
+        boolean forgot = commit.kind() == Commit.Kind.MEND
+                && site.forgotTable(
+                        Math.min(site.seenUntilUs(), commit.acceptedUs()) - Site.SLACK_US, commit.acceptedUs());
 
         for (Placement move : commit.placements()) {
             int presentKbps = commit.presentKbps(move);

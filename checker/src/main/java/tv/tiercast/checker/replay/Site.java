@@ -187,7 +187,7 @@ public final class Site {
     /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
     public boolean forgotTable(long fromUs, long untilUs) {
         return outages().any(fromUs, untilUs, span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())
- && outages().failedAgents(fromUs, untilUs)                        >= Math.max(1, run.agentsPerSite());
+                && outages().failedAgents(fromUs, untilUs) >= Math.max(1, run.agentsPerSite());
     }
 
     /** Counts a case that could have been a violation. */
