@@ -82,6 +82,7 @@ The pages in `internals/` are different: they describe the present workings of [
 
 - [runtime](runtime.md): Nodes reach the world through one interface, which is real or simulated.
 - [simulator](simulator.md): The real nodes run under one seed.
+- [testing-upgrades](testing-upgrades.md): Earlier releases write the fixtures, and a script follows the changelog under load.
 - [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
 - [passed-over](passed-over.md): Priority is judged for every record, viewer and better tier.
 - [unread-reports](unread-reports.md): The checker learns of dropped reports from the kernel's counters, viewer by viewer.
