@@ -55,3 +55,9 @@ The old table is delivered that much longer, also where there is no standby, sin
 
 Viewers were lowered for their "own link" with ample room (default 6400246, tight 6300580). We guessed at states surveyed under a fallback, which did explain two other seeds. Here the agent had
 new settings before a partitioned leader, and rounded the present tier down to the new ladder. A state's ceiling now falls below the present tier only if reports say so.
+
+## A version means nothing outside its history
+
+One simulated seed in about 21,000 answered a cut to 0 with `in_force` 440 ms before the site applied it. The cluster had been restored, and committed the declaration in a new ledger, at a low version.
+Each replica noted that version and waited for the site to reach it. Then the leader adopted the site's own ledger, at version 334, and a follower compared the noted version with 334.
+A replica now forgets the noted versions when a ledger is adopted. My first test passed without the fix, because the leader answers `pending` first; only a caller that does not hear the leader gets the wrong answer.

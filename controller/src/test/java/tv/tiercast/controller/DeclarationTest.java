@@ -11,7 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.Partition;
 
@@ -30,6 +33,27 @@ class DeclarationTest {
         assertThat(outcome.getState()).isEqualTo(State.IN_FORCE);
         assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
         assertThat(agent.ledger.loadKbps()).isBetween(1L, CUT_KBPS);
+    }
+
+    @Test
+    void isNotInForceForAVersionThatAnAdoptedSiteInstalledInAnotherHistory() {
+        SiteSnapshot.Builder own = agent.ledger.snapshot().toBuilder().setVersion(500);
+        agent.installs = false;
+        var outcome = cluster.send(follower, 0, declaration(1, CUT_KBPS));
+        cluster.run(100);
+        // The caller then hears only the other follower, which never gives up on the site.
+        var apart =
+                cluster.world.network().partition(cluster.controllers.get(leader), cluster.controllers.get(follower));
+        TestAgent ahead = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        own.getOwnerBuilder().setClockId(ahead.clockId);
+        ahead.ledger = Ledger.fromSnapshot(own.build());
+        ahead.installedVersion = 500;
+        ahead.installs = false;
+        cluster.run(800);
+        assertThat(ahead.ledger.version()).isGreaterThan(500);
+        assertThat(outcome).isNotDone();
+        apart.heal();
+        assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.PENDING);
     }
 
     @Test

@@ -43,6 +43,7 @@ final class TestAgent implements LinkHandler {
     Ledger ledger;
     ShardPresence presence = ShardPresence.getDefaultInstance();
     boolean installs = true;
+    long installedVersion;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean relays;
     boolean standby;
@@ -55,7 +56,6 @@ final class TestAgent implements LinkHandler {
     private final Map<Integer, Link> links = new TreeMap<>();
     private final Map<Long, Integer> linkStates = new LinkedHashMap<>();
     private final List<SiteRequest> requests = new ArrayList<>();
-    private long installedVersion;
     private long digestSeq;
     private boolean fenced;
 

@@ -65,6 +65,11 @@ final class HeldDeclarations {
         return next;
     }
 
+    /** The site's own ledger has replaced ours, so the versions that were noted belong to another history. */
+    void onAdopted() {
+        held.forEach(one -> one.version = 0);
+    }
+
     /** Answers those whose outcome is now known, and forgets those that nobody waits for any more. */
     void settle(SiteLog log, SiteContact contact, SiteHost host) {
         if (held.isEmpty()) {

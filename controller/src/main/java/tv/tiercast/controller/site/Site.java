@@ -103,6 +103,9 @@ public final class Site implements SiteView {
         SiteRecord record = step.record();
         count(record);
         installedTiers.onApplied(record);
+        if (step.encoded().hasAdopted()) {
+            declarations.onAdopted();
+        }
         if (record.hasOwner() || step.encoded().hasAdopted()) {
             changeOwner();
         }
