@@ -122,6 +122,23 @@ class FallbackTest {
     }
 
     @Test
+    void aCutThatIsCommittedUnderItNeedNotUseMeasurements() {
+        for (boolean fallsBack : new boolean[] {true, false}) {
+            Story story =
+                    new Story().at(1).measures(4, 50_000).joins(1, 1, 4_500).joins(4, 1, 1_500);
+            story.at(9).linkReads(5_000).budget(5_000);
+            if (fallsBack) {
+                story.fallsBack(5_000, holds(4, 1, 400, BUDGET))
+                        .commits(holds(4, 1, 400, BUDGET))
+                        .answers(holds(4, 1, 400, BUDGET));
+            } else {
+                story.delivers(holds(4, 1, 400, BUDGET));
+            }
+            assertThat(story.broken()).isEqualTo(fallsBack ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
     void theAnswerIsJudgedAgainstWhatWasDelivered() {
         assertThat(bothFell()
                         .answers(holds(1, 1, 1_500, RECOVERY), holds(4, 2, 400, BUDGET))
