@@ -201,18 +201,17 @@ class LoweringTest {
 
     @Test
     void aSiteThatHasForgottenItsTableNeedNotGiveARiseBackUnmeasured() {
-        assertThat(mendedAfterARise(true, 1_500).broken()).isEmpty();
-        assertThat(mendedAfterARise(true, 400).broken()).containsExactly("priority");
-        assertThat(mendedAfterARise(false, 1_500).broken()).containsExactly("priority");
+        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 1_500).broken()).isEmpty();
+        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 400).broken()).containsExactly("priority");
+        assertThat(mendedAfterARise(Fault.Kind.PAUSE, Fault.Target.AGENT, 1_500).broken()).containsExactly("priority");
+        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.FORWARDER, 1_500).broken()).containsExactly("priority");
     }
 
-    private static Story mendedAfterARise(boolean agentToo, int kbps) {
+    private static Story mendedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {
         Story story =
                 new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500).at(5).delivers(holds(2, 1, 4_500, RECOVERY));
         story.fallsSilent(2).waitsUntil(15).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
-        if (agentToo) {
-            story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
-        }
+        story.fault(alsoFault, of, "", 1);
         story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(16);
         return story.shows(story.delivery().setWhole(true).setVersion(0)).mends(holds(2, 1, kbps, Reason.HOLD_DOWN));
     }

@@ -40,13 +40,14 @@ public final class Outages {
         }
     }
 
-    /** How many of the site's agents had a fault between these times. */
-    long failedAgents(long fromUs, long untilUs) {
-        return agentFaults.stream()
+    /** Whether so many agents had a fault between these times, and one lost its memory. A paused one still has it. */
+    boolean lostAgents(int agents, long fromUs, long untilUs) {
+        List<Fault> faults = agentFaults.stream()
                 .filter(span -> span.fromUs() <= untilUs && span.untilUs() >= fromUs)
-                .map(span -> span.fault().getNodesList())
-                .distinct()
-                .count();
+                .map(FaultSpan::fault)
+                .toList();
+        return faults.stream().anyMatch(fault -> fault.getKind() == Fault.Kind.KILL)
+                && faults.stream().map(Fault::getNodesList).distinct().count() >= agents;
     }
 
     /** A failed owner's successor may come well after the fault has ended, and viewers can find it only then. */

@@ -187,7 +187,7 @@ public final class Site {
     /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
     public boolean forgotTable(long fromUs, long untilUs) {
         return outages().any(fromUs, untilUs, span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())
-                && outages().failedAgents(fromUs, untilUs) >= Math.max(1, run.agentsPerSite());
+                && outages().lostAgents(run.agentsPerSite(), fromUs, untilUs);
     }
 
     /** Counts a case that could have been a violation. */
@@ -220,7 +220,7 @@ public final class Site {
         Predicate<FaultSpan> spoils = span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk();
         return forgotTable(madeUs - SLACK_US, atUs)
                 || (outages().any(madeUs, madeUs + STANDBY_HEARS_US, spoils)
-                        && outages().any(madeUs, atUs, span -> span.hits(Fault.Target.AGENT)));
+                        && outages().any(madeUs, atUs, span -> span.is(Fault.Kind.KILL, Fault.Target.AGENT)));
     }
 
     void beginGap() {
