@@ -201,10 +201,15 @@ class LoweringTest {
 
     @Test
     void aSiteThatHasForgottenItsTableNeedNotGiveARiseBackUnmeasured() {
-        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 1_500).broken()).isEmpty();
-        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 400).broken()).containsExactly("priority");
-        assertThat(mendedAfterARise(Fault.Kind.PAUSE, Fault.Target.AGENT, 1_500).broken()).containsExactly("priority");
-        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.FORWARDER, 1_500).broken()).containsExactly("priority");
+        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 1_500).broken())
+                .isEmpty();
+        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 400).broken())
+                .containsExactly("priority");
+        assertThat(mendedAfterARise(Fault.Kind.PAUSE, Fault.Target.AGENT, 1_500).broken())
+                .containsExactly("priority");
+        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.FORWARDER, 1_500)
+                        .broken())
+                .containsExactly("priority");
     }
 
     private static Story mendedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {

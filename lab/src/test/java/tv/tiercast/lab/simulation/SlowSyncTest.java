@@ -55,13 +55,15 @@ class SlowSyncTest {
                 long fallback = event.getDelivery().getFallbackNumber();
                 if (event.hasRequest() && event.getAtUs() >= history.window().getStartUs()) {
                     sinceUs.put(
-                            new Asked(site, event.getViewer(), event.getRequest().getId()),
+                            new Asked(
+                                    site, event.getViewer(), event.getRequest().getId()),
                             event.getRequest().getDueUs());
                 } else if (fallback > fallbacks.getOrDefault(site, 0L)) {
                     fallbacks.put(site, fallback);
                     sinceUs.replaceAll((asked, atUs) -> asked.site == site ? event.getAtUs() : atUs);
                 } else if (event.hasAnswer() && event.getAnswer().getOutcome() != Answer.Outcome.PENDING) {
-                    Long atUs = sinceUs.remove(new Asked(site, event.getViewer(), event.getAnswer().getId()));
+                    Long atUs = sinceUs.remove(
+                            new Asked(site, event.getViewer(), event.getAnswer().getId()));
                     if (atUs != null) {
                         waitsMs.add((event.getAtUs() - atUs) / 1e3);
                     }
