@@ -122,7 +122,7 @@ def a_running_agent_answers(e):
 def _has_no_agent(e: Evidence, request: Request) -> bool:
     """docs/standby.md: a client written for 0.1.0 follows no stand-in, which has no new epoch to show it."""
     start, end, site = request.sent, request.sent + ANSWER_S, request.site
-    leaderless = [fault for fault in e.all("fault") if fault["what"] == "isolate all from peers"]
+    leaderless = [fault for fault in e.all("fault") if fault["what"] in ("isolate all from peers", "kill all")]
     cut_off = any(f["since"] < end and start < f["t"] for f in e.faults("agent", site, "cut off") + leaderless)
     stranded = cut_off and not e.people[request.viewer]["checks_in"] and e.down("owner", site, start, end)
     return bool(stranded or e.down("agent", site, start, end))
