@@ -125,7 +125,9 @@ final class Announcer {
             if (owed && to != null) {
                 if (due) {
                     // A storm's viewers, all called at once, would drown the requests in their Hellos.
-                    send(session, to, ToViewer.newBuilder(), session.tellings >= TELLINGS_BEFORE_SUMMONS, nowMs);
+                    // A web player sends none, and any notice ends its wait, so it is called with the first.
+                    boolean mayCall = to.isLossless() || session.tellings >= TELLINGS_BEFORE_SUMMONS;
+                    send(session, to, ToViewer.newBuilder(), mayCall, nowMs);
                 }
                 reminders.add(new Reminder(dueMs(session), reminder.order, session));
             }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.protocol.viewer.Redirect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.viewer.Announcer.TELLINGS_PER_TURN;
 
@@ -13,9 +14,11 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 class AnnouncerTest {
+    private static final long WEB_PLAYER = 7;
     private static final int VIEWERS = 3 * TELLINGS_PER_TURN + 5;
 
     private final List<Long> told = new ArrayList<>();
+    private final List<Long> called = new ArrayList<>();
     private boolean woken;
     private final Announcer announcer = new Announcer(() -> woken = true);
     private final List<Session> sessions =
@@ -82,6 +85,17 @@ class AnnouncerTest {
         assertThat(told).hasSize(TELLINGS_PER_TURN);
     }
 
+    @Test
+    void aNewOwnerCallsOnlyWebPlayersWithItsFirstNotice() {
+        announcer.summonWith(Redirect.newBuilder().setAddress("here:1").build());
+        sessions.forEach(session -> session.away = true);
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        finish(1000);
+        assertThat(told).hasSize(VIEWERS);
+        assertThat(called).containsExactly(WEB_PLAYER);
+    }
+
     private void finish(long nowMs) {
         while (woken) {
             woken = false;
@@ -101,6 +115,14 @@ class AnnouncerTest {
             @Override
             public void send(ToViewer message) {
                 told.add(viewer);
+                if (message.hasRedirect()) {
+                    called.add(viewer);
+                }
+            }
+
+            @Override
+            public boolean isLossless() {
+                return viewer == WEB_PLAYER;
             }
 
             @Override
