@@ -1,6 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.protocol.viewer.Redirect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.viewer.Announcer.TELLINGS_PER_TURN;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 class AnnouncerTest {
