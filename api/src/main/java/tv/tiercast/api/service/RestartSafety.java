@@ -52,7 +52,8 @@ public final class RestartSafety {
             case "forwarder" ->
                 verdict(
                         ofSites(request.getWhich(), RestartSafety::ofForwarder),
-                        "Viewers have no picture until it is back with its saved table.");
+                        "Nobody can join or move until it is back. A Linux bridge keeps pictures running for about 250 s;"
+                                + " byte counters deliver nothing meanwhile.");
             default ->
                 throw new BadInputException(
                         "the role is controller, agent or forwarder, not '" + request.getRole() + "'");

@@ -45,7 +45,7 @@ class ClusterChangeIT {
                 .says("Safe to restart");
         cluster.tiercast
                 .run("cluster", "safe-to-restart", "forwarder", "all", "--wait", "1m")
-                .says("no picture");
+                .says("A Linux bridge keeps pictures running");
         cluster.tiercast.start("cluster", "gone", 1).ends(1).says("controller 1 is running");
         // With one lost, a restart of another stops the shards until the operator gives the first up.
         cluster.kill(1, 2);
