@@ -48,6 +48,8 @@ The pages in `internals/` are different: they describe the present workings of [
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
 - [takeover-calls](takeover-calls.md): A new owner calls waiting viewers first, and a standby fits an operator's cut.
+- [old-claims](old-claims.md): Why an agent of 0.1.0 cannot be refused at its claim, and what it may no longer take.
+- [linux-bridge](linux-bridge.md): Steering a Linux bridge, and why its timer does not end a handoff.
 - [lease](lease.md): Echoes of the agent's own time, by link and by UDP, let a site fall back under loss.
 - [showing-a-fallback](showing-a-fallback.md): While a fallback stands, `why` claims no tier, and counts come from the site.
 - [two-findings-that-were-the-labs](two-findings-that-were-the-labs.md): A dying process passed for a restarted one, and a simulated cut-off was wider than its record.

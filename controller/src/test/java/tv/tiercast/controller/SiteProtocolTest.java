@@ -151,6 +151,30 @@ class SiteProtocolTest {
     }
 
     @Test
+    void anAgentThatMayBeOfTheFirstReleaseTakesNoSiteFromAHealthyLaterOne() {
+        cluster.run(500);
+        long epoch = cluster.ledger(0, 0).owner().getEpoch();
+        TestAgent earlier = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        earlier.datesFrames = false;
+        earlier.relays = true;
+        cluster.run(10_000);
+        assertThat(agent.owns()).isTrue();
+        assertThat(cluster.ledger(0, 0).owner().getEpoch()).isEqualTo(epoch);
+
+        // Only 0.2.0 and later can say that the owner has failed.
+        FromSite.Builder claim = earlier.claim();
+        claim.getAttachBuilder().setFailedEpoch(epoch);
+        earlier.send(claim);
+        cluster.run(500);
+        assertThat(earlier.owns()).isTrue();
+
+        TestAgent successor = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        successor.datesFrames = false;
+        cluster.run(1_000);
+        assertThat(successor.owns()).as("0.2.0 takes over from 0.2.0").isTrue();
+    }
+
+    @Test
     void anAgentOfTheFirstReleaseIsRefusedAndToldWhy() {
         cluster.run(500);
         TestAgent old = new TestAgent(cluster.world, 1, SiteSet.ALL);

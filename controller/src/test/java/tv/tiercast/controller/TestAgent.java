@@ -45,6 +45,7 @@ final class TestAgent implements LinkHandler {
     boolean installs = true;
     long installedVersion;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
+    boolean datesFrames = true;
     boolean relays;
     boolean standby;
     boolean tableUnread;
@@ -142,7 +143,7 @@ final class TestAgent implements LinkHandler {
     }
 
     void send(FromSite.Builder message) {
-        sendBytes(AgentFrame.newBuilder().addMessages(message).build().toByteArray());
+        sendBytes(AgentFrame.newBuilder().setNowMs(datesFrames ? nowMs() : 0).addMessages(message).build().toByteArray());
     }
 
     void sendBytes(byte[] frame) {

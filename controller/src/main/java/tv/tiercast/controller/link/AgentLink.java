@@ -34,6 +34,8 @@ public final class AgentLink {
 
     boolean sentDigest;
 
+    volatile boolean datesFrames;
+
     ProbeKey probeKey = ProbeKey.getDefaultInstance();
 
     /** The time that the newest frame bore, and when the link's loop read it. */
@@ -49,6 +51,11 @@ public final class AgentLink {
 
     public boolean isOpen() {
         return open;
+    }
+
+    /** Whether the agent is of 0.1.0 or 0.2.0, which put no time on their frames. */
+    public boolean isOfEarlierRelease() {
+        return !datesFrames;
     }
 
     public void send(byte[] frame) {

@@ -105,6 +105,9 @@ final class LinkLane implements LinkHandler {
         try {
             AgentFrame parsed = AgentFrame.parseFrom(frame);
             agent.agentMs = parsed.getNowMs();
+            if (agent.agentMs != 0) {
+                agent.datesFrames = true;
+            }
             agent.readMs = loop.nowMs();
             guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
             if (oldAgents.sent(agent, parsed.getMessagesList())) {

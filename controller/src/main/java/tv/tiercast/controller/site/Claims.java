@@ -29,6 +29,7 @@ final class Claims {
     private final Set<AgentLink> standbys = new LinkedHashSet<>(0);
     private @Nullable Claim claim;
     private @Nullable SiteSnapshot offered;
+    private boolean ownerIsOfEarlierRelease;
     private long nextAskMs = Long.MIN_VALUE;
     private long firstBidMs = Long.MIN_VALUE / 2;
     private long lastBidMs = Long.MIN_VALUE / 2;
@@ -38,8 +39,16 @@ final class Claims {
         this.host = host;
     }
 
+    void onOwner(Site.Origin origin) {
+        AgentLink link = origin.link();
+        if (link != null) {
+            ownerIsOfEarlierRelease = link.isOfEarlierRelease();
+        }
+    }
+
     /** Takes a message from an agent that does not own the site. */
-    void onStranger(Site.Origin origin, FromSite message, long ownerSilentMs) {
+    void onStranger(Site.Origin origin, FromSite sent, long ownerSilentMs) {
+        FromSite message = mayDisplaceOwner(origin.link()) ? sent : asStandby(sent);
         boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
         Attach attach = message.getAttach();
         if (wantsIt
@@ -138,6 +147,7 @@ final class Claims {
     Claim onOwnerChanged() {
         Claim waiting = claim;
         claim = null;
+        ownerIsOfEarlierRelease = false;
         Owner owner = log.ledger().owner();
         if (waiting != null
                 && host.isLeading()
@@ -164,6 +174,22 @@ final class Claims {
         }
         lastBidMs = nowMs;
         return ownerSilentMs >= STANDBY_SILENCE_MS && nowMs - firstBidMs >= HOLD_MS;
+    }
+
+    /**
+     * An agent of 0.1.0 claims every site as it starts, just as one of 0.2.0 does when told to take over. So neither may
+     * displace a later release. A claim without a link has been judged by the replica that passed it on.
+     */
+    private boolean mayDisplaceOwner(@Nullable AgentLink link) {
+        return link == null || !link.isOfEarlierRelease() || ownerIsOfEarlierRelease;
+    }
+
+    private static FromSite asStandby(FromSite message) {
+        return message.hasAttach()
+                ? message.toBuilder()
+                        .setAttach(message.getAttach().toBuilder().setStandby(true))
+                        .build()
+                : message;
     }
 
     private void noteStandby(@Nullable AgentLink link) {

@@ -65,6 +65,7 @@ public final class Site implements SiteView {
             reports.onAttach(message.getAttach(), host.node().fleet().settings().getRestoredTokensList());
         }
         if (log.isOwner(message.getClockId())) {
+            claims.onOwner(origin);
             session.onMessage(origin, message, withStates);
             reports.onMessage(message, host.node().wallMs().getAsLong());
             if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
