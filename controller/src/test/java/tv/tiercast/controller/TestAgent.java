@@ -143,7 +143,11 @@ final class TestAgent implements LinkHandler {
     }
 
     void send(FromSite.Builder message) {
-        sendBytes(AgentFrame.newBuilder().setNowMs(datesFrames ? nowMs() : 0).addMessages(message).build().toByteArray());
+        sendBytes(AgentFrame.newBuilder()
+                .setNowMs(datesFrames ? nowMs() : 0)
+                .addMessages(message)
+                .build()
+                .toByteArray());
     }
 
     void sendBytes(byte[] frame) {

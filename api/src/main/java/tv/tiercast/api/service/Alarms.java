@@ -54,7 +54,11 @@ final class Alarms {
 
     private void sites() {
         sites("budget_pending", true, Condition.BUDGET_PENDING, "cut off, with a new budget not yet applied");
-        sites("forwarder_down", true, Condition.FORWARDER_DOWN, "without a forwarder: nobody can join or move, and pictures may stop");
+        sites(
+                "forwarder_down",
+                true,
+                Condition.FORWARDER_DOWN,
+                "without a forwarder: nobody can join or move, and pictures may stop");
         sites("site_cut_off", true, Condition.CUT_OFF, "cut off: pictures stay, joins and channel changes are refused");
         sites(
                 "fallback_standing",
