@@ -48,6 +48,16 @@ class LineupChangeTest {
     }
 
     @Test
+    void aRefusalKeepsNothingOnceItsLowestTierCannotFit() {
+        site.budget(800);
+        assertThat(site.tune(3, 2, "tv", Priority.PREMIUM).getRefusalsList()).hasSize(1);
+        change(network -> network.getChannelsBuilder(1).removeTiers(0).removeTiers(0));
+        site.leave(2);
+
+        assertThat(site.tune(4, 3, "tv", STANDARD).getRefusalsList()).isEmpty();
+    }
+
+    @Test
     void aMeasuredViewerOfAWithdrawnTierKeepsItsGoal() {
         assertMoves(network -> network.getChannelsBuilder(0).removeTiers(4), 1, 9000);
     }
