@@ -71,6 +71,9 @@ No offer and no admission gives a lower priority the room of these claims (`Wait
 | A viewer that was below its goal for budget when last measured, and has since had one fresh report at most | The same, as if its link had no limit | 15 s of that, not counting time in which the whole site is unmeasured |
 | A request that was refused for budget | Its lowest tier, once for each channel | 10 s later, or when that viewer is admitted or leaves |
 
+A link state that predates its viewer's last move is set aside until the next digest. If its reports showed no room for its
+ceiling, the viewer claims nothing above that ceiling meanwhile.
+
 Room that is kept after a refusal holds back only lower priorities' requests. It delays no raise and no resumption.
 
 ## When the budget comes back

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.draft.LinkSource;
+import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.site.Digest;
 
 /** A replica's picture of one site's links, built from digests. Never logged, never persisted. */
@@ -109,6 +110,14 @@ public final class Measurements {
             @Override
             public int linkOf(long viewer, long number, int heldKbps) {
                 return fresh ? asOf(viewer, number, heldKbps) : LinkState.NONE;
+            }
+
+            @Override
+            public int mostKbps(long viewer) {
+                // Reports that show no room for an earlier tier show none above it, whatever the viewer holds now.
+                int link = fresh ? link(viewer) : LinkState.NONE;
+                boolean bounded = Seat.showsGoal(link) && LinkState.has(link, LinkState.UNPROVEN);
+                return bounded ? LinkState.ceilingKbps(link) : LinkState.NO_CEILING;
             }
 
             @Override

@@ -197,6 +197,27 @@ class ClaimsTest {
         assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
     }
 
+    /** No digest has come since it was resumed, so its state is set aside. It is not silent for that. */
+    @Test
+    void aViewerWhoseReportsShowNoRoomClaimsNoneWhenResumed() {
+        TestSite site = new TestSite(LINEUP, 1000);
+        site.join(1, 1, CRITICAL, 400);
+        site.report(1, LinkState.of(400, 0, LinkState.UNPROVEN));
+        site.measurements.accept(
+                0,
+                site.nextDigest().toBuilder()
+                        .setSurveyedVersion(site.ledger.version())
+                        .build());
+        site.budget(0);
+        site.budget(1000);
+        assertThat(site.kbps(1)).isEqualTo(400);
+
+        SiteRecord record = site.settle(Work.of(List.of(site.request(2, 2, "tv", PREMIUM, LinkState.of(400, 0)))));
+
+        assertThat(record.getRefusalsList()).isEmpty();
+        assertThat(site.kbps(2)).isEqualTo(400);
+    }
+
     @Test
     void aViewerWhoseLinkImprovedKeepsItsClaimInSilence() {
         TestSite site = new TestSite(LINEUP, 1000);

@@ -155,9 +155,9 @@ public final class Draft {
         return seat.preference();
     }
 
-    /** What a seat would wish for if its link had no limit. */
+    /** What a seat would wish for if its link had no limit but what its reports rule out. */
     public Preference wishWithoutCeiling(Seat seat, Ladder ladder) {
-        return seat.preferenceUpTo(LinkState.NO_CEILING, ladder, cache);
+        return seat.preferenceUpTo(Math.max(seat.ceilingKbps, links.mostKbps(seat.viewer)), ladder, cache);
     }
 
     /** Puts one seat of a viewer in the place of its present one. */

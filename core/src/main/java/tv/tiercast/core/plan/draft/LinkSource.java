@@ -5,6 +5,9 @@ public interface LinkSource {
     /** A packed link state for a viewer of the ledger that got {@code heldKbps} by assignment {@code number}. */
     int linkOf(long viewer, long number, int heldKbps);
 
+    /** The most that a viewer's link may have room for, even if {@link #linkOf} gives no state for it. */
+    int mostKbps(long viewer);
+
     /** Whether something measured at that site time may be used. */
     boolean isUsable(long measuredMs);
 
