@@ -38,13 +38,7 @@ class StandbyIT {
 
             watch.says("down to 900 kbit/s");
             python.says("channel 3 at 900 kbit/s");
-            String news = checkIn.join();
-            if (news.contains("\"agent\":null")) {
-                // A new owner tells an assignment before it calls the viewer over, and a player then checks in again.
-                assertThat(news).contains("\"channel\":3");
-                news = call(cluster.standby, web, "check_in", "").join();
-            }
-            assertThat(news).contains("\"agent\":\"" + cluster.standby);
+            assertThat(checkIn.join()).contains("\"agent\":\"" + cluster.standby);
             assertThat(call(cluster.standby, web, "report", "{}").join()).contains("\"kbps\":900");
             assertThat(cluster.tiercast.run("status").all())
                     .containsPattern(
