@@ -99,3 +99,10 @@ Standing by for 100,000 viewers cost 0.30 of a core in the lanes, beside 0.66 fo
 wake-ups and ticket checks. Check-ins now share 50 ms slots, a known ticket is not derived again, and the forwarder sends a standby's installs with
 its next frame: 0.21, beside 0.71. Collections and compiling bring the process to 0.33. That was 12% of that run's controllers, agent and
 forwarder, but controllers weigh less at full peak, where we feared that it would be over the quarter. There it added [17% to agents and forwarders](runs-of-0.2.0.md#cores); [the takeovers](full-peak.md) missed their goals.
+
+## A first sight is not a move up
+
+One of four runs of random faults broke `priority` 15 times, all just after one takeover. Viewers with good links stayed low for 48 s where the checker allowed 24.
+The takeover was only where it showed. A restarted standby had learned its table 90 s earlier, and its link filters took every place that was not a request's as a move up from nothing.
+Any move down in the next 15 s then counted as a failed try, and the extra strike stayed with the viewer. The owner's briefs did not correct it, since a viewer with no hold-down has an empty one.
+A place that an agent sees for the first time is now no move.

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
@@ -231,6 +232,22 @@ class StandbyTest {
 
         rig.run(30_000);
         assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isGreaterThan(800);
+    }
+
+    @Test
+    void aPlaceThatAStartingAgentFindsIsNoTryThatCouldFail() {
+        SiteRecord.Builder cut = rig.controllers.moveOf(1, 1_500);
+        cut.getChangesBuilder(0).setReason(Reason.BUDGET);
+        rig.controllers.commit(cut);
+        rig.run(1_000);
+        standby.kill();
+        standby.restart();
+        rig.run(5_000);
+        rig.controllers.move(1, 800, 0);
+        rig.run(100);
+        rig.agent.kill();
+        rig.run(15_000);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isGreaterThanOrEqualTo(1_500);
     }
 
     @Test

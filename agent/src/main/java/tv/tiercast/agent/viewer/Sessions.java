@@ -238,7 +238,9 @@ final class Sessions {
             }
             return;
         }
-        session.filter.moved(session.kbps, ledger.kbps(slot), ledger.reason(slot), nowMs);
+        // A place that this agent sees for the first time is no move up, and so no try that could fail.
+        int fromKbps = session.isMember() ? session.kbps : ledger.kbps(slot);
+        session.filter.moved(fromKbps, ledger.kbps(slot), ledger.reason(slot), nowMs);
         session.channel = ledger.channel(slot);
         session.kbps = ledger.kbps(slot);
         session.address = ledger.address(slot);
