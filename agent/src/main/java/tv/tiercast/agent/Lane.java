@@ -157,7 +157,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
                 clock,
                 controllers,
                 forwarder,
-                new ViewerLane(ladders, door),
+                new ViewerLane(ladders, door, clock::sleptUntilMs),
                 id,
                 advertised.toString(),
                 agent.role(),

@@ -104,6 +104,18 @@ class ClocksTest {
         assertThat(isMeasured()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40})
+    void anAgentThatHasSleptPassesOnNoEarlierMeasurement(int seconds) {
+        rig.run(4_000);
+        assertThat(isMeasured()).isTrue();
+        viewer.reporting = false;
+        sleep(rig.agent, seconds);
+        rig.run(1_000);
+
+        assertThat(isMeasured()).isFalse();
+    }
+
     @Test
     void viewersFindTheClockAgainAfterTheAgentHasSlept() {
         sleep(rig.agent, 40);

@@ -131,7 +131,7 @@ final class Courier {
 
         // A cut takes both ways from the start: it is rare, and it is what viewers wait for.
         ControllerLink relay = late || newlyOver ? shard.relay(hedges - 1) : null;
-        if (newMend && !fallingBack) {
+        if (audience.noticeSleep() || (newMend && !fallingBack)) {
             digests.survey();
         } else if ((overCapacity && (late || rerouted)) || (wasFallingBack && !fallingBack)) {
             digests.repeat();

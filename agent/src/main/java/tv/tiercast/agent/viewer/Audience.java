@@ -32,7 +32,7 @@ public final class Audience {
         reception = new Reception(
                 sessions, new RequestDesk(sessions, queue, announcer, keyring, site), announcer, herald, keyring, site);
         priorities = new PriorityKeeper(sessions, queue, keyring);
-        surveyor = new Surveyor(lane.ladders());
+        surveyor = new Surveyor(lane);
     }
 
     public Reception reception() {
@@ -166,6 +166,11 @@ public final class Audience {
     /** The uplink may be dropping packets now, so what viewers lose says nothing about their own links. */
     public void doubtUplink(long nowMs) {
         surveyor.doubtUplink(nowMs);
+    }
+
+    /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */
+    public boolean noticeSleep() {
+        return surveyor.noticeSleep(sessions.all());
     }
 
     /** Surveys every viewer, and lists those whose state has changed. */

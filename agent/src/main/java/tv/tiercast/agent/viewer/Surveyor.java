@@ -1,6 +1,7 @@
 package tv.tiercast.agent.viewer;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
 import tv.tiercast.protocol.site.Digest;
@@ -11,14 +12,28 @@ final class Surveyor {
     private final LinkSurvey survey = new LinkSurvey();
     private final Ladders ladders;
     private final PortLines lines;
+    private final LongSupplier sleptUntilMs;
+    private long forgottenBeforeMs;
 
-    Surveyor(Ladders ladders) {
-        this.ladders = ladders;
+    Surveyor(ViewerLane lane) {
+        this.ladders = lane.ladders();
+        this.sleptUntilMs = lane.sleptUntilMs();
         this.lines = new PortLines(ladders);
     }
 
     void doubtUplink(long nowMs) {
         survey.doubtUplink(nowMs);
+    }
+
+    /** Site time stands still while the machine sleeps, so earlier reports are older than their dates say. */
+    boolean noticeSleep(List<Session> sessions) {
+        long wokeMs = sleptUntilMs.getAsLong();
+        if (wokeMs == forgottenBeforeMs) {
+            return false;
+        }
+        forgottenBeforeMs = wokeMs;
+        sessions.forEach(session -> session.filter.forgetBefore(wokeMs + 1));
+        return true;
     }
 
     /** Lists the viewers whose state has changed since the last call, and dates the digest. */

@@ -1,14 +1,16 @@
 package tv.tiercast.agent.viewer;
 
 import java.net.InetSocketAddress;
+import java.util.function.LongSupplier;
 
 /**
  * What the audiences of one lane share.
  *
+ * @param sleptUntilMs as {@link Entrance#sleptUntilMs}
  * @param notices viewers that may be told, unasked, where an agent is
  * @param briefs viewers that may be described to the standbys
  */
-public record ViewerLane(Ladders ladders, Door door, Allowance notices, Allowance briefs) {
+public record ViewerLane(Ladders ladders, Door door, LongSupplier sleptUntilMs, Allowance notices, Allowance briefs) {
     private static final long NOTICES_PER_S = 20_000;
     private static final long BRIEFS_PER_S = 50_000;
     /** Two of the lane's ticks. */
@@ -19,7 +21,7 @@ public record ViewerLane(Ladders ladders, Door door, Allowance notices, Allowanc
         Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket);
     }
 
-    public ViewerLane(Ladders ladders, Door door) {
-        this(ladders, door, new Allowance(NOTICES_PER_S, BURST_MS), new Allowance(BRIEFS_PER_S, BURST_MS));
+    public ViewerLane(Ladders ladders, Door door, LongSupplier sleptUntilMs) {
+        this(ladders, door, sleptUntilMs, new Allowance(NOTICES_PER_S, BURST_MS), new Allowance(BRIEFS_PER_S, BURST_MS));
     }
 }

@@ -52,6 +52,15 @@ class ReportWindow {
         return true;
     }
 
+    /** Drops the reports that were measured before this time. */
+    public final void forgetBefore(long measuredMs) {
+        int kept = count(measuredMs + MAX_AGE_MS);
+        first = kept > 0 ? first : 0;
+        second = kept > 1 ? second : 0;
+        third = kept > 2 ? third : 0;
+        fourth = kept > 3 ? fourth : 0;
+    }
+
     /** How many reports are fresh at {@code nowMs}. They have the indexes from 0, the newest first. */
     final int count(long nowMs) {
         // Without a loop or a branch, as every viewer is counted for every digest. No report is older than the next.
