@@ -15,6 +15,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.Partition;
 
@@ -54,6 +55,19 @@ class DeclarationTest {
         assertThat(outcome).isNotDone();
         apart.heal();
         assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.PENDING);
+    }
+
+    @Test
+    void isPlannedWithMeasurementsEvenIfTheSiteHasFallenBackFirst() {
+        agent.ledger.snapshot().getViewerList().forEach(viewer -> agent.setCeiling(viewer, 18_000));
+        cluster.run(300);
+        agent.fallback = FallbackNotice.getDefaultInstance();
+        cluster.run(300);
+        agent.records.clear();
+        cluster.declare(leader, 0, declaration(1, CUT_KBPS));
+        assertThat(agent.records.get(0).getChangesList())
+                .isNotEmpty()
+                .allMatch(change -> change.getCeilingKbps() == 18_000);
     }
 
     @Test

@@ -199,11 +199,10 @@ public final class SiteLead {
         return mend == null || inFlight.answersMend(mend.getId()) ? null : mend;
     }
 
-    /** None if a record that rested on them would be stale on arrival, as it always would at a cut-off site. Under a fallback they describe the tiers that viewers fell to, which only its answer knows. */
+    /** None if a record that rested on them would be stale on arrival, as it always would at a cut-off site. */
     private Measurements measurements(long commitMs) {
         Measurements measurements = site.measurements();
         return site.isConnected()
-                        && (site.session.contact.fallback() == null || openMend() != null)
                         && Measurements.isUsable(measurements.oldestMs(), site.session.latestSiteMs() + commitMs)
                 ? measurements
                 : unmeasured;
