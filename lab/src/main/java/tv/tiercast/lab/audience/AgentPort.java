@@ -58,11 +58,13 @@ final class AgentPort {
         return resolved.computeIfAbsent(address, Address::resolve);
     }
 
-    /** Sends what is in the lane's buffer, unless it is lost. */
-    void sendMessage(InetSocketAddress to, int length) {
-        if (lane.random.nextDouble() >= messagesLost) {
+    /** Sends what is in the lane's buffer, unless it is lost. Returns whether it went. */
+    boolean sendMessage(InetSocketAddress to, int length) {
+        boolean goes = lane.random.nextDouble() >= messagesLost;
+        if (goes) {
             port.sendBundled(to, lane.buffer, length);
         }
+        return goes;
     }
 
     /** Sends the report in the lane's buffer, and returns by how many milliseconds it is delayed, or {@link #LOST}. */

@@ -19,6 +19,8 @@ import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.runtime.Address;
 
 /**
@@ -58,7 +60,6 @@ final class SimViewer {
     private boolean heldEnough;
 
     private long measuredUs;
-    private boolean measurementWithheld;
     private long zapAtUs = UNPLANNED;
     private long leaveAtUs = NEVER;
     private boolean present = true;
@@ -143,7 +144,6 @@ final class SimViewer {
         }
         if (present && dueUs > measuredUs && isAsleep()) {
             measuredUs = dueUs;
-            measurementWithheld = true;
             ReportTrail.skip(trail, dueUs);
             recordBounds();
         } else if (present && dueUs > measuredUs) {
@@ -212,11 +212,17 @@ final class SimViewer {
     }
 
     void sendMessage(int length) {
-        if (session.busy() && !measurementWithheld) {
+        boolean withReport = session.busy() && carriesReport(length);
+        if (site.port.sendMessage(agents.agent(), length) && withReport) {
             ReportTrail.markSent(trail, measuredUs, Math.max(measuredUs, site.lane.inbox.nowUs()));
             recordBounds();
         }
-        site.port.sendMessage(agents.agent(), length);
+    }
+
+    /** A Hello or a Confirm may go while a request is open, and has no measurement in it. */
+    private boolean carriesReport(int length) {
+        FromViewer message = Datagrams.readFromViewer(site.lane.buffer, length);
+        return message != null && message.getRequest().hasReport();
     }
 
     void redirect(Address next) {
@@ -293,8 +299,7 @@ final class SimViewer {
             recordBounds();
         }
         // Or a request would carry a fresh measurement past the delay.
-        measurementWithheld = events.reportDelayMs() > 0;
-        if (measurementWithheld) {
+        if (events.reportDelayMs() > 0) {
             session.forgetMeasurement();
         }
     }

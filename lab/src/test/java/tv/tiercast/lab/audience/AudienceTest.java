@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RecentReports;
+import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.ledger.Priority;
 
 /** Holds the lab's figures against a site whose behaviour is known. All times are simulated. */
@@ -100,6 +101,30 @@ class AudienceTest {
             assertThat(reports.getDelayMsList()).hasSize(8).containsOnly(7_000);
             assertThat(reports.getMeasuredAgoUs(7)).isBetween(0, 1_001_000);
         });
+    }
+
+    @Test
+    void aLostReportCountsAsSentOnlyIfARequestDeliveredIt() {
+        ToyRun run = new ToyRun(SITE.replace("messages_lost: 0", "messages_lost: 0.1") + """
+                zaps_per_hour: 3600
+                turnover_per_hour: 0
+                reports: {lost: 1, duplicated: 0, late: 0}
+                events: [{at_s: 1, do: budget, by: link, to_mbps: 100, for_s: 3}]
+                """);
+        run.finishAfter(4.5);
+        List<SiteEvent> recorded = new ArrayList<>();
+        History history = run.history();
+        history.readPart(history.parts().get(0), (SiteEvent event) -> recorded.add(event));
+
+        assertThat(recorded)
+                .filteredOn(event -> sent(event.getReports()) > 0)
+                .hasSizeGreaterThan(300)
+                .allMatch(event -> sent(event.getReports())
+                        <= run.site.members.get(event.getViewer()).measuredMsInRequests.size());
+    }
+
+    private static long sent(RecentReports reports) {
+        return reports.getDelayMsList().stream().filter(delayMs -> delayMs >= 0).count();
     }
 
     @Test

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -65,6 +67,7 @@ final class ToySite implements LinkHandler {
         Priority priority;
         InetSocketAddress address;
         int channel;
+        final Set<Long> measuredMsInRequests = new HashSet<>();
     }
 
     ToySite(Platform platform, TicketKey master) {
@@ -124,6 +127,9 @@ final class ToySite implements LinkHandler {
         } else if (message.hasReport()) {
             reports.add(new Heard(member.id, loop.nowMs() - bornMs, message.getReport()));
         } else if (message.hasRequest() && answering) {
+            if (message.getRequest().hasReport()) {
+                member.measuredMsInRequests.add(message.getRequest().getReport().getMeasuredMs());
+            }
             loop.schedule(ANSWER_MS, MILLISECONDS, () -> admit(member, message.getRequest()));
         }
     }
