@@ -131,6 +131,11 @@ public final class Measurements {
             }
 
             @Override
+            public long surveyedVersion() {
+                return surveyedVersion;
+            }
+
+            @Override
             public void prefetch() {
                 unusedSum += links.prefetch();
             }

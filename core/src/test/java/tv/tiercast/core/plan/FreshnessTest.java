@@ -10,8 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -285,6 +287,29 @@ class FreshnessTest {
         site.run(500);
 
         assertThat(site.kbps(1)).isEqualTo(1500);
+    }
+
+    /** The site may install both moves as one, and would then hold the viewer down for a link that never failed. */
+    @Test
+    void aRiseWithNoSurveySinceARegroupingIsNotPutDownToTheLink() {
+        NetworkConfig.Builder network = BuiltIn.network(4).toBuilder();
+        network.getPolicyBuilder().setMaxGroups(1);
+        TestSite merged = new TestSite(Lineup.of(network.build()), 100_000);
+        merged.tune(1, 1, "tv", STANDARD);
+        long surveyed = merged.ledger.version();
+        merged.join(2, 1, STANDARD, 400);
+        assertThat(merged.kbps(1)).isEqualTo(400);
+        merged.commit(Work.of(List.of(merged.leaving(2))));
+        int records = merged.records.size();
+
+        merged.report(1, TestSite.FAST);
+        merged.measurements.accept(
+                0, merged.nextDigest().toBuilder().setSurveyedVersion(surveyed).build());
+        merged.commit(Work.NONE);
+
+        assertThat(merged.changesSince(records))
+                .extracting(Change::getKbps, Change::getReason)
+                .containsExactly(tuple(4500, Reason.CONSOLIDATION));
     }
 
     private Digest full(long seq, long surveyedVersion, int link) {
