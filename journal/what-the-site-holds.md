@@ -61,3 +61,14 @@ new settings before a partitioned leader, and rounded the present tier down to t
 One simulated seed in about 21,000 answered a cut to 0 with `in_force` 440 ms before the site applied it. The cluster had been restored, and committed the declaration in a new ledger, at a low version.
 Each replica noted that version and waited for the site to reach it. Then the leader adopted the site's own ledger, at version 334, and a follower compared the noted version with 334.
 A replica now forgets the noted versions when a ledger is adopted. My first test passed without the fix, because the leader answers `pending` first; only a caller that does not hear the leader gets the wrong answer.
+
+## Reports from before an agent's sleep
+
+Raises were committed on reports more than 5 s old (default 13700227, 14101188). The agent's machine had slept, so its clock took them for fresh. The gate knew better and held each record back, once through
+over a hundred mends. The leader was meant to be safe because it believes a clock that has fallen behind only after 5 s. But it has no earlier offset for a standby that takes over, and the agent went on listing the old reports
+in new digests. The agent now forgets them when it wakes, and surveys at once.
+
+## Two fixes for one fault
+
+States surveyed under a fallback were dealt with twice: the agent stopped surveying, and the leader stopped using states. The second then only threw away good measurements, and a cut's record lowered a viewer
+that could have moved up into an open group (default 13700505). It is gone. That record is still never delivered by itself, and the fallback's answer leaves the viewer where it fell until the uplink's hold ends.

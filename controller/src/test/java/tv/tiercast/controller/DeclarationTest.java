@@ -14,8 +14,8 @@ import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.Partition;
 

@@ -22,6 +22,11 @@ public record ViewerLane(Ladders ladders, Door door, LongSupplier sleptUntilMs, 
     }
 
     public ViewerLane(Ladders ladders, Door door, LongSupplier sleptUntilMs) {
-        this(ladders, door, sleptUntilMs, new Allowance(NOTICES_PER_S, BURST_MS), new Allowance(BRIEFS_PER_S, BURST_MS));
+        this(
+                ladders,
+                door,
+                sleptUntilMs,
+                new Allowance(NOTICES_PER_S, BURST_MS),
+                new Allowance(BRIEFS_PER_S, BURST_MS));
     }
 }

@@ -18,8 +18,8 @@ import tv.tiercast.lab.population.Habits;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
-import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.runtime.Address;
 

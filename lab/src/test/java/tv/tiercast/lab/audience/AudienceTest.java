@@ -120,7 +120,11 @@ class AudienceTest {
                 .filteredOn(event -> sent(event.getReports()) > 0)
                 .hasSizeGreaterThan(300)
                 .allMatch(event -> sent(event.getReports())
-                        <= run.site.members.get(event.getViewer()).measuredMsInRequests.size());
+                        <= run.site
+                                .members
+                                .get(event.getViewer())
+                                .measuredMsInRequests
+                                .size());
     }
 
     private static long sent(RecentReports reports) {

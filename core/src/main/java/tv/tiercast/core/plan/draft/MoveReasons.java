@@ -69,7 +69,8 @@ public record MoveReasons(int favouredRank, boolean recovering) {
             boolean rides = ledger.groups().find(seat.channel, seat.kbps) != Ledger.NONE;
             return rides && !recovering ? Reason.CONSOLIDATION : Reason.RECOVERY;
         }
-        // With no survey since the last move, it is the groups that have changed. The site may install both moves as one.
+        // With no survey since the last move, it is the groups that have changed. The site may install both moves as
+        // one.
         Reason last = ledger.reason(seat.slot);
         if ((last == Reason.CONSOLIDATION || last == Reason.CATALOG)
                 && ledger.number(seat.slot) > draft.links.surveyedVersion()) {
