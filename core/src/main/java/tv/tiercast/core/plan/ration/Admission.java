@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
@@ -83,6 +84,30 @@ final class Admission {
         }
         swap(seat, present);
         return obstacle;
+    }
+
+    /**
+     * Room that regrouping frees is free for higher priorities too. So if a request needs it, and they could use it, this
+     * regroups without the request, and returns whether anyone moved.
+     */
+    boolean regroupsFor(SiteRequest request, Seat present) {
+        Seat seat = draft.seatFor(request);
+        long budgetKbps = holds.budgetKbps();
+        long loadKbps = draft.loadKbps();
+        long leastKbps = site.survey.keptKbps(Levels.LAST);
+        long wasteKbps = loadKbps - leastKbps;
+        if (wasteKbps <= 0 || loadKbps + draft.cache.topKbps <= budgetKbps || IntStream.range(0, seat.rank)
+                        .allMatch(higher -> claims.passedOver(higher, budgetKbps + wasteKbps).isEmpty())) {
+            return false;
+        }
+        int level = Levels.shortfall(seat.rank) - 1;
+        swap(present, seat);
+        long overKbps = site.survey.keptKbps(level) > budgetKbps ? 0 : draft.loadKbps() - budgetKbps;
+        swap(seat, present);
+        if (overKbps > 0) {
+            site.fit(Math.max(leastKbps, loadKbps - overKbps), false);
+        }
+        return draft.loadKbps() < loadKbps;
     }
 
     /** How far a cost that has grown is past its limit. */

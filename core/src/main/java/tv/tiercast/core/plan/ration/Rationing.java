@@ -134,6 +134,9 @@ public final class Rationing {
             fit();
             return true;
         }
+        if (admission.regroupsFor(request, present)) {
+            return false;
+        }
         WaitingClaims.Above above = claims.above(seat.rank);
         Admission.Obstacle obstacle = admission.seat(request, present, seat);
         if (obstacle == null) {
