@@ -10,11 +10,13 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.Reservation;
+import tv.tiercast.protocol.ledger.ClaimAges;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * What a ledger remembers for its planner: the uplink's hold, and the recent refusals for budget. Each of those reserves
- * room for its priority until it lapses, or its viewer is admitted or leaves. Times are on the clock of {@link Holds}.
+ * What a ledger remembers for its planner: the uplink's hold, silences, and the recent refusals for budget. A refusal
+ * reserves room for its priority until it lapses, or its viewer is admitted or leaves. Times are on the clock of
+ * {@link Holds}.
  */
 public final class SavedHolds {
     public static final long LIFE_MS = 10_000;
@@ -25,17 +27,23 @@ public final class SavedHolds {
     private final Long2ObjectLinkedOpenHashMap<Reservation> byViewer = new Long2ObjectLinkedOpenHashMap<>(0);
 
     private Holds saved = Holds.getDefaultInstance();
+    private ClaimAges claimAges = ClaimAges.getDefaultInstance();
 
     SavedHolds() {}
 
     SavedHolds(Holds message) {
-        saved = message.toBuilder().clearReservations().build();
+        saved = message.toBuilder().clearReservations().clearClaimAges().build();
+        claimAges = message.getClaimAges();
         message.getReservationsList().forEach(this::add);
     }
 
-    /** Without the reservations. It has no uplink hold until a planner has saved one. */
+    /** Without the reservations and silences. It has no uplink hold until a planner has saved one. */
     public Holds saved() {
         return saved;
+    }
+
+    public ClaimAges claimAges() {
+        return claimAges;
     }
 
     /** The lowest priority has nobody to keep room from. */
@@ -73,7 +81,8 @@ public final class SavedHolds {
     }
 
     Holds toMessage() {
-        return saved.toBuilder().addAllReservations(byViewer.values()).build();
+        Holds.Builder message = saved.toBuilder().addAllReservations(byViewer.values());
+        return (claimAges.getViewerCount() == 0 ? message : message.setClaimAges(claimAges)).build();
     }
 
     private void add(Reservation reservation) {
@@ -99,6 +108,11 @@ public final class SavedHolds {
                     .clearSiteMs()
                     .build();
         }
+        if (record.getHolds().hasClaimAges()) {
+            claimAges = record.getHolds().getClaimAges();
+        } else if (record.hasOwner()) {
+            claimAges = claimAges.toBuilder().clearAtMs().build();
+        }
         if (record.hasHolds()) {
             long nowMs = Math.max(carriedMs, record.getHolds().getNowMs());
             // A leader that has not heard the site repeats the saved time, which is no newer for that.
@@ -107,6 +121,7 @@ public final class SavedHolds {
                     .setNowMs(nowMs)
                     .setWallMs(repeated ? saved.getWallMs() : record.getWallMs())
                     .clearReservations()
+                    .clearClaimAges()
                     .build();
             record.getRefusalsList()
                     .forEach(refusal -> reservationFor(refusal, nowMs).ifPresent(this::add));

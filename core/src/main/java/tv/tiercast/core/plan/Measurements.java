@@ -121,6 +121,11 @@ public final class Measurements {
             }
 
             @Override
+            public boolean isSilent(long viewer, long number) {
+                return fresh && number <= surveyedVersion && !LinkState.isFresh(link(viewer));
+            }
+
+            @Override
             public boolean isUsable(long measuredMs) {
                 return Measurements.isUsable(measuredMs, siteNowMs);
             }

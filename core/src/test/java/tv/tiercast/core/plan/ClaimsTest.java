@@ -9,6 +9,7 @@ import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
@@ -241,6 +242,49 @@ class ClaimsTest {
         site.leave(2);
 
         assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"14, 1", "17, 0"})
+    void changesOfLeaderNeitherProlongNorShortenAClaim(int seconds, int refusals) {
+        TestSite site = loweredPremium();
+        site.report(1, LinkState.NONE);
+        for (int second = 0; second < seconds; second++) {
+            site.run(1_000);
+            site.takeOver(false);
+        }
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(refusals);
+    }
+
+    @Test
+    void aNewLeaderGivesNoClaimToASilentViewerThatItLowers() {
+        TestSite site = new TestSite(LINEUP, 100_000);
+        site.join(1, 1, PREMIUM, 800);
+        site.join(2, 2, BASIC, 400);
+        site.report(1, LinkState.NONE);
+        site.run(20_000);
+        site.takeOver(false);
+        site.budget(800);
+        site.leave(2);
+
+        assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
+    }
+
+    /** The phone is left alone on a tier above its goal. */
+    @Test
+    void roomThatRegroupingFreesGoesToAHigherPriorityBeforeANewcomer() {
+        TestSite site = new TestSite(LINEUP, 3300);
+        site.join(1, 1, PREMIUM, 800);
+        site.join(2, 2, PREMIUM, 2500);
+        site.tune(3, 2, "phone", PREMIUM);
+        site.report(1, LinkState.of(1500, 0));
+        site.leave(2);
+        assertThat(List.of(site.kbps(1), site.kbps(3))).containsExactly(800, 2500);
+
+        assertThat(site.join(4, 4, BASIC, 400).getRefusalsList()).hasSize(1);
+        assertThat(site.kbps(1)).isEqualTo(1500);
     }
 
     /** Either no digests come, or the leader itself is paused. */

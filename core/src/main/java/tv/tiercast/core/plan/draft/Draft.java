@@ -104,6 +104,10 @@ public final class Draft {
         return links.linkOf(ledger.viewer(slot), ledger.number(slot), ledger.kbps(slot));
     }
 
+    public boolean isSilentAt(int slot) {
+        return links.isSilent(ledger.viewer(slot), ledger.number(slot));
+    }
+
     private Seat seatAt(int slot, int heldKbps) {
         return seatAt(slot, heldKbps, links.linkOf(ledger.viewer(slot), ledger.number(slot), heldKbps));
     }

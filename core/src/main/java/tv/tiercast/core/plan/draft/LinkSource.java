@@ -19,4 +19,7 @@ public interface LinkSource {
 
     /** Before a look at many of the viewers. */
     void prefetch();
+
+    /** Whether the site was measured after that assignment, and this viewer was not. */
+    boolean isSilent(long viewer, long number);
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -16,12 +17,14 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.ClaimAges;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * A viewer that was below its goal for budget when last measured keeps its claim for a while if it falls silent. The
  * ledger's {@code rationed} mark says who was, so that a successor knows it too, and this class keeps that mark true.
- * Silence is timed on a clock that runs only while the site as a whole is measured.
+ * Silence is timed on a clock that runs only while the site as a whole is measured. The ledger also keeps how long
+ * each claimant has been silent, so that changes of leader do not prolong a claim.
  */
 final class SilentViewers {
     private static final long CLAIM_MS = 15_000;
@@ -32,6 +35,11 @@ final class SilentViewers {
     /** While a claim is kept, a measured site is planned at least this often. A longer gap was an outage. */
     private static final long LONGEST_GAP_MS = 5_500;
 
+    private static final long SAVE_EVERY_MS = 1_000;
+
+    /** The longest silences are saved. The others' turn comes as those lapse. */
+    private static final int MAX_SAVED = 2_000;
+
     /** The marks that the record being planned must change. */
     private Map<Long, Boolean> corrections = new LinkedHashMap<>();
 
@@ -40,6 +48,32 @@ final class SilentViewers {
 
     private final LongSet claimants = new LongOpenHashSet(0);
     private long clockMs;
+    private long savedClockMs = -SAVE_EVERY_MS;
+
+    /** What the last planner saved, until the site is first measured. */
+    private @Nullable ClaimAges inherited;
+
+    /** This agent's viewers may have been silent for any time before this planner first sees them measured. */
+    private boolean joinedLate;
+
+    SilentViewers(Ledger ledger) {
+        inherited = ledger.holds().claimAges();
+        joinedLate = ledger.holds().saved().hasSiteMs();
+    }
+
+    /** The site is measured. The first time, counts the silence from before this planner, but for an outage. */
+    void catchUp(long nowMs) {
+        if (inherited == null) {
+            joinedLate = false;
+            return;
+        }
+        long gapMs = inherited.hasAtMs() ? Math.max(0, nowMs - inherited.getAtMs()) : 0;
+        long countedMs = gapMs > LONGEST_GAP_MS ? 0 : gapMs;
+        for (int i = 0; i < Math.min(inherited.getViewerCount(), inherited.getSilentMsCount()); i++) {
+            sinceMs.put(inherited.getViewer(i), clockMs - countedMs - inherited.getSilentMs(i));
+        }
+        inherited = null;
+    }
 
     /** The site has been measured for so much longer. */
     void pass(long elapsedMs) {
@@ -84,6 +118,8 @@ final class SilentViewers {
             }
         } else if (rationed) {
             claim(viewer);
+        } else if (joinedLate && draft.isSilentAt(slot)) {
+            sinceMs.put(viewer, clockMs - CLAIM_MS);
         } else {
             sinceMs.putIfAbsent(viewer, clockMs);
         }
@@ -109,6 +145,25 @@ final class SilentViewers {
     /** Whether the record must be made, even if it moves nobody. */
     boolean mustSave() {
         return !corrections.isEmpty();
+    }
+
+    /** Whether the ledger's silences are out of date. */
+    boolean hasAged(Ledger ledger) {
+        return claimants.isEmpty()
+                ? ledger.holds().claimAges().getViewerCount() > 0
+                : clockMs - savedClockMs >= SAVE_EVERY_MS;
+    }
+
+    ClaimAges saveAges(long nowMs) {
+        savedClockMs = clockMs;
+        ClaimAges.Builder claimAges = ClaimAges.newBuilder().setAtMs(nowMs);
+        claimants.longStream()
+                .boxed()
+                .sorted(Comparator.<Long>comparingLong(viewer -> sinceMs.get(viewer.longValue())).thenComparing(Comparator.naturalOrder()))
+                .limit(MAX_SAVED)
+                .mapToLong(Long::longValue)
+                .forEachOrdered(viewer -> claimAges.addViewer(viewer).addSilentMs((int) Math.min(CLAIM_MS, clockMs - sinceMs.get(viewer))));
+        return claimAges.build();
     }
 
     /** Adds the corrections to a record, but for those viewers that it marks by placing them. */

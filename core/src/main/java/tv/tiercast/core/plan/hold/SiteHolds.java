@@ -18,7 +18,7 @@ import tv.tiercast.protocol.site.UnheardCut;
 
 /**
  * All that the planner remembers of time at one site, under one agent. What a successor could not work out again, it saves
- * in the site's records: the uplink's hold, and when requests were refused.
+ * in the site's records: the uplink's hold, how long claimants have been silent, and when requests were refused.
  */
 public final class SiteHolds {
     private final long clockId;
@@ -30,7 +30,7 @@ public final class SiteHolds {
     private @Nullable Long offsetMs;
 
     private final ReviewClock reviews;
-    private final SilentViewers silent = new SilentViewers();
+    private final SilentViewers silent;
     private final RaiseTimers[] timers =
             IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
 
@@ -47,6 +47,7 @@ public final class SiteHolds {
         clockId = ledger.owner().getClockId();
         phase = ((ledger.site() * 0x9E3779B9) >>> 8) / (double) (1 << 24);
         nowMs = saved.getNowMs();
+        silent = new SilentViewers(ledger);
         reviews = new ReviewClock(phase);
         damper = new UplinkDamper(phase);
         reload(ledger);
@@ -92,6 +93,9 @@ public final class SiteHolds {
             reviews.startAt(nowMs);
         }
         silent.pass(fresh && nowFresh ? nowMs - beforeMs : 0);
+        if (nowFresh) {
+            silent.catchUp(nowMs);
+        }
         fresh = nowFresh;
         scarce |= ledger.holds().nextLapseMs(nowMs) != Long.MAX_VALUE;
         if (damper.observe(budgetKbps, ledger.loadKbps(), scarce, nowMs)) {
@@ -246,9 +250,9 @@ public final class SiteHolds {
         return ledger.holds().reservationsAt(nowMs);
     }
 
-    /** Whether a claim has begun or ended, or a hold is running that the ledger cannot yet time by the new agent's clock. */
+    /** Whether a claim has begun, aged or ended, or a hold is running that the ledger cannot yet time by the new agent's clock. */
     public boolean mustSave(Ledger ledger) {
-        if (silent.mustSave()) {
+        if (silent.mustSave() || mustSaveClaimAges(ledger)) {
             return true;
         }
         return scarce
@@ -257,20 +261,29 @@ public final class SiteHolds {
                 && !ledger.holds().saved().hasSiteMs();
     }
 
+    private boolean mustSaveClaimAges(Ledger ledger) {
+        return fresh && silent.hasAged(ledger);
+    }
+
     /** Adds to a record whatever its ledger would otherwise not know. */
     public void save(Draft draft, SiteRecord.Builder record) {
         Ledger ledger = draft.ledger;
         silent.save(draft, record, scarce);
+        boolean aged = mustSaveClaimAges(ledger);
         boolean routine =
                 !scarce && !record.hasBudget() && ledger.holds().saved().hasSiteMs() && ledger.rationed() == 0;
-        if (routine && record.getRefusalsCount() == 0) {
+        if (routine && !aged && record.getRefusalsCount() == 0) {
             return;
         }
         UplinkHold uplink = damper.save();
-        if (record.getRefusalsCount() > 0
+        if (aged
+ || record.getRefusalsCount() > 0
                 || !ledger.holds().saved().hasSiteMs()
                 || !uplink.equals(ledger.holds().saved().getUplink())) {
             Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(uplink);
+            if (aged) {
+                holds.setClaimAges(silent.saveAges(nowMs));
+            }
             record.setHolds(offsetMs == null ? holds : holds.setSiteMs(nowMs - offsetMs));
         }
     }
