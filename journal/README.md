@@ -107,5 +107,6 @@ The pages in `internals/` are different: they describe the present workings of [
 - [faults-on-a-quiet-machine](faults-on-a-quiet-machine.md): Faults and bursts on one machine, against 0.1.0.
 - [runs-of-0.2.0](runs-of-0.2.0.md): The figures and campaigns that the manual of 0.2.0 gave.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
+- [the-age-of-a-claim](the-age-of-a-claim.md): Why the ledger keeps how long a claimant has been silent.
 - [review](review.md): A newcomer's run and a design review.
 - [open-findings](open-findings.md): What the checkers have found and nobody has yet explained.

@@ -5,12 +5,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.ClaimAges;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.Reservation;
-import tv.tiercast.protocol.ledger.ClaimAges;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**

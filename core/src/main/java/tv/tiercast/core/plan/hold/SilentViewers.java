@@ -16,8 +16,8 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.ClaimAges;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
@@ -157,12 +157,15 @@ final class SilentViewers {
     ClaimAges saveAges(long nowMs) {
         savedClockMs = clockMs;
         ClaimAges.Builder claimAges = ClaimAges.newBuilder().setAtMs(nowMs);
-        claimants.longStream()
+        claimants
+                .longStream()
                 .boxed()
-                .sorted(Comparator.<Long>comparingLong(viewer -> sinceMs.get(viewer.longValue())).thenComparing(Comparator.naturalOrder()))
+                .sorted(Comparator.<Long>comparingLong(viewer -> sinceMs.get(viewer.longValue()))
+                        .thenComparing(Comparator.naturalOrder()))
                 .limit(MAX_SAVED)
                 .mapToLong(Long::longValue)
-                .forEachOrdered(viewer -> claimAges.addViewer(viewer).addSilentMs((int) Math.min(CLAIM_MS, clockMs - sinceMs.get(viewer))));
+                .forEachOrdered(viewer -> claimAges.addViewer(viewer).addSilentMs((int)
+                        Math.min(CLAIM_MS, clockMs - sinceMs.get(viewer))));
         return claimAges.build();
     }
 

@@ -277,7 +277,7 @@ public final class SiteHolds {
         }
         UplinkHold uplink = damper.save();
         if (aged
- || record.getRefusalsCount() > 0
+                || record.getRefusalsCount() > 0
                 || !ledger.holds().saved().hasSiteMs()
                 || !uplink.equals(ledger.holds().saved().getUplink())) {
             Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(uplink);

@@ -96,8 +96,11 @@ final class Admission {
         long loadKbps = draft.loadKbps();
         long leastKbps = site.survey.keptKbps(Levels.LAST);
         long wasteKbps = loadKbps - leastKbps;
-        if (wasteKbps <= 0 || loadKbps + draft.cache.topKbps <= budgetKbps || IntStream.range(0, seat.rank)
-                        .allMatch(higher -> claims.passedOver(higher, budgetKbps + wasteKbps).isEmpty())) {
+        if (wasteKbps <= 0
+                || loadKbps + draft.cache.topKbps <= budgetKbps
+                || IntStream.range(0, seat.rank)
+                        .allMatch(higher -> claims.passedOver(higher, budgetKbps + wasteKbps)
+                                .isEmpty())) {
             return false;
         }
         int level = Levels.shortfall(seat.rank) - 1;
