@@ -106,7 +106,7 @@ site's whole table is appended again, 64 KiB at a time between other work, and t
 1. The agent runs the controllers' [planner](../../docs/planner.md) on the table that the forwarder delivers. It uses no measurement, so each viewer's ceiling is its present tier.
 2. The forwarder checks that the plan only lowers or parks. It saves the plan beside the committed table, delivers it and confirms.
 3. The agent tells the viewers. At table version v their assignments have the number v+1, and those of a second cut v+2.
-4. New requests wait, and committed records are held back. After 20 ms the agent sends the leader a `Mend` with the reading and the tiers that viewers hold.
+4. New requests wait, and committed records are held back. After 20 ms the agent sends the leader a `Mend` with the reading and the tiers that viewers hold. The waiting requests go with it.
 5. The leader commits empty records until its version has reached the fallback's number. Its answer then commits the reading and those tiers. It moves someone
    only to make room for a request that was admitted meanwhile, or because a link has changed.
 6. The forwarder installs the held records and the answer in one step, which ends the fallback. It refuses any install that would leave a

@@ -22,6 +22,7 @@ import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Applied;
@@ -199,7 +200,7 @@ public final class Site implements Standing {
             }
         }
 
-        if (caughtUp && !forwarderDown && flowing()) {
+        if (caughtUp && !forwarderDown && gate.mend() == null && flowing()) {
             audience.keepPriorities(backlog.installed(), nowMs);
         }
         audience.advance(nowMs);
@@ -252,9 +253,10 @@ public final class Site implements Standing {
 
     @Override
     public boolean flowing() {
+        Mend mend = gate.mend();
+        // Behind a fallback's question, a request is planned on top of the answer, and need not wait for its commit.
         return installer.inStep()
-                && gate.mend() == null
-                && fallback.notice() == null
+                && (mend == null ? fallback.notice() == null : mend.getFallen() && !fallback.isUnderWay())
                 && shard().takesRequests(lane.clock().nowMs());
     }
 

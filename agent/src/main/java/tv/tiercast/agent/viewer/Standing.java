@@ -21,7 +21,7 @@ public interface Standing {
     /** Whether we own the site and have installed all that earlier agents asked for. */
     boolean caughtUp();
 
-    /** Whether a request sent now could be installed without waiting for a mend or a table. */
+    /** Whether a request sent now would be planned from what viewers hold, and could be installed. */
     boolean flowing();
 
     /** There is work for the site to do once the present task ends. */
