@@ -28,9 +28,14 @@ class SlowSyncTest {
             """;
 
     @ParameterizedTest
-    @CsvSource({"all-controllers, 200", "all-controllers, 500", "forwarder-of-site-0, 1000"})
-    void aCutOrARequestWaitsOnlyForTheSyncUnderWayAndItsOwn(String node, int syncMs) {
-        SimulatedRun run = SimulatedRun.of(1, BUSY_SITES.formatted(node, syncMs));
+    @CsvSource({
+        "all-controllers, 200, 1",
+        "all-controllers, 500, 1",
+        "all-controllers, 500, 3",
+        "forwarder-of-site-0, 1000, 1"
+    })
+    void aCutOrARequestWaitsOnlyForTheSyncUnderWayAndItsOwn(String node, int syncMs, long seed) {
+        SimulatedRun run = SimulatedRun.of(seed, BUSY_SITES.formatted(node, syncMs));
 
         double twoSyncsMs = 2 * 1.5 * syncMs;
         // A site falls back without waiting for the controllers' disks, but does wait for its own.
