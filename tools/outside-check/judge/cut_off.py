@@ -70,12 +70,23 @@ def _made_under_the_running_agent(e, request, answered):
     )
 
 
+def _applied_before(e: Evidence, answer: dict, start: float) -> bool:
+    """Whether this answers the retry of a declaration that the site had applied before it was cut off."""
+    site = answer["site"]
+    retried = any(
+        (d["site"], d["sequence"]) == (site, answer["sequence"]) and d["sent"] < start for d in e.all("declared")
+    )
+    return retried and any(state.t < start and state.version >= answer["version"] for state in e.states[site])
+
+
 def budgets_are_answered_pending(e):
     for site, start, _, end in _cuts(e):
         for d in e.all("declared"):
             if d["site"] == site and not d["late"] and start < d["sent"] and d["t"] < end:
                 yield unless(
-                    d["state"] in ("pending", "unknown") or (d["state"] == "superseded" and e.outdated(d)),
+                    d["state"] in ("pending", "unknown")
+                    or (d["state"] == "superseded" and e.outdated(d))
+                    or (d["state"] == "in_force" and _applied_before(e, d, start)),
                     lambda: f"{d['t']:.3f} site {site} was cut off, yet {d['state']}",
                 )
 
