@@ -2,6 +2,7 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.FromViewer;
+import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.simulator.Machine;
 
 /** Clocks that are slewed, or that stand still while their machine sleeps. */
@@ -76,6 +80,31 @@ class ClocksTest {
         assertThat(after).isNotEqualTo(before);
         assertThat(clockIdInUse()).isEqualTo(after);
         assertThat(viewer.hints).isEmpty();
+    }
+
+    /** A new reading sets the viewer's estimate back, so an id can come twice. */
+    @Test
+    void aRequestDoesNotGetTheAnswerToItsIdUnderAnotherReading() {
+        Answer first = viewer.tune(6);
+        sleep(rig.agent, 5);
+        rig.run(3_000);
+        long reading = clockIdInUse();
+        assertThat(reading).isNotEqualTo(first.getMadeUnder());
+
+        viewer.answers.clear();
+        Request.Builder request = Request.newBuilder()
+                .setMadeUnder(reading)
+                .setId(first.getId())
+                .setChannel(7)
+                .setDevice("tv");
+        viewer.sendSealed(
+                FromViewer.newBuilder().setClockId(reading).setRequest(request).build());
+        rig.run(100);
+
+        assertThat(viewer.answers).singleElement().satisfies(answer -> {
+            assertThat(answer.getMadeUnder()).isEqualTo(reading);
+            assertThat(answer.getOutcome()).isEqualTo(REFUSED);
+        });
     }
 
     @ParameterizedTest

@@ -86,7 +86,7 @@ final class RequestDesk {
         } else if (unsettled != null) {
             answer = ask.pending().build();
         } else {
-            answer = history.answer(ask.id);
+            answer = history.answer(ask.madeUnder, ask.id);
             answer = answer != null ? answer : unseen(ask).build();
         }
         announcer.send(session, from, ToViewer.newBuilder().setAnswer(answer), nowMs);

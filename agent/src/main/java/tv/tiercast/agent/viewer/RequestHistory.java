@@ -44,9 +44,9 @@ final class RequestHistory {
     }
 
     @Nullable
-    Answer answer(long id) {
+    Answer answer(long madeUnder, long id) {
         for (Answer answer : answers) {
-            if (answer.getId() == id) {
+            if (answer.getId() == id && answer.getMadeUnder() == madeUnder) {
                 return answer;
             }
         }
