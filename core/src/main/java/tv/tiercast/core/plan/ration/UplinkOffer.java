@@ -78,6 +78,13 @@ final class UplinkOffer {
         boolean any = false;
         for (int c = 0; c < menus.length; c++) {
             ChannelAudience audience = site.audience(channels.get(c).ladder);
+            // A cheaper item can open more, where lower priorities fall to a new group.
+            while (items[c] > 0
+                    && positions[c].isBeatenBy(items[c], level)
+                    && openingKbps(c, menus[c].tiers(items[c])) > Math.max(0, leftKbps)) {
+                items[c]--;
+                served = false;
+            }
             boolean chosen = positions[c].isBeatenBy(items[c], level);
             int tiers = chosen ? menus[c].tiers(items[c]) : channels.get(c).openTiers;
             int openingKbps = openingKbps(c, tiers);
