@@ -32,6 +32,9 @@ final class ChannelClaims {
     /** For each rank, the channel's cost when it and those above it stay, and lower ones fall. */
     final int[] stayKbps = new int[Priorities.COUNT];
 
+    /** For each rank, the most that one viewer's move up into an open group adds to {@link #stayKbps}. */
+    final int[] rideKbps = new int[Priorities.COUNT];
+
     /** Each is one viewer's move: what it adds to {@link #stayKbps}, the rate that it opens, and its rank. */
     private final LongSet steps = new LongArraySet(0);
 
@@ -81,14 +84,14 @@ final class ChannelClaims {
             for (Wish wish : wishes) {
                 if (wish.rank == rank) {
                     boolean alone = members[wish.tier * Priorities.COUNT + rank] == 1;
-                    addSteps(wish, alone ? staying & ~(1 << wish.tier) : staying);
+                    addSteps(wish, alone ? staying & ~(1 << wish.tier) : staying, openTiers);
                 }
             }
         }
     }
 
     /** A dearer tier that gains no more is claimed only if the step to it is the smaller one. */
-    private void addSteps(Wish wish, int others) {
+    private void addSteps(Wish wish, int others, int openTiers) {
         long cheaperKbps = Long.MAX_VALUE;
         for (int rest = wish.better; rest != 0; rest &= rest - 1) {
             int tier = Integer.lowestOneBit(rest);
@@ -96,6 +99,9 @@ final class ChannelClaims {
             cheaperKbps = (tier & wish.worthwhile) != 0 ? Long.MAX_VALUE : cheaperKbps;
             long extraKbps =
                     tiers == NO_SET ? cheaperKbps : ChannelSurvey.costKbps(ladder, tiers) - stayKbps[wish.rank];
+            if (tiers != NO_SET && (tier & openTiers) != 0) {
+                rideKbps[wish.rank] = Math.max(rideKbps[wish.rank], (int) extraKbps);
+            }
             if (extraKbps < cheaperKbps) {
                 cheaperKbps = extraKbps;
                 steps.add(extraKbps << 32 | (long) ChannelSurvey.costKbps(ladder, tier & ~others) << 2 | wish.rank);

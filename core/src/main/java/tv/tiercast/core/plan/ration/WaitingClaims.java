@@ -54,6 +54,15 @@ final class WaitingClaims {
         return rank == 0 ? NONE : through(rank - 1, stayKbps(rank));
     }
 
+    /** Also keeps what a fit may give a rank by moving it up into lower priorities' groups, which then cannot be closed. */
+    Above withRides(Above above, int rank) {
+        long keptKbps = above.keptKbps;
+        for (ChannelSurvey channel : above.any ? site.survey.channels : List.<ChannelSurvey>of()) {
+            keptKbps += of(channel).rideKbps[rank];
+        }
+        return new Above(above.any, keptKbps);
+    }
+
     /** For each rank above one, the uplink that is claimed by it and those above it. */
     long[] claimedKbps(int rank) {
         long[] stayKbps = stayKbps(rank);
