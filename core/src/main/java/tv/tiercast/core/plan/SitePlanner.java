@@ -58,6 +58,9 @@ public final class SitePlanner {
     private @Nullable SiteSurvey survey;
     private boolean wasFresh;
 
+    /** The last record left too little room for the dearest tier, or someone waiting for uplink. */
+    private boolean wasTight;
+
     /** Some are parked, and the last record may have changed who should be. */
     private boolean mayResume;
 
@@ -84,11 +87,17 @@ public final class SitePlanner {
         LongList listed = measurements.takeChanges();
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
         wasFresh = fresh;
+        boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
         Decision decision =
                 decide(new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed), holds);
         Draft draft = decision.draft();
-        SiteRecord.Builder record = RecordWriter.write(draft, decision.reasons(), holds.wasScarce());
+        // A viewer that max_groups holds down may come to lack uplink instead, before any review sees a shortage.
+        wasTight = holds.wasScarce() || draft.loadKbps() > AmplePlan.maxLoadKbps(draft, budgetKbps);
+        if (wasTight && !marked) {
+            holds.markWaiting(draft);
+        }
+        SiteRecord.Builder record = RecordWriter.write(draft, decision.reasons(), wasTight);
         Work done = work.withFirstRequests(decision.settled());
         boolean newLineup = ledger.configVersion() != lineup.version();
         boolean silent = record.getChangesCount() == 0 && done.isEmpty() && !newLineup && !holds.mustSave(ledger);

@@ -137,6 +137,11 @@ public final class SiteHolds {
         }
     }
 
+    /** Gives a claim to everyone whom the draft leaves below its goal, once the budget may bind. */
+    public void markWaiting(Draft draft) {
+        silent.follow(draft, null, true);
+    }
+
     /** Whether anyone was waiting for uplink before this record. */
     public boolean wasScarce() {
         return scarce;

@@ -33,7 +33,7 @@ public final class AmplePlan {
      * @param changedViewers null for all
      */
     public static int plan(Draft draft, @Nullable LongList changedViewers, List<SiteRequest> requests, long capKbps) {
-        long maxLoadKbps = capKbps - capKbps / 100 - draft.cache.topKbps;
+        long maxLoadKbps = maxLoadKbps(draft, capKbps);
         if (draft.loadKbps() > maxLoadKbps) {
             return NO_ROOM;
         }
@@ -66,6 +66,11 @@ public final class AmplePlan {
             }
         }
         return draft.loadKbps() <= maxLoadKbps ? askers.size() : NO_ROOM;
+    }
+
+    /** The most that a site can carry while any one tier would still fit. */
+    public static long maxLoadKbps(Draft draft, long capKbps) {
+        return capKbps - capKbps / 100 - draft.cache.topKbps;
     }
 
     private static void serve(Draft draft, Seat seat) {
