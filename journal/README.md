@@ -108,5 +108,6 @@ The pages in `internals/` are different: they describe the present workings of [
 - [runs-of-0.2.0](runs-of-0.2.0.md): The figures and campaigns that the manual of 0.2.0 gave.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
 - [the-age-of-a-claim](the-age-of-a-claim.md): Why the ledger keeps how long a claimant has been silent.
+- [rare-claims](rare-claims.md): Three rare faults in claims, and a request that was never settled.
 - [review](review.md): A newcomer's run and a design review.
 - [open-findings](open-findings.md): What the checkers have found and nobody has yet explained.

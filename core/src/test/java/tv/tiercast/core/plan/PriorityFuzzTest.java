@@ -36,7 +36,11 @@ class PriorityFuzzTest {
 
     /** Seeds that once found something, such as a mend that gave a viewer at its goal a claim. */
     @ParameterizedTest
-    @ValueSource(longs = {10649, 30520, 32325, 1041031, 1125639, 1133521, 1401883, 502013, 13611280, 13817520, 13819040, 13909747, -286, -316, -339, -13321})
+    @ValueSource(
+            longs = {
+                10649, 30520, 32325, 1041031, 1125639, 1133521, 1401883, 502013, 13611280, 13817520, 13819040, 13909747,
+                -286, -316, -339, -13321
+            })
     void rareStatesKeepThePromises(long seed) {
         assertThat(new FuzzedSite(seed, false, null).play()).isNotEmpty();
     }

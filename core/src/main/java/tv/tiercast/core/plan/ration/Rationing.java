@@ -275,7 +275,8 @@ public final class Rationing {
             return;
         }
         long capKbps = holds.placingCapKbps(rank);
-        UplinkOffer offer = offer(rank, channels, eligible, claims.withRides(claims.above(rank).or(earlier), rank));
+        UplinkOffer offer = offer(
+                rank, channels, eligible, claims.withRides(claims.above(rank).or(earlier), rank));
         long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
         boolean rankIsShort = holds.isRestless() || holds.price(rank) > 0;
         offer.choose(rankIsShort ? shortRoomKbps : roomKbps(rank, capKbps), shortRoomKbps, holds.price(rank), false);
