@@ -14,3 +14,7 @@ a new leader. Making all rides before a request's offer, as a review does, would
 
 With the changes, 11,500 fresh fuzzer seeds, 200 default and 200 tight simulation seeds had no finding. Faults this rare would probably
 not show in so few; the evidence for the fixes is the cases above, which `PriorityFuzzTest` and `ClocksTest` keep.
+
+Together with [the age of a claim](the-age-of-a-claim.md), 3 of 8,000 further fuzzer seeds fail: 22001621, 22002068 and 22007983. They fail
+without the changes above too. In each, a viewer at its goal falls silent just as a new leader takes over, and is then lowered for budget. The leader
+takes it to have been silent for long and gives it no claim; the oracle expects one. This is open.
