@@ -319,7 +319,7 @@ public final class Ledger {
 
     private void applyChecked(SiteRecord record) {
         version = record.getVersion();
-        holds.apply(record);
+        holds.apply(record, this);
         departures.apply(record);
         if (record.hasBudget()) {
             setBudget(record.getBudget());

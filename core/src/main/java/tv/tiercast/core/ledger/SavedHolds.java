@@ -91,10 +91,19 @@ public final class SavedHolds {
         }
     }
 
-    void apply(SiteRecord record) {
+    /** An agent repeats a viewer's admitted request to get it a higher number. That does not replace a refused one. */
+    private static boolean onlyRenumbers(Change change, Ledger before) {
+        int slot = before.slotOf(change.getViewer());
+        return slot != Ledger.NONE
+                && before.requestKey(slot) == change.getRequestKey()
+                && before.channel(slot) == change.getChannel()
+                && before.priority(slot) == change.getPriority();
+    }
+
+    void apply(SiteRecord record, Ledger before) {
         for (int i = 0; i < record.getChangesCount() && !byViewer.isEmpty(); i++) {
             Change change = record.getChanges(i);
-            if (change.getGone() || Priorities.isValid(change.getPriority())) {
+            if (change.getGone() || (Priorities.isValid(change.getPriority()) && !onlyRenumbers(change, before))) {
                 byViewer.remove(change.getViewer());
             }
         }

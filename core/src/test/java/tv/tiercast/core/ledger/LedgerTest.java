@@ -49,6 +49,23 @@ class LedgerTest {
     }
 
     @Test
+    void roomThatIsKeptForARefusalOutlastsANewNumberButNotANewRequest() {
+        Change.Builder place = Change.newBuilder()
+                .setViewer(1).setChannel(1).setKbps(400).setRequestKey(11).setPriority(Priority.STANDARD).setDevice("tv");
+        ledger.apply(next().setBudget(Budgets.of(500)).addChanges(place).build());
+        SiteRecord.Builder refusal = next();
+        refusal.getHoldsBuilder().setNowMs(1_000);
+        refusal.addRefusalsBuilder().setViewer(1).setChannel(2).setReason(Reason.BUDGET).setPriority(Priority.STANDARD);
+        ledger.apply(refusal.build());
+
+        ledger.apply(next().addChanges(place).build());
+        assertThat(ledger.holds().reservationsAt(1_000)).hasSize(1);
+
+        ledger.apply(next().addChanges(place.setRequestKey(12)).build());
+        assertThat(ledger.holds().reservationsAt(1_000)).isEmpty();
+    }
+
+    @Test
     void aLedgerSaysWhenItHasNoRoomForMoreLeaves() {
         SiteRecord.Builder record = next();
         for (int viewer = 1; viewer <= Departures.MAX_SIZE + 1; viewer++) {
