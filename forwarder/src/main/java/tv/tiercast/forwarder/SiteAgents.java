@@ -79,18 +79,24 @@ final class SiteAgents {
             if (install.hasNote()) {
                 applied.setNote(install.getNote());
             }
-            tellOthers(from, event().setApplied(applied));
+            // No controller has a copy of a fallback, so the others' must not wait.
+            tellOthers(from, event().setApplied(applied), install.hasFallback());
         }
     }
 
     void brief(Link from, Briefing briefing) {
-        tellOthers(from, event().setBriefing(briefing));
+        tellOthers(from, event().setBriefing(briefing), false);
     }
 
-    /** They have no use for it until the roster changes, which sends it first. */
-    private void tellOthers(Link from, ForwarderEvent.Builder event) {
+    /** Unless it is urgent, they have no use for it until the roster changes, which sends it first. */
+    private void tellOthers(Link from, ForwarderEvent.Builder event, boolean urgent) {
         for (Link follower : followers) {
-            if (!follower.equals(from)) {
+            if (follower.equals(from)) {
+                continue;
+            }
+            if (urgent) {
+                outbox.add(follower, event);
+            } else {
                 outbox.addUnhurried(follower, event);
             }
         }

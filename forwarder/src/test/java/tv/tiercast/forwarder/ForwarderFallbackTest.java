@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.forwarder.Rig.install;
@@ -14,6 +15,7 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Rejected.Cause;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
@@ -55,6 +57,23 @@ class ForwarderFallbackTest {
             assertThat(table.getFallback().getRecordsList()).containsExactly(FIRST, SECOND);
             assertDelivers(1, 3, 1_500, 400);
         }
+    }
+
+    @Test
+    void aStandbyHasItsCopyAsSoonAsTheOwnerMayTellTheViewers() {
+        Rig.Peer standby = rig.connect(Role.AGENT, "all");
+        standby.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setFollow(true)));
+        agent.events.clear();
+
+        agent.send(0, ForwarderCall.newBuilder().setInstall(fallback(FIRST)));
+        rig.world.runUntil("it is saved", ofSeconds(1), () -> agent.events.stream().anyMatch(ForwarderEvent::hasInstalled));
+        rig.world.runFor(ofMillis(1));
+        rig.forwarder.powerLoss();
+        rig.world.runFor(ofSeconds(1));
+
+        assertThat(standby.events)
+                .flatExtracting(event -> event.getApplied().getFallback().getRecordsList())
+                .containsExactly(FIRST);
     }
 
     @Test
