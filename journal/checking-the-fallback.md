@@ -32,6 +32,9 @@ With the fallback on, 1 of the first 400 default seeds failed, and 24 of the fir
 | Numbering a viewer again counted as a request, and so as a guess | 260 | It keeps its place |
 | A committed cut ended a fallback, and raised a viewer unmeasured | 353, default mix | Only the answer ends it |
 | After a restore, another agent's claims kept the owner from being asked for its ledger | 374 | Claims do not use its turn |
+| An owner that had heard no answer to 16 installs restored an old disk to the version before them, and its fallback took the first one's number | 24500465 | No fallback until the installs that were on a closed link are confirmed |
+| The standby's copy waited in the forwarder for up to 100 ms. The disk was lost after 6 ms and the owner paused, so the standby restored the table without it | 23700193 | A fallback goes to standbys at once. What their earlier wake-up costs in time-to-fit was not measured |
+| Numbering a viewer again counted as its next request, which gave up the room kept for its refused one | 24000335 | A change with the same request, channel and priority leaves the reservation |
 
 Still open: once a fallback is lost with every copy, a committed record can reuse its number for another group, and the viewer then ignores that
 assignment (seeds 5216, 5317 and 5420; 5 of seeds 5001 to 5600 fail with this symptom). An agent notices only a number above its own.

@@ -70,6 +70,7 @@ final class ScriptedControllers {
     boolean deafToStrangers;
     String replaced = "";
     boolean mendsAreStale;
+    boolean takesFallbacks;
     Digest lastDigest = Digest.getDefaultInstance();
     List<NodeVitals> vitals = List.of();
     final Set<Refusal> localRefusals = new HashSet<>();
@@ -273,10 +274,14 @@ final class ScriptedControllers {
         frame.setTopology(topology)
                 .setPresence(Presence.newBuilder()
                         .setController(id)
+                        .setTakesFallbacks(takesFallbacks)
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)
                                 .setServed(true)));
+        if (takesFallbacks) {
+            frame.getEchoBuilder().setAgentMs(siteNowMs());
+        }
         link.send(frame.build().toByteArray());
     }
 

@@ -66,7 +66,8 @@ class ForwarderFallbackTest {
         agent.events.clear();
 
         agent.send(0, ForwarderCall.newBuilder().setInstall(fallback(FIRST)));
-        rig.world.runUntil("it is saved", ofSeconds(1), () -> agent.events.stream().anyMatch(ForwarderEvent::hasInstalled));
+        rig.world.runUntil(
+                "it is saved", ofSeconds(1), () -> agent.events.stream().anyMatch(ForwarderEvent::hasInstalled));
         rig.world.runFor(ofMillis(1));
         rig.forwarder.powerLoss();
         rig.world.runFor(ofSeconds(1));

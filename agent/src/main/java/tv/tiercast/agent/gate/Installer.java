@@ -80,6 +80,7 @@ public final class Installer {
     private int tablesAwaited;
     private long retryAtMs = NEVER;
     private long sentVersion;
+    private long unansweredVersion;
     private long awaitedVersion;
     private long awaitedSinceMs = NEVER;
     private boolean slowDisk;
@@ -114,6 +115,11 @@ public final class Installer {
                 && sentVersion == backlog.installed().version();
     }
 
+    /** Whether a link closed over installs that are still unconfirmed. They may have been delivered, and lost with a disk. */
+    public boolean mayHaveDeliveredMore() {
+        return backlog.installed().version() < unansweredVersion;
+    }
+
     public boolean awaitsFallback() {
         return sentFallback != null;
     }
@@ -136,6 +142,7 @@ public final class Installer {
 
     public void onLink(boolean up, long epoch) {
         awaitedSinceMs = NEVER;
+        unansweredVersion = Math.max(unansweredVersion, sentVersion);
         linked = up;
         linkedSinceMs = NEVER;
         takesFallbacks = false;

@@ -69,6 +69,7 @@ final class SiteFallback {
         due = (claim.owned() || isStandbysTurn(nowMs))
                 // Over an old table, its numbers would be ones that viewers have had for other groups.
                 && backlog.isWitnessed(claim.clockId())
+                && !installer.mayHaveDeliveredMore()
                 && nowMs < leaseEndMs
                 && !shard.cutOff(nowMs)
                 && installer.takesFallbacks(nowMs)

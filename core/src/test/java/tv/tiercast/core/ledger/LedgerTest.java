@@ -51,11 +51,20 @@ class LedgerTest {
     @Test
     void roomThatIsKeptForARefusalOutlastsANewNumberButNotANewRequest() {
         Change.Builder place = Change.newBuilder()
-                .setViewer(1).setChannel(1).setKbps(400).setRequestKey(11).setPriority(Priority.STANDARD).setDevice("tv");
+                .setViewer(1)
+                .setChannel(1)
+                .setKbps(400)
+                .setRequestKey(11)
+                .setPriority(Priority.STANDARD)
+                .setDevice("tv");
         ledger.apply(next().setBudget(Budgets.of(500)).addChanges(place).build());
         SiteRecord.Builder refusal = next();
         refusal.getHoldsBuilder().setNowMs(1_000);
-        refusal.addRefusalsBuilder().setViewer(1).setChannel(2).setReason(Reason.BUDGET).setPriority(Priority.STANDARD);
+        refusal.addRefusalsBuilder()
+                .setViewer(1)
+                .setChannel(2)
+                .setReason(Reason.BUDGET)
+                .setPriority(Priority.STANDARD);
         ledger.apply(refusal.build());
 
         ledger.apply(next().addChanges(place).build());
