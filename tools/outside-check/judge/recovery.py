@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import network
 from judge.claims import USABLE, goal_kbps, may_claim
-from judge.commits import KEPT_S, Commit, Seat, commits, delivered
+from judge.commits import KEPT_S, Commit, Ledger, Seat, commits, delivered
 from judge.evidence import Evidence, State, unless
 from judge.priority import better_tier
 from network import LOWEST, TIERS
@@ -118,13 +118,20 @@ def _harm(e: Evidence, states: list[State], cut: dict) -> Iterator[str]:
         if state.budget == cut["kbps"]:
             yield f"{state} was delivered"
         if any(decision["version"] == cut["version"] for decision in state.decisions):
-            ledger = delivered(state)
+            ledgers, last = _ledgers(e, state), delivered(state)
             for viewer, old, new in state.changes:
                 ample = e.people[viewer]["habit"] != "swinging"
                 if ample and old and new and old.channel == new.channel and new.kbps < old.kbps:
+                    ledger = ledgers.get(new.number, last)
                     asked = e.asking(viewer, state.t - 0.01, state.t)
                     if not asked and better_tier(e, ledger, viewer, old.kbps, state.budget, to_fit_a_cut=True):
                         yield f"{state} lowered viewer {viewer} from {old} to {new}"
+
+
+def _ledgers(e: Evidence, state: State) -> dict[int, Ledger]:
+    """The site after each of an install's records that was made under its last budget. Later leaves free room too late."""
+    made = (commit for commit in commits(e) if commit.state is state and commit.budget == state.budget)
+    return {commit.version: Ledger(commit.ledger.seats) for commit in made}
 
 
 CHECKS = {
