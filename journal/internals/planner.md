@@ -45,7 +45,8 @@ A record is of the first of these kinds that has something to do. The leader pla
    changes channel or has a new link state is granted its goal, in an open group if there is one. Only this kind settles several requests.
 3. **A resumption** gives the parked a picture in priority order, parking lower priorities for them if need be.
 4. **A review** comes every 5 s while anything changes, and at once after a takeover. Viewers move into better open groups. Then each priority in
-   turn is offered the uplink that is free or spent on lower ones (`UplinkOffer`), less 1% unless all can be served. If the site then uses over 1% more
+   turn is offered the uplink that is free or spent on lower ones (`UplinkOffer`), less 1% unless all can be served. Room that only regrouping
+   would free is left out while a higher priority could use it. If the site then uses over 1% more
    uplink than it needs, the channels that save most per move are regrouped (`Consolidation`), except around viewers placed in the last 5 to 10 s.
    Between reviews, a record of this kind only follows links down.
 5. **One request** (`Admission`). It is admitted if its lowest tier fits with higher priorities where they are and all others on their lowest

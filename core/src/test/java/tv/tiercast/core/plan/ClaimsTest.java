@@ -287,6 +287,24 @@ class ClaimsTest {
         assertThat(site.kbps(1)).isEqualTo(1500);
     }
 
+    /** Regrouping the phone frees exactly the premium viewer's next step, which takes the last 1% too. */
+    @Test
+    void roomThatRegroupingFreesRaisesNoLowerPriorityWhileAHigherOneCouldUseIt() {
+        TestSite site = new TestSite(LINEUP, 4400);
+        site.join(1, 1, PREMIUM, 1500);
+        site.join(2, 2, PREMIUM, 2500);
+        site.tune(3, 2, "phone", PREMIUM);
+        site.join(4, 4, BASIC, 400);
+        site.report(1, TestSite.FAST);
+        site.report(4, LinkState.of(800, 0));
+        site.leave(2);
+        assertThat(List.of(site.kbps(1), site.kbps(3), site.kbps(4))).containsExactly(1500, 2500, 400);
+
+        site.run(30_000);
+
+        assertThat(site.kbps(4)).isEqualTo(400);
+    }
+
     /** Either no digests come, or the leader itself is paused. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -298,9 +298,14 @@ public final class Rationing {
             }
         }
         UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank));
+        long roomKbps = roomKbps(rank, capKbps);
         long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
+        if (claims.waitForRegrouping(rank)) {
+            roomKbps = Math.min(roomKbps, roomAsItStandsKbps(rank, channels, capKbps));
+            shortRoomKbps = Math.min(shortRoomKbps, roomAsItStandsKbps(rank, channels, capKbps - capKbps / 100));
+        }
         offer.choose(
-                holds.isRestless() ? shortRoomKbps : roomKbps(rank, capKbps),
+                holds.isRestless() ? shortRoomKbps : roomKbps,
                 shortRoomKbps,
                 0,
                 !holds.isRestless() && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);

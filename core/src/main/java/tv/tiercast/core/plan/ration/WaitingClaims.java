@@ -115,6 +115,20 @@ final class WaitingClaims {
                 .toList();
     }
 
+    /** Whether what regrouping would free lets a rank above this one claim more than it can as the groups stand. */
+    boolean waitForRegrouping(int rank) {
+        for (int higher = 0; higher < rank; higher++) {
+            long roomKbps = roomKbps(higher, budgetKbps);
+            long regroupedKbps = budgetKbps - site.survey.keptKbps(Levels.shortfall(higher));
+            for (ChannelSurvey channel : site.survey.channels) {
+                if (of(channel).claimKbps(higher, regroupedKbps) > of(channel).claimKbps(higher, roomKbps)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** What refused requests keep from an asker of a rank: a group for each channel, if it could fit at all. */
     long reservedKbps(int rank, long asker) {
         Collection<Reservation> reservations = holds.reservations(draft.ledger);
