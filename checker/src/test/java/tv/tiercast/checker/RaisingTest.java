@@ -91,6 +91,25 @@ class RaisingTest {
     }
 
     @Test
+    void aMoveInsideASnapshotEarnsAHoldDownThoughTheChannelChangedAfterIt() {
+        for (boolean dropped : new boolean[] {true, false}) {
+            Story story = twoViewers().measures(1, 2_000).at(9);
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).skips(2);
+            if (dropped) {
+                story.told(holds(1, 1, 1_500, OWN_LINK).setNumber(3));
+            }
+            story.asks(1, 3).at(10);
+            story.shows(
+                    story.delivery().setWhole(true),
+                    holds(1, 3, 1_500, REQUESTED).setNumber(4),
+                    holds(4, 2, 4_500, REQUESTED).setNumber(2));
+            story.told(holds(1, 3, 1_500, REQUESTED).setNumber(4)).hears(1, Answer.Outcome.ADMITTED, REQUESTED);
+            assertThat(story.measures(1, AMPLE).waitsUntil(28).broken())
+                    .isEqualTo(dropped ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
     void anAgentWithoutKeysReadsNoReportsUntilItReachesAController() {
         for (String disk : List.of("disk=empty", "disk=kept")) {
             Story story = lowered(AMPLE)

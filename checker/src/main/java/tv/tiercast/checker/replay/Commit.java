@@ -58,6 +58,16 @@ public record Commit(
             return !requested && staysOnChannel();
         }
 
+        /** A net effect that ends on another channel hides a move down on the first, of which the viewer was told. */
+        public boolean heardOfDropBeforeChange() {
+            return to.isMember()
+                    && viewer.heard().stream()
+                            .anyMatch(heard -> heard.channel() == from.channel()
+                                    && heard.kbps() < from.kbps()
+                                    && heard.number() > from.number()
+                                    && heard.number() < to.number());
+        }
+
         public boolean staysOnChannel() {
             return from.isMember() && from.channel() == to.channel();
         }
