@@ -60,7 +60,8 @@ public final class PriorityRule implements Rule {
         PassedOver before = state;
         committedUs = commit.acceptedUs();
         commit.placements().stream()
-                .filter(move -> move.isMove() || (!commit.kind().isOneRecord() && (move.staysOnChannel() || move.heardOfDropBeforeChange())))
+                .filter(move -> move.isMove()
+                        || (!commit.kind().isOneRecord() && (move.staysOnChannel() || move.heardOfDropBeforeChange())))
                 .forEach(move -> ceilings.onMove(commit, move));
         Catalog catalog = commit.catalog();
         if (catalog == null) {

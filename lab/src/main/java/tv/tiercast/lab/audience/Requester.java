@@ -44,6 +44,9 @@ final class Requester implements SessionHost, Runnable {
 
     private record Wish(int channel, long dueUs) {}
 
+    /** The latest time, on the viewer's own clock, for which its session has set a timer. */
+    private long lastTimerUs = Long.MIN_VALUE;
+
     Requester(SimViewer viewer, Ticket ticket, ViewerProfile profile) {
         this.viewer = viewer;
         this.device = profile.device();
@@ -103,7 +106,17 @@ final class Requester implements SessionHost, Runnable {
 
     @Override
     public void wakeAt(long atUs) {
+        lastTimerUs = Math.max(lastTimerUs, atUs);
         lane().pacer.at(viewer.labTimeUs(atUs), this);
+    }
+
+    /** The viewer's clock has stood still, so timers that were set before its sleep fire too early, or not at all. */
+    void resetTimers() {
+        long soonUs = lane().pacer.nowUs() + Pacer.US_PER_SECOND;
+        lane().pacer.at(soonUs, this);
+        if (lastTimerUs > viewer.ownClockUs() && viewer.labTimeUs(lastTimerUs) > soonUs) {
+            wakeAt(lastTimerUs);
+        }
     }
 
     @Override

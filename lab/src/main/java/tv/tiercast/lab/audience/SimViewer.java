@@ -206,8 +206,7 @@ final class SimViewer {
             sleptUs += site.lane.inbox.clockUs() - asleepSinceUs;
             asleepSinceUs = NEVER;
             site.record(event().setAsleep(false));
-            site.lane.pacer.at(
-                    site.lane.pacer.nowUs() + Pacer.US_PER_SECOND, requester); // timers that it slept through
+            requester.resetTimers();
         }
     }
 
