@@ -12,6 +12,7 @@ The pages in `internals/` are different: they describe the present workings of [
 - [entitlement-and-fit](entitlement-and-fit.md): What a viewer is entitled to is decided apart from who gets it, so no pass edits a finished plan.
 - [one-thing-per-record](one-thing-per-record.md): While the budget binds, a record does only one thing.
 - [refusals-in-a-shortage](refusals-in-a-shortage.md): Why so many requests are refused in a deep shortage, and in what order.
+- [site-fallback](site-fallback.md): A site refits a link cut by itself; the options that lost, and where its time goes.
 - [planning-a-fallback](planning-a-fallback.md): A fallback plans for cohorts, and costs about the moves of the central plan.
 - [planner-speed](planner-speed.md): A cut was made cheaper without changing its decisions.
 - [promise-conflicts](promise-conflicts.md): How the planner settles promises that pull against each other.
@@ -49,6 +50,7 @@ The pages in `internals/` are different: they describe the present workings of [
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
 - [takeover-calls](takeover-calls.md): A new owner calls waiting viewers first, and a standby fits an operator's cut.
 - [old-claims](old-claims.md): Why an agent of 0.1.0 cannot be refused at its claim, and what it may no longer take.
+- [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells.
 - [linux-bridge](linux-bridge.md): Steering a Linux bridge, and why its timer does not end a handoff.
 - [lease](lease.md): Echoes of the agent's own time, by link and by UDP, let a site fall back under loss.
 - [showing-a-fallback](showing-a-fallback.md): While a fallback stands, `why` claims no tier, and counts come from the site.
@@ -106,6 +108,7 @@ The pages in `internals/` are different: they describe the present workings of [
 - [full-peak](full-peak.md): Release 0.2.0 with two million viewers.
 - [faults-on-a-quiet-machine](faults-on-a-quiet-machine.md): Faults and bursts on one machine, against 0.1.0.
 - [runs-of-0.2.0](runs-of-0.2.0.md): The figures and campaigns that the manual of 0.2.0 gave.
+- [runs-of-0.3.0](runs-of-0.3.0.md): Release 0.3.0 with two million viewers, in turn with 0.2.0.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
 - [the-age-of-a-claim](the-age-of-a-claim.md): Why the ledger keeps how long a claimant has been silent.
 - [rare-claims](rare-claims.md): Three rare faults in claims, and a request that was never settled.

@@ -1,43 +1,43 @@
 # Findings that are still open
 
-None of these is excused in a checker. Each is either a fault of the product or a mistake of the check, and most have not been told apart yet.
+Each is a fault of the product or a mistake of a check. A seed replays its finding only at the commit that is named, since any change to timing gives it another history.
 
-## The simulation
+## The simulation and the fuzzer
 
-Seeds 1 to 40,000 at `bd7cd04`. `tiercast simulate --seed N` replays one for as long as the plots stay as they are.
+The last large campaign ran at `e5cd96fe`, and [the manual](../docs/performance.md#the-promises) has its size. No large campaign has run since the fixes that it led to.
 
-| Kind | Seeds | What is known |
+| Seed | Finding | What is known |
 |---|---|---|
-| `fresh`: a move up that no report supports | 12473, 12590 | Both go from 400 to 800 as `OWN_LINK`, so the ceiling came from the link filter. In 12590 it is 140 ms after a channel change. |
-| Lowered although a better group is open | 2122 | The record gives the viewer no ceiling, so the planner had no link state for it. A request's own state is forgotten until the next digest lists the viewer; keeping it may be the cure. |
-| A waiting viewer's room goes to a lower priority | 2782, 2821, 9723, 11904, 12709, 15551, 16554, 19928, 21419, 22112 | In 2821 one request keeps a group open at no cost, which ends the claim, and another in the same record then takes the room. The fuzzer's oracle allows that and the checker does not. |
-| Room kept after a refusal goes to a lower priority | 6091, 18268, 18597 | Not read. |
-| A refusal with room to spare; a late resumption | 9617; 1544 | Not read. One like the first came from a site whose measurements were stale for a moment, so that every lowered viewer claimed its goal. |
-| Other findings of `priority` | 26778, 28236, 28916, 28978, 29540, 31791, 31943, 33208, 34021, 38846 | Not read. |
-
-## The planner's fuzzer
-
-Seeds 1,000,000 to 1,429,999 at `2ca821f`: 102.6 million records, 28 findings. Each ends its seed. The oracle has been tightened a little since.
-
-| Kind | Count | Some seeds |
-|---|---|---|
-| A waiting viewer's room is taken | 9 | 1056785, 1071494, 1093724 |
-| A lower priority rises first | 8 | 1023675, 1133077, 1150074 |
-| Not raised in time | 4 | 1206213, 1214570, 1360638, 1391045 |
-| Parked while all the lowest tiers fit | 4 | 1041031, 1125639, 1133521, 1401883 |
-| Room kept after a refusal is taken | 3 | 1011471, 1220257, 1343613 |
-
-The four parkings are fixed since. Devices on one channel shared no tier, and a resumption parked one viewer to resume two of the same priority. Seeds 0 to
-59,999 after that fix have two findings, 28594 and 33440. Most of those that I read are records with several requests, or devices with different lowest tiers.
+| `fallback` 23700193, 24000335 and 24500465; default 24503635 | `durable` three times, and `priority` | Fixed. [Checking the fallback](checking-the-fallback.md) has the causes. |
+RAISEROWS
+| `tight` 24000330 | A viewer was parked by a cut that had ended. | Not read. |
+| Fuzzer 24509199 and 23805041 | A lower priority rose first, and kept room was taken. | Not read. |
+| Fuzzer 22001621, 22002068 and 22007983, at `7e2722e2` | A viewer that falls silent at its goal, just at a change of leader, gets no claim. | The oracle seems to ask for more than the promise does. It is unchanged, so about one seed in 2,700 fails. See [rare claims](rare-claims.md). |
+| `fallback` 4300103, at `005b1c65` | A mend lowers a viewer that has room. | The site had lost its table and its agent together. |
+| `fallback` 5900250, at `8290eaa0` | A request is unsettled 20 s after the faults. | At 5% loss, three Hellos or Welcomes in a row were lost, 8 s apart. |
 
 ## Real processes
 
-| Run | Findings |
-|---|---|
-| 284 random faults, seed 2027, at `219ad7e`, on a machine at twice its cores' load | 14 of `priority`. Four of the five shown are raises that came 11 to 12 s late at sites with room to spare. |
-| 20 sites at 20% of need with a channel change every 10 s, at `bd7cd04` | 2 of `priority`. The same at 5% of need had none. |
-| [Full peak](full-peak.md) and [one machine](faults-on-a-quiet-machine.md) | `priority` in many runs. |
-| [Overload on two cores](agent-overload.md) | Tens of thousands of `priority`. |
+| Run | Finding | What is known |
+|---|---|---|
+| Random faults, seed 93002, at `e5cd96fe` | No site was served for 90 s, which gave 2,743 findings of `priority`, 16 of `budget` and 8 of `durable`. Those shown are all of lateness. | A controller with an empty disk took 16 s to start, and a second lost its disk meanwhile. That is beyond the stated limit. We do not know why service took so long to return once all three ran. |
+| [Full peak](runs-of-0.3.0.md#the-findings-of-priority) | Up to 3 of `priority` in a cold start, and more on overloaded machines. | Two were read. |
+| All 3,000 sites cut at once | Fallbacks took over 5 s to reach the ledger. Sites changed controller and agent with no cause. | The machines were overloaded. |
+| 80,000 viewers on 2 slow cores | 6 of `priority` and 1 of `cut_off`. Most viewers still had a request unsettled at the end. | Not read. The lab's viewers ran 29 s late. |
+| Rolling back to 0.2.0 | 3 of `priority`, in plans of the old controllers. | Not read. They look like its known fault with the last 1%. |
 
-The likely common cause is that an agent which is short of CPU thins or loses reports. The planner then takes a viewer's ceiling for its present tier, while the
-checker knows that good reports were sent. If that is so, the cure is in the agent, which should keep the last resort of shedding for viewers that are at their goal.
+## The independent check
+
+OUTSIDE
+
+## Wrong answers that the checker allows
+
+- A site that loses its forwarder's disk while all its agents are down may raise fallen viewers unmeasured, or lower viewers with no need. That occurred in 13 of 500 `fallback` seeds.
+- A request may join an open group that could have been closed to meet a higher priority's claim.
+- A leave that was carried out can be refused when it is retried after 260 s.
+
+## Seen in the code only
+
+- A link state that is set aside because its ceiling is below the viewer's new tier gives an unlimited claim until the next digest. That could refuse a request wrongly for half a second.
+- A lower priority's raise may take room that a regrouping frees, before the next review.
+- A change of a viewer's priority drops the room that is kept for its refused request.
