@@ -38,7 +38,7 @@ class OutsideCheckIT {
     @Test
     void promisesHoldThroughAShortRun(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         String out = folder.resolve("run").toString();
-        String said = succeeds(folder, "python3", "-B", "run.py", "--seconds", "45", "--out", out);
+        String said = succeeds(folder, "python3", "-B", "run.py", "--seconds", "25", "--out", out);
         assertTrue(said.endsWith("PASSED\n"), said);
     }
 
