@@ -109,6 +109,7 @@ The pages in `internals/` are different: they describe the present workings of [
 - [faults-on-a-quiet-machine](faults-on-a-quiet-machine.md): Faults and bursts on one machine, against 0.1.0.
 - [runs-of-0.2.0](runs-of-0.2.0.md): The figures and campaigns that the manual of 0.2.0 gave.
 - [runs-of-0.3.0](runs-of-0.3.0.md): Release 0.3.0 with two million viewers, in turn with 0.2.0.
+- [runs-of-0.3.0-one-machine](runs-of-0.3.0-one-machine.md): Storms, slow controllers and large sites on one machine, against 0.2.0 and the first working version.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
 - [the-age-of-a-claim](the-age-of-a-claim.md): Why the ledger keeps how long a claimant has been silent.
 - [rare-claims](rare-claims.md): Three rare faults in claims, and a request that was never settled.

@@ -9,7 +9,7 @@ The last large campaign ran at `e5cd96fe`, and [the manual](../docs/performance.
 | Seed | Finding | What is known |
 |---|---|---|
 | `fallback` 23700193, 24000335 and 24500465; default 24503635 | `durable` three times, and `priority` | Fixed. [Checking the fallback](checking-the-fallback.md) has the causes. |
-RAISEROWS
+| Default 24001165, 24100331 and 23903391 | `priority` twice, and `durable` | Fixed. One fault was the planner's, one the checker's and one the simulated viewer's. |
 | `tight` 24000330 | A viewer was parked by a cut that had ended. | Not read. |
 | Fuzzer 24509199 and 23805041 | A lower priority rose first, and kept room was taken. | Not read. |
 | Fuzzer 22001621, 22002068 and 22007983, at `7e2722e2` | A viewer that falls silent at its goal, just at a change of leader, gets no claim. | The oracle seems to ask for more than the promise does. It is unchanged, so about one seed in 2,700 fails. See [rare claims](rare-claims.md). |
@@ -22,6 +22,7 @@ RAISEROWS
 |---|---|---|
 | Random faults, seed 93002, at `e5cd96fe` | No site was served for 90 s, which gave 2,743 findings of `priority`, 16 of `budget` and 8 of `durable`. Those shown are all of lateness. | A controller with an empty disk took 16 s to start, and a second lost its disk meanwhile. That is beyond the stated limit. We do not know why service took so long to return once all three ran. |
 | [Full peak](runs-of-0.3.0.md#the-findings-of-priority) | Up to 3 of `priority` in a cold start, and more on overloaded machines. | Two were read. |
+| Full peak with 30% loss to the controllers | 27 of `priority`. | Not read. One is a late raise. |
 | All 3,000 sites cut at once | Fallbacks took over 5 s to reach the ledger. Sites changed controller and agent with no cause. | The machines were overloaded. |
 | 80,000 viewers on 2 slow cores | 6 of `priority` and 1 of `cut_off`. Most viewers still had a request unsettled at the end. | Not read. The lab's viewers ran 29 s late. |
 | Rolling back to 0.2.0 | 3 of `priority`, in plans of the old controllers. | Not read. They look like its known fault with the last 1%. |

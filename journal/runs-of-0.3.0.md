@@ -54,8 +54,13 @@ The new build made sites change controller with no cause: 2,500 times in the run
 We think that thousands of mends at once starve the controllers' heartbeats, but have not shown it. The `durable` findings that were shown are fallbacks that took over 5 s to reach the ledger.
 An earlier run of that case, on a build of an hour before, gave 400 / 1,195 with no breach.
 
+## Loss
+
+One run of the new build had 30% loss each way between sites and controllers, from the end of its cold start. Eight link storms, with no other fault, gave 23 / 118 / 877, and all 480 sites fell back.
+No site changed agent or controller. Joins took 142 / 1,572 / 5,669. It broke `priority` 27 times, and one that was shown is a raise that came 11 s after there was room. The old build was not run.
+
 ## The findings of `priority`
 
-All that were shown came in the cold start, in both builds. Most are a viewer that `max_groups` moved down, although a higher open tier suited its reports.
+In the twelve-storm runs, all that were shown came in the cold start, in both builds. Most are a viewer that `max_groups` moved down, although a higher open tier suited its reports.
 We read two. In one the planner had no link state for the viewer. In the other the viewer was held down for 24 s where the checker allowed 12.
 The rest were not traced, and are listed among [the open findings](open-findings.md).
