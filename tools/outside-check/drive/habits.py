@@ -43,6 +43,7 @@ class Habit:
     def __init__(self, name, viewer, later, draw):
         self._name, self._viewer, self._later, self._draw = name, viewer, later, draw
         self._age_s, self._kbps, self._spell_ends = 0, network.AMPLE_KBPS, now() + draw.uniform(3, 12)
+        self._narrows_first = name == "swinging" and draw.random() < 0.5
         self.zapping = True
         later(draw.uniform(0, 2), viewer.greet)
         later(draw.uniform(0, 1), self._each_second)
@@ -88,6 +89,10 @@ class Habit:
 
     def _next_spell(self):
         draw = self._draw
+        if self._narrows_first:  # on time, and before cuts have left it no tier to lose
+            self._narrows_first, self._kbps = False, draw.choice(NARROW_KBPS)
+            self._spell_ends = now() + draw.uniform(9, 14)
+            return
         late = not self._age_s
         self._age_s = draw.uniform(5.05, 6.5) if late else 0
         self._spell_ends = now() + (draw.uniform(9, 14) if late else draw.uniform(4, 7))

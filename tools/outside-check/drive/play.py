@@ -28,7 +28,6 @@ PARTS = ("lone", "controllers", "standbys", "fallbacks")
 SHORT = "short"
 DECK_S = 80
 SHORT_AMBUSH_S = 2  # of a short run's seconds
-FIRST_SWINGS_S = 22  # by when many narrow links have been reported on time
 
 
 def play(distribution: pathlib.Path, folder: pathlib.Path, seed: int, part: str, seconds: int, first_port: int) -> None:
@@ -79,8 +78,6 @@ class _Run:
             thread.join()
 
     def short(self, seconds: int) -> None:
-        """Links swing before the faults begin, since a site that is cut all the while lowers nobody for a link."""
-        time.sleep(FIRST_SWINGS_S)
         self._break_things(seconds - SHORT_AMBUSH_S, whole_deck=False)
         self._restore_budgets()
         self._ambushes().play_briefly(now() + SHORT_AMBUSH_S)
