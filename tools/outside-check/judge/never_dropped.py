@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterator
 
 import network
-from judge.evidence import Evidence, Request, unless
+from judge.evidence import Evidence, Request, State, unless
 from network import ADMITTED, PENDING, REFUSED
 
 ANSWER_S = 2
@@ -41,9 +41,16 @@ def silent_viewers_stay(e: Evidence) -> Iterator[str | None]:
         states = [s for s in e.during(e.people[viewer]["site"], silence["since"], silence["t"]) if s.current]
         gone = next((s for s in states if viewer not in s.table), None)
         yield unless(
-            not gone or _expired(e, viewer, gone.t),
+            not gone or _expired(e, viewer, gone.t) or _left_in(e, viewer, gone),
             lambda: f"{gone}: viewer {viewer}, silent since {silence['since']:.3f}, has no group",
         )
+
+
+def _left_in(e: Evidence, viewer: int, state: State) -> bool:
+    """Whether that install carried out a leave of its own, which no later request had overtaken by being admitted."""
+    keys = {key for d in state.decisions for who, *_, key, _ in d.get("changes", ()) if who == viewer}
+    last = [r for r in e.requests_of[viewer] if r.sent < state.t and r.outcome != REFUSED][-1:]
+    return any(not r.channel and e.requests.get((viewer, key)) is r for r in last for key in keys)
 
 
 def admissions_are_delivered(e):
