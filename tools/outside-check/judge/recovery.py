@@ -118,20 +118,20 @@ def _harm(e: Evidence, states: list[State], cut: dict) -> Iterator[str]:
         if state.budget == cut["kbps"]:
             yield f"{state} was delivered"
         if any(decision["version"] == cut["version"] for decision in state.decisions):
-            ledgers, last = _ledgers(e, state), delivered(state)
+            after, last = _after_each_record(e, state, cut["kbps"]), (delivered(state), state.budget)
             for viewer, old, new in state.changes:
                 ample = e.people[viewer]["habit"] != "swinging"
                 if ample and old and new and old.channel == new.channel and new.kbps < old.kbps:
-                    ledger = ledgers.get(new.number, last)
+                    ledger, budget = after.get(new.number, last)
                     asked = e.asking(viewer, state.t - 0.01, state.t)
-                    if not asked and better_tier(e, ledger, viewer, old.kbps, state.budget, to_fit_a_cut=True):
+                    if not asked and better_tier(e, ledger, viewer, old.kbps, budget, to_fit_a_cut=True):
                         yield f"{state} lowered viewer {viewer} from {old} to {new}"
 
 
-def _ledgers(e: Evidence, state: State) -> dict[int, Ledger]:
-    """The site after each of an install's records that was made under its last budget. Later leaves free room too late."""
-    made = (commit for commit in commits(e) if commit.state is state and commit.budget == state.budget)
-    return {commit.version: Ledger(commit.ledger.seats) for commit in made}
+def _after_each_record(e: Evidence, state: State, cut_kbps: int) -> dict[int, tuple[Ledger, int]]:
+    """The site and its budget after each record of an install that was not under the cut. Later room comes too late."""
+    made = (commit for commit in commits(e) if commit.state is state and commit.budget > cut_kbps)
+    return {commit.version: (Ledger(commit.ledger.seats), commit.budget) for commit in made}
 
 
 CHECKS = {
