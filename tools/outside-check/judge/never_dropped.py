@@ -47,8 +47,9 @@ def silent_viewers_stay(e: Evidence) -> Iterator[str | None]:
 
 
 def _left_in(e: Evidence, viewer: int, state: State) -> bool:
-    """Whether that install carried out a leave of its own, which no later request had overtaken by being admitted."""
-    keys = {key for d in state.decisions for who, *_, key, _ in d.get("changes", ()) if who == viewer}
+    """Whether that install carried out a leave that was the viewer's last request, apart from refused ones."""
+    changes = (change for d in state.decisions for change in d.get("changes", ()))
+    keys = {key for who, channel, *_, key, _ in changes if who == viewer and not channel}
     last = [r for r in e.requests_of[viewer] if r.sent < state.t and r.outcome != REFUSED][-1:]
     return any(not r.channel and e.requests.get((viewer, key)) is r for r in last for key in keys)
 
