@@ -4,15 +4,17 @@ Each is a fault of the product or a mistake of a check. A seed replays its findi
 
 ## The simulation and the fuzzer
 
-The last large campaign ran at `e5cd96fe`, and [the manual](../docs/performance.md#the-promises) has its size. No large campaign has run since the fixes that it led to.
+The last campaign ran at `8f33de83`, and [the manual](../docs/performance.md#the-promises) has its size. The one before it, at `e5cd96fe`, had 4 findings in 40,000 default seeds, 1 in 8,000 `tight`,
+3 in 5,000 `fallback`, none in 2,000 `restore` and 200 `long`, and 2 in 52 million fuzzed records. Seven of those ten were traced and fixed.
 
 | Seed | Finding | What is known |
 |---|---|---|
-| `fallback` 23700193, 24000335 and 24500465; default 24503635 | `durable` three times, and `priority` | Fixed. [Checking the fallback](checking-the-fallback.md) has the causes. |
-| Default 24001165, 24100331 and 23903391 | `priority` twice, and `durable` | Fixed. One fault was the planner's, one the checker's and one the simulated viewer's. |
-| `tight` 24000330 | A viewer was parked by a cut that had ended. | Not read. |
-| Fuzzer 24509199 and 23805041 | A lower priority rose first, and kept room was taken. | Not read. |
-| Fuzzer 22001621, 22002068 and 22007983, at `7e2722e2` | A viewer that falls silent at its goal, just at a change of leader, gets no claim. | The oracle seems to ask for more than the promise does. It is unchanged, so about one seed in 2,700 fails. See [rare claims](rare-claims.md). |
+| Default 44100034 and 44500822, at `8f33de83` | A waiting viewer's room went to lower priorities. | Not read. |
+| Default 40801063, at `8f33de83` | A viewer was lowered by a cut that had ended. | Not read. |
+| Fuzzer 40806550 and 44506813, at `8f33de83` | A request was refused with room to spare, and kept room was taken. | Not read. |
+| `tight` 24000330, at `e5cd96fe` | A viewer was parked by a cut that had ended. | Not read. |
+| Fuzzer 24509199 and 23805041, at `e5cd96fe` | A lower priority rose first, and kept room was taken. | Not read. |
+| Fuzzer 22001621, 22002068 and 22007983, at `7e2722e2` | A viewer that falls silent at its goal, just at a change of leader, gets no claim. | The oracle seems to ask for more than the promise does. It is unchanged, so about one seed in 2,700 fails. The last campaign's other 21 findings came at that rate, and those that we saw are of silent viewers, but none was traced. See [rare claims](rare-claims.md). |
 | `fallback` 4300103, at `005b1c65` | A mend lowers a viewer that has room. | The site had lost its table and its agent together. |
 | `fallback` 5900250, at `8290eaa0` | A request is unsettled 20 s after the faults. | At 5% loss, three Hellos or Welcomes in a row were lost, 8 s apart. |
 
@@ -29,7 +31,17 @@ The last large campaign ran at `e5cd96fe`, and [the manual](../docs/performance.
 
 ## The independent check
 
-OUTSIDE
+All four parts passed at `8f33de83`, once each. No later fix is known to explain the findings below, so they may recur. About one short run in fifteen has one on a slow machine.
+
+| Run | Finding | What is known |
+|---|---|---|
+| Short, at `7e2722e2` | A viewer was left on its lowest tier by a cut that had ended. | The forwarder had come back with an old disk during the cut-off. The mend did not give the tier back. |
+| Short, at `8f33de83` | A site was given a cut whose end had been committed 6 s before. | A follower that lagged may have sent it. That is a guess. |
+| Short, at `8f33de83` | A mend put an unmeasured viewer back on the tier that it had lost just before. | Later records of the same install lowered it again, so the tier was never delivered. |
+| `controllers`, at `7e2722e2` | A request was refused, though it would have fitted. | Not read. |
+| `fallbacks`, at `7e2722e2` | A lower priority's channel change took a waiting viewer's room. | Not read. |
+| `fallbacks`, at `7e2722e2`; short, at `8f33de83` | A site that had long been cut off answered `PENDING` where it should have refused. | Not read. The short run shared 4 cores with another. |
+| Short, on 2 slow cores, at `e5cd96fe` | A request for the viewer's own channel raised it 6.5 s after its last report. | It may count as the guess that a channel change is allowed. |
 
 ## Wrong answers that the checker allows
 

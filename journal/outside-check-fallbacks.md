@@ -37,3 +37,12 @@ them. The check fails that, and it was not traced further.
 - It wanted every fallen viewer renumbered when a fallback ends. A committed record with the same number and the same group needs no new one.
 - It took a mend that leaves a committed lowering in place for a new lowering, and a change of priority for a new request.
 - It gave an agent that slept through a cut-off no time to notice, and did not know that a standby which has itself stalled twice waits 2 s.
+
+## Repeating the short run
+
+We ran the short run some sixty times on slow machines. One in five failed as too thin, since a swinging link's first narrow spell was always reported late. More seconds of faults did not help.
+A calm start did, but a reviewer showed that calm traffic would then count towards every minimum. Half of the swinging links now narrow at once, which gave 36 to 115 cases where 10 are needed.
+That halves those viewers' late narrow reports, and adds late ample ones.
+
+Five other failures were the check's. It dated a declaration by its last retry, took a silent viewer's own pending leave for a drop, and did not count dead controllers as unable to grant an epoch.
+Twice it judged a lowering by the end of an install, and not by the record that made it. The failures that may be the product's are among [the open findings](open-findings.md).
