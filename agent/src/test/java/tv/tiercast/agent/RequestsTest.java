@@ -262,6 +262,25 @@ class RequestsTest {
     }
 
     @Test
+    void aSiteThatWasCutOffBeforeItsAgentStalledStillRefusesAtOnce() {
+        Player viewer = rig.watching(1, 5);
+        rig.cutOff();
+        rig.run(10_000);
+        viewer.answers.clear();
+        viewer.ask(6);
+        // A starved agent never runs for long enough to have caught up.
+        rig.agent.pause();
+        for (int stall = 0; stall < 8; stall++) {
+            rig.run(300);
+            rig.agent.resume();
+            rig.run(50);
+            rig.agent.pause();
+        }
+        assertThat(viewer.answers).isNotEmpty().allMatch(answer -> answer.getReason() == Reason.CUT_OFF);
+        assertThat(viewer.settled).isNotNull();
+    }
+
+    @Test
     void withoutAForwarderRequestsAreRefused() {
         Player viewer = rig.watching(1, 5);
         rig.forwarder.kill();

@@ -55,6 +55,8 @@ public final class Site implements Standing {
     private boolean tableSeen;
 
     private boolean caughtUp;
+    private boolean wasCutOff;
+    private boolean forwarderWasDown;
     private boolean awake;
     private long surveyAtMs;
     private long attachedMs;
@@ -168,6 +170,10 @@ public final class Site implements Standing {
     public void advance(long nowMs) {
         Shard shard = shard();
         boolean forwarderDown = lane.forwarder().down(nowMs);
+        if (!lane.clock().catchingUp(nowMs)) {
+            wasCutOff = shard.cutOff(nowMs);
+            forwarderWasDown = forwarderDown;
+        }
         fallback.advance(shard, digests.capacityKbps(), nowMs);
         installer.advance(
                 claim.epoch(),
@@ -232,13 +238,13 @@ public final class Site implements Standing {
 
     @Override
     public @Nullable Reason obstacle(long nowMs) {
-        if (lane.clock().catchingUp(nowMs)) {
-            return null;
-        }
-        if (shard().cutOff(nowMs)) {
+        // The silence of our own stall is no obstacle, but one that was there before the stall stands until it is
+        // disproved.
+        boolean catchingUp = lane.clock().catchingUp(nowMs);
+        if (shard().cutOff(nowMs) && (!catchingUp || wasCutOff)) {
             return Reason.CUT_OFF;
         }
-        return lane.forwarder().down(nowMs) ? Reason.FORWARDER_DOWN : null;
+        return lane.forwarder().down(nowMs) && (!catchingUp || forwarderWasDown) ? Reason.FORWARDER_DOWN : null;
     }
 
     @Override
