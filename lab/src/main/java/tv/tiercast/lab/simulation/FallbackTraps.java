@@ -18,6 +18,18 @@ final class FallbackTraps {
         }
     }
 
+    /** The site hears of the first cut alone, and the second has ended by the time that it returns. */
+    static void addUnheardCuts(Script script) {
+        for (double cutS = script.random.nextDouble(2, 7); cutS < 15; cutS += script.random.nextDouble(6, 12)) {
+            FallbackTraps traps = new FallbackTraps(script, script.site(), cutS);
+            double awayS = cutS + script.random.nextDouble(0.005, 0.05);
+            double forS = script.random.nextDouble(3, 4);
+            traps.cut(cutS, script.one(script.length(), (double) Script.DURATION_S), 0.6);
+            script.add(awayS, forS, "cut_off, sites: " + script.neighbours(traps.site));
+            traps.cut(awayS + 1.7, script.random.nextDouble(0.01, forS - 1.8), script.one(0.05, 0.15, 0.3));
+        }
+    }
+
     private void add() {
         // The link may return before the answer, or long after.
         cut(cutS, script.one(script.spread(0.002, 0.3), script.length()), script.one(0.05, 0.3, 0.3, 0.6));

@@ -13,5 +13,9 @@ public enum Mix {
     /** Links are cut with a fault timed against the fallback that follows. */
     FALLBACK,
     /** Three screens share each line, which is often too narrow for them. */
-    LINES
+    LINES,
+    /** A site is cut off just after it falls back, and a deeper cut begins and ends before it returns. */
+    UNHEARD,
+    /** Budgets are ample, and what agents and controllers send each other stalls again and again. */
+    STALLS
 }

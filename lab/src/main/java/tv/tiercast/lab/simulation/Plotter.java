@@ -1,6 +1,7 @@
 package tv.tiercast.lab.simulation;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -23,6 +24,9 @@ public final class Plotter {
     /** Of the long mix. It leaves a sleeper time to expire, though no time around a takeover may count. */
     private static final int LONG_RUN_S = 420;
 
+    /** Of the stalls mix. It leaves time for hold-downs to end. */
+    private static final int STALLS_RUN_S = 45;
+
     private final Mix mix;
     private final Script script;
     private final SplittableRandom random;
@@ -40,6 +44,24 @@ public final class Plotter {
     }
 
     private Plot plot(long seed) {
+        // Other faults would excuse what the last two mixes look for.
+        List<Twist> twists = switch (mix) {
+            case UNHEARD -> {
+                FallbackTraps.addUnheardCuts(script);
+                yield List.of();
+            }
+            case STALLS -> List.of(Traps.addArrivalsUnderStalls(script, STALLS_RUN_S));
+            default -> addFaults();
+        };
+        String fleet = fleet(seed);
+        int shards = random.nextInt(1, 4);
+        while (mix != Mix.STALLS && random.nextInt(5) == 0) {
+            script.add(script.moment(), script.length(), clockFault());
+        }
+        return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists);
+    }
+
+    private List<Twist> addFaults() {
         addSome(
                 random.nextInt(3, 10),
                 List.of(this::budget, this::budget, this::budget, this::lastMile, this::crowd, this::delayReports));
@@ -82,7 +104,7 @@ public final class Plotter {
             script.add(DURATION_S, what + ", for_s: " + LONG_OUTAGE_S);
         }
         List<Twist> twists = new ArrayList<>();
-        for (Twist.Kind kind : Twist.Kind.values()) {
+        for (Twist.Kind kind : EnumSet.complementOf(EnumSet.of(Twist.Kind.STALLS))) {
             if (random.nextInt(kind == Twist.Kind.RESTORE ? 14 : 7) == 0) {
                 double atS = script.moment();
                 twists.add(new Twist(
@@ -97,17 +119,12 @@ public final class Plotter {
             }
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
             case FALLBACK -> FallbackTraps.addSome(script);
-            case DEFAULT, LINES -> {}
+            default -> {}
         }
         if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
             twists.removeIf(twist -> NOT_WITH_A_RESTORE.contains(twist.kind()));
         }
-        String fleet = fleet(seed);
-        int shards = random.nextInt(1, 4);
-        while (random.nextInt(5) == 0) {
-            script.add(script.moment(), script.length(), clockFault());
-        }
-        return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists);
+        return twists;
     }
 
     /** Never a forwarder's: the checker dates deliveries by that clock. */
@@ -120,18 +137,30 @@ public final class Plotter {
     }
 
     private LadderShape ladders() {
+        if (mix == Mix.STALLS) {
+            return new LadderShape(0, script.one(4, 3, 3, 2));
+        }
         return new LadderShape(script.one(0, 0, 0b1110, random.nextInt(32)), script.one(4, 4, 3, 2, 2, 1));
     }
 
     private String fleet(long seed) {
         boolean lengthy = longOutage || mix == Mix.LONG;
-        boolean large = !lengthy && random.nextInt(40) == 0;
-        int viewers = large ? random.nextInt(200, 700) : random.nextInt(6, 30);
-        int channels = large ? script.one(60, 400) : script.one(2, 5, 12, 60);
+        boolean stalls = mix == Mix.STALLS;
+        boolean large = !lengthy && !stalls && random.nextInt(40) == 0;
+        int viewers = large ? random.nextInt(200, 700) : stalls ? random.nextInt(20, 60) : random.nextInt(6, 30);
+        int channels = large ? script.one(60, 400) : stalls ? script.one(2, 5) : script.one(2, 5, 12, 60);
         int zapsPerHour = lengthy || large
                 ? 20
-                : mix == Mix.TIGHT ? script.one(400, 1_500, 3_000, 6_000) : script.one(0, 100, 400, 400, 1_500, 6_000);
-        double mbpsEach = mix == Mix.TIGHT ? script.one(0.3, 0.5, 0.7, 1.2, 2.0) : script.one(0.7, 2.0, 4.0, 20.0);
+                : switch (mix) {
+                    case TIGHT -> script.one(400, 1_500, 3_000, 6_000);
+                    case STALLS -> script.one(20, 100, 200);
+                    default -> script.one(0, 100, 400, 400, 1_500, 6_000);
+                };
+        double mbpsEach = switch (mix) {
+            case TIGHT -> script.one(0.3, 0.5, 0.7, 1.2, 2.0);
+            case STALLS -> 100;
+            default -> script.one(0.7, 2.0, 4.0, 20.0);
+        };
         long uplinkMbps = Math.round(Math.min(viewers, 2 * channels) * mbpsEach) + 1;
         return String.format(
                 Locale.ROOT,
@@ -155,7 +184,7 @@ public final class Plotter {
                 """,
                 seed,
                 seed,
-                mix == Mix.LONG ? LONG_RUN_S : DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0),
+                durationS(),
                 script.controllers,
                 script.agentsPerSite,
                 script.one(0, 10, 10, 60),
@@ -165,8 +194,8 @@ public final class Plotter {
                 uplinkMbps,
                 mix == Mix.LINES ? ", screens_per_line: 3" : "",
                 channels,
-                script.one("wifi", "fiber"),
-                script.one("cellular", "fiber"),
+                stalls ? "cellular" : script.one("wifi", "fiber"),
+                stalls ? "cellular" : script.one("cellular", "fiber"),
                 mix == Mix.LINES ? script.one("wifi", "cellular") : "fiber",
                 zapsPerHour,
                 script.one(0, 30, 200),
@@ -174,6 +203,14 @@ public final class Plotter {
                 script.one(0.0, 0.02, 0.3),
                 script.one(0.0, 0.0, 0.3),
                 script.one(0.0, 0.002, 0.05));
+    }
+
+    private int durationS() {
+        return switch (mix) {
+            case LONG -> LONG_RUN_S;
+            case STALLS -> STALLS_RUN_S;
+            default -> DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0);
+        };
     }
 
     private void addSome(int count, List<Supplier<String>> kinds) {

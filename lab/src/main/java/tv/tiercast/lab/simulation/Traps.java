@@ -81,6 +81,15 @@ final class Traps {
         }
     }
 
+    /** Newcomers and changing links keep raises falling due, with room for all of them. */
+    static Twist addArrivalsUnderStalls(Script script, int durationS) {
+        script.add(
+                script.random.nextDouble(0.2, 3),
+                "arrive, share: " + script.one(0.5, 1.0, 2.0) + ", over_s: "
+                        + script.random.nextInt(10, durationS - 5));
+        return new Twist(Twist.Kind.STALLS, 0, durationS, 0);
+    }
+
     /** Viewers have been lowered for their links, and then both of a site's nodes forget it. */
     private void siteForgetsWhileUnmeasured(double atS) {
         int site = script.site();

@@ -19,7 +19,9 @@ public record Twist(Kind kind, double atS, double forS, int pick) {
         /** A controller is lost for good; the operator declares that, and replaces it. */
         MEMBER_GONE,
         /** Every controller's disk is lost, and a new cluster is made from a backup of the settings. */
-        RESTORE
+        RESTORE,
+        /** Each direction between an agent and a controller stalls now and then, as a connection does under loss. */
+        STALLS
     }
 
     @Override

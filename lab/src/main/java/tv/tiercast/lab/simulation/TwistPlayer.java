@@ -8,6 +8,7 @@ import tv.tiercast.checker.history.FaultUndone;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.conduct.RunLog;
+import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.SimNetwork;
@@ -71,6 +72,7 @@ final class TwistPlayer {
                 yield () -> {};
             }
             case RESTORE -> record(twist, controller, chores.restoreCluster());
+            case STALLS -> stallOften();
             case MEMBERSHIP_CHANGE, MEMBER_GONE -> {
                 // There is one spare controller.
                 if (!spareTaken) {
@@ -113,6 +115,14 @@ final class TwistPlayer {
             case 1 -> network.blockOneWay(List.of(machine(other)), List.of(machine(one)))::heal;
             default -> network.partition(machine(one), machine(other))::heal;
         };
+    }
+
+    private Runnable stallOften() {
+        Stalls stalls = new Stalls(world, log);
+        for (Machine agent : fleet.agentsOf(SiteSet.ALL)) {
+            fleet.controllerMachines().forEach(controller -> stalls.between(agent, controller));
+        }
+        return stalls::end;
     }
 
     private Runnable resetOften(Machine machine, int periodMs) {
