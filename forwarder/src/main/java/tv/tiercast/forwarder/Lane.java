@@ -109,7 +109,7 @@ final class Lane {
                     }
                 }
                 case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
-                case SET_CAPACITY -> site.setCapacity(call.getSetCapacity(), nowUs);
+                case SET_CAPACITY -> site.setCapacity(link, call.getSetCapacity(), nowUs);
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }
         }
@@ -121,8 +121,12 @@ final class Lane {
         outbox.flush();
     }
 
+    void onQuiet(Link link, boolean quiet) {
+        sites.forEach(site -> site.monitors().onQuiet(link, quiet));
+    }
+
     void onClose(Link link) {
-        afterSaving(List.of(), List.of(() -> sites.forEach(site -> site.forget(link))));
+        afterSaving(List.of(), List.of(() -> sites.forEach(site -> site.forget(link, clockUs.getAsLong()))));
     }
 
     /** Writes every site's whole table to the log, a few at a time, so that older entries can go. */

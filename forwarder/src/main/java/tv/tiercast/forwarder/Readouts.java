@@ -19,7 +19,6 @@ import tv.tiercast.protocol.forwarder.GroupCounter;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Puts what a site delivers into the protocol's messages. */
@@ -94,12 +93,11 @@ final class Readouts {
         return counters;
     }
 
-    /** The process's vitals, and the concerns of the site's data plane. */
-    static NodeVitals vitals(Fanout fanout, NodeVitals ofProcess) {
-        List<Concern> concerns = fanout.plane().concerns();
-        return concerns.isEmpty()
-                ? ofProcess
-                : ofProcess.toBuilder().addAllConcerns(concerns).build();
+    /** The process's vitals, and what the site's data plane has to say. */
+    static NodeVitals.Builder vitals(Fanout fanout, NodeVitals ofProcess) {
+        return ofProcess.toBuilder()
+                .setSteersVideo(fanout.plane().steersVideo())
+                .addAllConcerns(fanout.plane().concerns());
     }
 
     static LinkCapacity capacity(Fanout fanout) {

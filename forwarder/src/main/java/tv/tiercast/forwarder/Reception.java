@@ -27,6 +27,7 @@ import tv.tiercast.runtime.SiteSet;
 final class Reception implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Reception.class);
     private static final long HEARTBEAT_MS = 200;
+    private static final int QUIET_HEARTBEATS = 15;
     private static final int SILENT_HEARTBEATS = 150;
 
     private final SiteSet hosted;
@@ -70,6 +71,9 @@ final class Reception implements LinkHandler {
         if (heartbeat == null) {
             return;
         }
+        if (heartbeat.silent >= QUIET_HEARTBEATS) {
+            tellQuiet(link, false);
+        }
         heartbeat.silent = 0;
         try {
             ToForwarder parsed = ToForwarder.parseFrom(frame);
@@ -93,6 +97,10 @@ final class Reception implements LinkHandler {
             pulses.onClose(link);
             lanes.forEach(lane -> lane.loop().execute(() -> lane.onClose(link)));
         }
+    }
+
+    private void tellQuiet(Link link, boolean quiet) {
+        lanes.forEach(lane -> lane.loop().execute(() -> lane.onQuiet(link, quiet)));
     }
 
     private void dispatch(Link link, List<ForwarderCall> calls) {
@@ -159,7 +167,10 @@ final class Reception implements LinkHandler {
         }
 
         private void beat(Link link) {
-            if (++silent > SILENT_HEARTBEATS) {
+            if (++silent == QUIET_HEARTBEATS) {
+                tellQuiet(link, true);
+            }
+            if (silent > SILENT_HEARTBEATS) {
                 link.close();
             } else {
                 send(link, FromForwarder.newBuilder());

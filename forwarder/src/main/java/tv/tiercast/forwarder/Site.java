@@ -31,6 +31,8 @@ final class Site {
     private final Fanout fanout;
     private final Outbox outbox;
     private final SiteAgents colleagues;
+    private final MonitorWatch monitors;
+    private final RateWatch rates = new RateWatch();
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private long savedVersion;
@@ -43,6 +45,7 @@ final class Site {
         this.fanout = delivered.fanout();
         this.outbox = outbox;
         this.savedVersion = saved.ledger().version();
+        this.monitors = new MonitorWatch(fanout.capacityKbps().isPresent(), nowUs);
         this.colleagues = new SiteAgents(id, outbox, pulses);
     }
 
@@ -52,6 +55,10 @@ final class Site {
 
     Intake intake() {
         return intake;
+    }
+
+    MonitorWatch monitors() {
+        return monitors;
     }
 
     SiteAgents colleagues() {
@@ -114,6 +121,7 @@ final class Site {
                 .setSnapshot(snapshot)
                 .setCapacity(Readouts.capacity(fanout))
                 .setTakesFallbacks(true)
+                .setSteersVideo(fanout.plane().steersVideo())
                 .setReloaded(reloaded);
         FallbackOverlay fallback = delivered.fallback();
         outbox.add(agent, toAgent().setTable(fallback == null ? answer : answer.setFallback(fallback.message())));
@@ -128,13 +136,15 @@ final class Site {
         outbox.add(link, event().setDelivery(delivered.describe(Readouts.whole(fanout, nowUs))));
     }
 
-    void forget(Link closed) {
+    void forget(Link closed, long nowUs) {
+        monitors.onClose(closed, nowUs);
         agents.remove(closed);
         colleagues.forget(closed);
         watchers.removeIf(watcher -> watcher.link == closed);
     }
 
-    void setCapacity(LinkCapacity capacity, long nowUs) {
+    void setCapacity(Link monitor, LinkCapacity capacity, long nowUs) {
+        monitors.onReading(monitor, capacity, nowUs);
         // The field is unsigned, and the upper half of its range is as good as no limit.
         OptionalLong kbps = capacity.hasKbps() && capacity.getKbps() >= 0
                 ? OptionalLong.of(capacity.getKbps())
@@ -155,12 +165,14 @@ final class Site {
         }
     }
 
-    void sendCounters(long nowUs, NodeVitals vitals) {
+    void sendCounters(long nowUs, NodeVitals ofProcess) {
+        NodeVitals vitals = Readouts.vitals(fanout, ofProcess)
+                .addAllConcerns(monitors.review(nowUs))
+                .addAllConcerns(rates.review(fanout, nowUs))
+                .build();
         agents.forEach(agent -> outbox.add(
                 agent,
-                toAgent()
-                        .setCounters(
-                                Readouts.counters(fanout, nowUs, false).setVitals(Readouts.vitals(fanout, vitals)))));
+                toAgent().setCounters(Readouts.counters(fanout, nowUs, false).setVitals(vitals))));
         for (Watcher watcher : watchers) {
             outbox.add(
                     watcher.link,

@@ -23,6 +23,11 @@ public final class ByteCounters implements DataPlane {
     }
 
     @Override
+    public boolean steersVideo() {
+        return false;
+    }
+
+    @Override
     public long handoffUs() {
         return HANDOFF_US;
     }

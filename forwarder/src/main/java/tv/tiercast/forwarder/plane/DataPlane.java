@@ -25,6 +25,11 @@ public interface DataPlane {
         return LongLists.emptyList();
     }
 
+    /** False if no video passes, and the counts of bytes are made up. */
+    default boolean steersVideo() {
+        return true;
+    }
+
     /** What the uplink has carried since the forwarder started. */
     long sentBytes(long nowUs);
 

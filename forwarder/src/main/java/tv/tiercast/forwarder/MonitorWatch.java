@@ -1,0 +1,81 @@
+package tv.tiercast.forwarder;
+
+import com.google.common.base.Ascii;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Link;
+
+/** The alarm for a site whose link was monitored, and no longer is. */
+final class MonitorWatch {
+    /** Time for a monitor to restart. */
+    private static final long GRACE_US = 10_000_000;
+    /** A monitor that withdraws its reading, and ends within this time, has been taken off the site on purpose. */
+    private static final long SIGN_OFF_US = 3_000_000;
+
+    private record Report(boolean hasReading, String doubt, long sinceUs) {}
+
+    private final Map<Link, Report> monitors = new LinkedHashMap<>(0);
+    private final Set<Link> quiet = new HashSet<>(0);
+    private boolean expected;
+    private long watchedUs;
+
+    /** @param expected whether the saved table holds a reading */
+    MonitorWatch(boolean expected, long nowUs) {
+        this.expected = expected;
+        this.watchedUs = nowUs;
+    }
+
+    void onReading(Link monitor, LinkCapacity reading, long nowUs) {
+        Report last = monitors.get(monitor);
+        long sinceUs = last != null && last.hasReading == reading.hasKbps() ? last.sinceUs : nowUs;
+        monitors.put(monitor, new Report(reading.hasKbps(), reading.getDoubt(), sinceUs));
+        expected = true;
+    }
+
+    /** The link is open, but has stopped bringing frames, or has begun again. */
+    void onQuiet(Link link, boolean isQuiet) {
+        if (isQuiet && monitors.containsKey(link)) {
+            quiet.add(link);
+        } else {
+            quiet.remove(link);
+        }
+    }
+
+    void onClose(Link link, long nowUs) {
+        quiet.remove(link);
+        Report last = monitors.remove(link);
+        if (last != null && !last.hasReading && nowUs - last.sinceUs <= SIGN_OFF_US) {
+            expected = !monitors.isEmpty();
+        }
+    }
+
+    /** Call it every second. */
+    List<Concern> review(long nowUs) {
+        String cause = "no link monitor is heard";
+        for (Map.Entry<Link, Report> monitor : monitors.entrySet()) {
+            if (quiet.contains(monitor.getKey())) {
+                continue;
+            }
+            if (monitor.getValue().doubt.isEmpty()) {
+                watchedUs = nowUs;
+            } else {
+                cause = "its link monitor cannot read the link (" + Ascii.truncate(monitor.getValue().doubt, 200, "...")
+                        + ")";
+            }
+        }
+        if (!expected || nowUs - watchedUs < GRACE_US) {
+            return List.of();
+        }
+        return List.of(Concern.newBuilder()
+                .setName(Concerns.MONITOR_SILENT)
+                .setDetail(cause + ", so for " + (nowUs - watchedUs) / 1_000_000
+                        + " s a cut of the uplink would have gone unseen")
+                .build());
+    }
+}

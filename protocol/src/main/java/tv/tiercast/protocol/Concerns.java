@@ -1,0 +1,21 @@
+package tv.tiercast.protocol;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The names of the sites' alarms that {@code why} reads too, and wording that alarms share. */
+public final class Concerns {
+    public static final String MONITOR_SILENT = "monitor_silent";
+    public static final String OVER_RATE = "over_rate";
+    public static final String SHARED_LOSS = "shared_loss";
+
+    private static final int NAMED = 3;
+
+    private Concerns() {}
+
+    /** The first few, and how many more there are. */
+    public static String few(List<?> culprits) {
+        return culprits.stream().limit(NAMED).map(String::valueOf).collect(Collectors.joining(", "))
+                + (culprits.size() > NAMED ? " and " + (culprits.size() - NAMED) + " more" : "");
+    }
+}
