@@ -153,7 +153,7 @@ public final class Plotter {
                 ? 20
                 : switch (mix) {
                     case TIGHT -> script.one(400, 1_500, 3_000, 6_000);
-                    case STALLS -> script.one(20, 100, 200);
+                    case STALLS -> script.one(50, 100, 200);
                     default -> script.one(0, 100, 400, 400, 1_500, 6_000);
                 };
         double mbpsEach = switch (mix) {

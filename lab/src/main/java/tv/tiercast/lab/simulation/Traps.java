@@ -81,12 +81,17 @@ final class Traps {
         }
     }
 
-    /** Newcomers and changing links keep raises falling due, with room for all of them. */
+    /** Newcomers and changing links keep raises falling due, with room for all of them, and some viewers fall silent. */
     static Twist addArrivalsUnderStalls(Script script, int durationS) {
         script.add(
                 script.random.nextDouble(0.2, 3),
                 "arrive, share: " + script.one(0.5, 1.0, 2.0) + ", over_s: "
                         + script.random.nextInt(10, durationS - 5));
+        script.add(
+                script.random.nextDouble(1, 8),
+                script.random.nextDouble(3, 6),
+                "last_mile, devices: tv, scale: " + script.one(0.003, 0.01, 0.02));
+        script.add(script.random.nextDouble(5, 25), "delay_reports, devices: phone, by_s: 9, for_s: 15");
         return new Twist(Twist.Kind.STALLS, 0, durationS, 0);
     }
 
