@@ -168,6 +168,30 @@ class FreshTest {
                 .containsExactly("fresh");
     }
 
+    @Test
+    void aPlaceInASnapshotIsAGuessOnlyIfTheViewerAskedForThatChannel() {
+        assertThat(snapshotWhileAsking(2, 4_500)
+                        .delivers(holds(4, 2, 4_500, BUDGET))
+                        .broken())
+                .isEmpty();
+        assertThat(snapshotWhileAsking(0, 400)
+                        .mends(holds(4, 2, 1_500, RECOVERY))
+                        .broken())
+                .as("a cut that was never installed is taken back")
+                .isEmpty();
+        assertThat(snapshotWhileAsking(0, 4_500)
+                        .delivers(holds(4, 2, 4_500, BUDGET))
+                        .broken())
+                .as("a request to leave is no ground for a rise")
+                .containsExactly("fresh");
+    }
+
+    /** A silent viewer on 1,500 of channel 2 asks for a channel, and a snapshot then has it on another tier. */
+    private static Story snapshotWhileAsking(int channel, int kbps) {
+        Story story = new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, channel);
+        return story.commitsSnapshot(holds(4, 2, kbps, BUDGET).setNumber(2));
+    }
+
     private static Story cutWhileSilent() {
         return twoViewers().fallsSilent(4).at(10).budget(5_000).commits(holds(4, 2, 400, BUDGET));
     }

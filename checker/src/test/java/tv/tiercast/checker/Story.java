@@ -37,6 +37,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 
@@ -207,6 +208,23 @@ final class Story {
 
     Story commitsMend(Holding.Builder... holdings) {
         return commits(SiteRecord.newBuilder().setMendId(1), holdings);
+    }
+
+    /** The forwarder takes a snapshot of the whole table, in one install with the next record. */
+    Story commitsSnapshot(Holding.Builder... holdings) {
+        SiteSnapshot.Builder snapshot =
+                SiteSnapshot.newBuilder().setVersion(++version).setConfigVersion(configVersion);
+        for (Holding.Builder holding : holdings) {
+            snapshot.addViewer(holding.getViewer())
+                    .addNumber(holding.getNumber())
+                    .addChannel(holding.getChannel())
+                    .addKbps(holding.getKbps());
+        }
+        undelivered.add(Decision.newBuilder()
+                .setSnapshot(snapshot)
+                .setBudgetKbps(budgetKbps)
+                .build());
+        return this;
     }
 
     /** The site lowers viewers by itself, and tells them. */

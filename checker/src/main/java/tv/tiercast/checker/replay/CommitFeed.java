@@ -152,8 +152,8 @@ final class CommitFeed {
         Place from = viewer.committed();
         if (!to.sameGroup(from) || (to.isMember() && to.number() != from.number())) {
             boolean mayBeRequested = kind == Kind.JUMP || to.reason() == Reason.REQUESTED;
-            placements.add(
-                    place(viewer, to, from, mayBeRequested && viewer.hadRequestOpen(decidedAfterUs, acceptedUs)));
+            boolean asked = viewer.firstSentUs(to.channel(), decidedAfterUs) <= acceptedUs + Site.SLACK_US;
+            placements.add(place(viewer, to, from, mayBeRequested && asked));
         }
     }
 
