@@ -172,6 +172,29 @@ class FallbackTest {
     }
 
     @Test
+    void losingItTakesNoViewerBackToAChannelThatItHasLeft() {
+        for (boolean asked : new boolean[] {true, false}) {
+            Story story = twoViewers().linkReads(5_000);
+            if (asked) {
+                story.asks(4, 3).hears(4, Answer.Outcome.ADMITTED, REQUESTED);
+            }
+            // The change of channel is first seen under the fallback.
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).skips(1);
+            story.fallsBack(5_000, holds(4, 3, 400, BUDGET));
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=old", 1)
+                    .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1)
+                    .site(SiteEvent.newBuilder().setForwarderUp(false));
+            story.at(3).skips(2).fallbackNumber = 0;
+            story.shows(
+                            story.delivery().setWhole(true),
+                            holds(1, 1, 4_500, REQUESTED).setNumber(1),
+                            holds(4, 3, 400, BUDGET).setNumber(5))
+                    .told(holds(4, 3, 400, BUDGET).setNumber(5));
+            assertThat(story.broken()).isEqualTo(asked ? List.of() : List.of("durable"));
+        }
+    }
+
+    @Test
     void aControllerThatJoinedLaterMayKeepTheLeaseAlive() {
         for (String earlier : List.of("MEMBERSHIP_CHANGE", "RESETS")) {
             Story story = twoViewers()

@@ -76,7 +76,7 @@ public final class Table {
         budgetKbps = delivery.getBudgetKbps();
     }
 
-    /** Puts those that fell back where the ledger has them. */
+    /** Puts those that fell back where the ledger has them. One that was first seen on its channel fallen stays. */
     void dropFallback(long atUs) {
         fallbackNumber = 0;
         for (Viewer viewer : viewers) {
@@ -84,6 +84,7 @@ public final class Table {
                 viewer.delivered().stream()
                         .filter(place -> place.number() <= version)
                         .reduce((first, second) -> second)
+                        .filter(place -> place.channel() == viewer.place().channel())
                         .ifPresent(place -> place(
                                 viewer,
                                 new Place(place.number(), place.channel(), place.kbps(), place.reason(), atUs),
