@@ -195,6 +195,21 @@ class FallbackTest {
     }
 
     @Test
+    void aMendThatItOvertookGivesNoGainUpToWhatWasHeldBefore() {
+        for (double answeredS : new double[] {20.5, 23}) {
+            Story story = twoViewers().measures(1, 50_000).measures(4, 50_000).at(20);
+            story.linkReads(800).fallsBack(800, holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
+            story.commits(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET))
+                    .at(answeredS)
+                    .budget(5_000)
+                    .commitsMend(holds(4, 2, 4_500, RECOVERY))
+                    .budget(800)
+                    .answers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
+            assertThat(story.broken()).isEqualTo(answeredS < 21 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
     void aControllerThatJoinedLaterMayKeepTheLeaseAlive() {
         for (String earlier : List.of("MEMBERSHIP_CHANGE", "RESETS")) {
             Story story = twoViewers()

@@ -83,6 +83,22 @@ public record Commit(
 
     /** Only a tier above this is a gain. A mend may take back a lowering that was never delivered. */
     public int mostHadKbps(Placement move) {
-        return kind == Kind.MEND ? Math.max(move.from.kbps(), move.heldKbps) : move.from.kbps();
+        return kind == Kind.MEND
+                ? Math.max(move.from.kbps(), Math.max(move.heldKbps, heldWhenPlannedKbps(move)))
+                : move.from.kbps();
+    }
+
+    /** A mend that was overtaken on its way started from what the viewer held then, which is at most this. Otherwise 0. */
+    public int heldWhenPlannedKbps(Placement move) {
+        if (kind != Kind.MEND || endsInstall) {
+            return 0;
+        }
+        List<Place> places = move.viewer.delivered();
+        int kbps = 0;
+        for (int i = places.size() - 1; i > 0 && places.get(i).sinceUs() >= decidedAfterUs; i--) {
+            Place before = places.get(i - 1);
+            kbps = before.channel() == move.to.channel() ? Math.max(kbps, before.kbps()) : kbps;
+        }
+        return kbps;
     }
 }

@@ -53,8 +53,8 @@ final class FreshRule implements Rule {
     private @Nullable String flaw(Commit commit, Placement move) {
         Place to = move.to();
         // A cut that the site never installed may be taken back.
-        boolean takenBack = !move.from().isForLink()
-                && (to.kbps() <= move.settledKbps() || (!commit.endsInstall() && heldWhenPlanned(commit, move)));
+        boolean takenBack =
+                !move.from().isForLink() && to.kbps() <= Math.max(move.settledKbps(), commit.heldWhenPlannedKbps(move));
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
                 && !site.mayBeLowestTier(to, move.viewer().device());
@@ -81,21 +81,6 @@ final class FreshRule implements Rule {
                         link.mostKbps(),
                         Math.min(move.heldKbps(), move.viewer().place().kbps()));
         return up && !carried ? "no report of the last 5 s shows more than " + link.mostKbps() + " kbit/s" : null;
-    }
-
-    /** A mend that was overtaken on its way started from what the viewer held then. */
-    private static boolean heldWhenPlanned(Commit commit, Placement move) {
-        List<Place> places = move.viewer().delivered();
-        for (int i = places.size() - 1;
-                i > 0 && places.get(i).sinceUs() >= commit.decidedAfterUs() && commit.kind() == Commit.Kind.MEND;
-                i--) {
-            Place before = places.get(i - 1);
-            if (before.channel() == move.to().channel()
-                    && before.kbps() >= move.to().kbps()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Judges what viewers are really given. */
