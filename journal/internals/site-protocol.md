@@ -89,7 +89,7 @@ the site's records itself for 2 s. Followers pass on requests, mends and new lin
 | 32 MiB queued for an agent, 10 s of silence, or a malformed frame | The link is closed. |
 
 Each replica remembers about four moves or refusals for each viewer (at least 1,024 for a site) for `tiercast why`, and ten minutes
-of budget and load. A restart keeps a site's newest 256 moves and those since the last snapshot.
+of budget and load. The move that gave each viewer its tier is kept however old. A restart keeps those, a site's newest 256 moves and all since the last snapshot.
 
 ## Loading controllers alone
 

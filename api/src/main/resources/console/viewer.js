@@ -37,7 +37,7 @@ function figures(place) {
 function story(events) {
   return events.length === 0
     ? muted('Its site remembers none.')
-    : table(['When', 'What'], events.reverse(), event => [moment(event.record.wall_ms), event.explanation]);
+    : table(['When', 'What'], events.reverse(), event => [event.record.wall_ms ? moment(event.record.wall_ms) : 'earlier', event.explanation]);
 }
 
 function ladder(place) {

@@ -61,7 +61,9 @@ public final class WhyCommand extends ClientCommand {
                             "WHEN|>VERSION|WHAT",
                             viewer.getEventsList(),
                             event -> List.of(
-                                    Screen.time(event.getRecord().getWallMs()),
+                                    event.getRecord().getWallMs() == 0
+                                            ? "earlier"
+                                            : Screen.time(event.getRecord().getWallMs()),
                                     event.getRecord().getVersion() == 0
                                             ? ""
                                             : event.getRecord().getVersion(),

@@ -58,6 +58,7 @@ public final class SiteLog {
         ledger = target;
         if (step.hasAdopted()) {
             tail.keepNewest(0);
+            history.adopt(step.getAdopted());
         }
         if (record.hasOwner()) {
             retire(clockIdBefore);

@@ -15,10 +15,12 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**
- * A site's recent moves and refusals. A row holds: the viewer; version, flags, reason and channel; wall
- * time and loss; rate, notes and ceiling, or for a refusal the uplink needed and free.
+ * A site's recent moves and refusals, and each viewer's placing: the move that gave it its present tier, however old. A row
+ * holds: the viewer; version, flags, reason and channel; wall time and loss; rate, notes and ceiling, or for a refusal the
+ * uplink needed and free.
  */
 final class ViewerHistory {
     private static final int ROWS_PER_VIEWER = 4;
@@ -39,7 +41,11 @@ final class ViewerHistory {
     private static final int NEW_PRIORITY = 1 << 29;
     private static final int CEILING_MASK = NEW_PRIORITY - 1;
 
+    private static final int NOTE_BITS = 3;
+    private static final int SAVED_PER_PLACING = 4;
+
     private final RowRing rows = new RowRing();
+    private Placings placings = new Placings();
 
     /** The viewers that a record, not yet applied, ranks anew. An agent asks for that under the key of the last request. */
     static LongSet reranked(SiteRecord record, Ledger before) {
@@ -64,21 +70,50 @@ final class ViewerHistory {
             Change change = record.getChanges(i);
             int notes =
                     (change.getRationed() ? RATIONED : 0) | (reranked.contains(change.getViewer()) ? NEW_PRIORITY : 0);
-            rows.add(
-                    kept,
-                    change.getViewer(),
-                    what(record, change.getGone() ? GONE : 0, change.getReasonValue(), change.getChannel()),
-                    when | (change.getLossPpm() & LOSS_MASK),
-                    RowRing.pair(unsigned(change.getKbps()), notes | (change.getCeilingKbps() & CEILING_MASK)));
+            long what = what(
+                    record.getVersion(), change.getGone() ? GONE : 0, change.getReasonValue(), change.getChannel());
+            long whenAndLoss = when | (change.getLossPpm() & LOSS_MASK);
+            long rates = RowRing.pair(unsigned(change.getKbps()), notes | (change.getCeilingKbps() & CEILING_MASK));
+            rows.add(kept, change.getViewer(), what, whenAndLoss, rates);
+            place(change.getViewer(), what, whenAndLoss, rates);
         }
         for (int i = 0; i < record.getRefusalsCount(); i++) {
             Refusal refusal = record.getRefusals(i);
             rows.add(
                     kept,
                     refusal.getViewer(),
-                    what(record, REFUSED, refusal.getReasonValue(), refusal.getChannel()),
+                    what(record.getVersion(), REFUSED, refusal.getReasonValue(), refusal.getChannel()),
                     when,
                     RowRing.pair(unsigned(refusal.getNeededKbps()), unsigned(refusal.getFreeKbps())));
+        }
+    }
+
+    /** A change that leaves the viewer in its group is no move. */
+    private void place(long viewer, long what, long when, long rates) {
+        int at = placings.find(viewer);
+        if ((what & GONE) != 0) {
+            placings.remove(viewer);
+        } else if (at == Placings.NONE) {
+            placings.set(placings.add(viewer), what, when, rates);
+        } else if (!isInGroup(placings, at, channel(what), RowRing.high(rates))) {
+            placings.set(at, what, when, rates);
+        }
+    }
+
+    /** Takes a ledger whose records were not seen here. It says why each viewer is where it is, but not since when. */
+    void adopt(SiteSnapshot ledger) {
+        Placings known = placings;
+        placings = new Placings();
+        for (int i = 0; i < ledger.getViewerCount(); i++) {
+            long viewer = ledger.getViewer(i);
+            int at = known.find(viewer);
+            if (at != Placings.NONE
+                    && known.what(at) >>> VERSION_SHIFT <= ledger.getNumber(i)
+                    && isInGroup(known, at, ledger.getChannel(i), ledger.getKbps(i))) {
+                place(viewer, known.what(at), known.when(at), known.rates(at));
+            } else {
+                place(viewer, what(ledger, i), 0, RowRing.pair(unsigned(ledger.getKbps(i)), 0));
+            }
         }
     }
 
@@ -89,17 +124,58 @@ final class ViewerHistory {
                 story.add(event(what, when, rates));
             }
         });
-        return story.subList(Math.max(0, story.size() - MAX_STORY), story.size());
+        story.subList(0, Math.max(0, story.size() - MAX_STORY)).clear();
+        int at = placings.find(viewer);
+        if (at != Placings.NONE) {
+            ViewerEvent placing = event(placings.what(at), placings.when(at), placings.rates(at));
+            if (story.stream().noneMatch(event -> isSameMove(event, placing))) {
+                long earlier = story.stream()
+                        .takeWhile(event -> event.getVersion() < placing.getVersion())
+                        .count();
+                story.add((int) earlier, placing);
+            }
+        }
+        return story;
     }
 
-    /** Only the newest rows go into snapshots, which would otherwise be mostly history. */
+    /**
+     * Only the newest rows go into snapshots, which would otherwise be mostly history. A placing is saved as its
+     * difference from the image's ledger, and from the placing before it, so that its numbers are small.
+     */
     void save(SiteImage.Builder image) {
         rows.forNewest(
                 SAVED_ROWS,
                 (a, b, c, d) -> image.addHistory(a).addHistory(b).addHistory(c).addHistory(d));
+        SiteSnapshot ledger = image.getLedger();
+        long wallMs = 0;
+        for (int i = 0; i < ledger.getViewerCount(); i++) {
+            int at = placings.find(ledger.getViewer(i));
+            long earlierMs = wallMs;
+            wallMs = placings.when(at) >>> WALL_SHIFT;
+            image.addPlacings(placings.what(at) - what(ledger, i))
+                    .addPlacings(wallMs - earlierMs)
+                    .addPlacings(placings.when(at) & LOSS_MASK)
+                    .addPlacings(Integer.rotateLeft((int) placings.rates(at), NOTE_BITS));
+        }
     }
 
     void load(SiteImage image) {
+        SiteSnapshot ledger = image.getLedger();
+        if (image.getPlacingsCount() == SAVED_PER_PLACING * ledger.getViewerCount()) {
+            long wallMs = 0;
+            for (int i = 0; i < ledger.getViewerCount(); i++) {
+                int at = SAVED_PER_PLACING * i;
+                wallMs += image.getPlacings(at + 1);
+                int notes = Integer.rotateRight((int) image.getPlacings(at + 3), NOTE_BITS);
+                place(
+                        ledger.getViewer(i),
+                        what(ledger, i) + image.getPlacings(at),
+                        wallMs << WALL_SHIFT | image.getPlacings(at + 2),
+                        RowRing.pair(unsigned(ledger.getKbps(i)), notes));
+            }
+        } else {
+            adopt(ledger);
+        }
         for (int at = 0; at + RowRing.WIDTH <= image.getHistoryCount(); at += RowRing.WIDTH) {
             rows.add(
                     MIN_ROWS,
@@ -110,11 +186,27 @@ final class ViewerHistory {
         }
     }
 
-    private static long what(SiteRecord record, long flags, int reason, int channel) {
-        return record.getVersion() << VERSION_SHIFT
-                | flags
-                | (reason & REASON_MASK) << REASON_SHIFT
-                | (channel & 0xffff);
+    private static boolean isInGroup(Placings placings, int at, int channel, long kbps) {
+        return channel(placings.what(at)) == channel && RowRing.high(placings.rates(at)) == kbps;
+    }
+
+    private static boolean isSameMove(ViewerEvent event, ViewerEvent placing) {
+        return !event.getRefused()
+                && event.getVersion() == placing.getVersion()
+                && event.getChannel() == placing.getChannel()
+                && event.getKbps() == placing.getKbps();
+    }
+
+    private static int channel(long what) {
+        return (int) what & 0xffff;
+    }
+
+    private static long what(SiteSnapshot ledger, int i) {
+        return what(ledger.getNumber(i), 0, ledger.getReason(i), ledger.getChannel(i));
+    }
+
+    private static long what(long version, long flags, int reason, int channel) {
+        return version << VERSION_SHIFT | flags | (reason & REASON_MASK) << REASON_SHIFT | (channel & 0xffff);
     }
 
     private static ViewerEvent event(long what, long when, long rates) {
@@ -123,7 +215,7 @@ final class ViewerHistory {
                 .setRefused((what & REFUSED) != 0)
                 .setGone((what & GONE) != 0)
                 .setReasonValue((int) (what >>> REASON_SHIFT) & REASON_MASK)
-                .setChannel((int) what & 0xffff)
+                .setChannel(channel(what))
                 .setWallMs(when >>> WALL_SHIFT)
                 .setLossPpm((int) when & LOSS_MASK)
                 .setKbps((int) RowRing.high(rates));

@@ -49,7 +49,7 @@ class SiteLogTest {
         assertThat(log.recordsAfter(0)).isNull();
         assertThat(log.recordsAfter(4990)).hasSize(10);
         assertThat(log.story(1))
-                .hasSize(64)
+                .hasSize(1 + 64) // its join, and the newest
                 .last()
                 .extracting(ViewerEvent::getVersion)
                 .isEqualTo(5000L);
