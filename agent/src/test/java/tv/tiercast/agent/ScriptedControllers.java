@@ -187,6 +187,7 @@ final class ScriptedControllers {
                                             ledger.owner().getEpoch())
                                     + 1)
                             .setReplaced(replaced)
+                            .setFormerAddress(ledger.owner().getViewerAddress())
                             .setClockId(message.getClockId())
                             .setViewerAddress(attach.getViewerAddress())));
         }

@@ -40,8 +40,10 @@ class SiteProtocolTest {
 
     @Test
     void aNewAgentFencesTheOldOneWhoseLateClaimIsNotGranted() {
+        String formerAddress = cluster.ledger(0, 0).owner().getViewerAddress();
         TestAgent next = new TestAgent(cluster.world, 0, SiteSet.ALL);
         cluster.await("the takeover", () -> next.owns() && !agent.owns());
+        assertThat(next.ledger.owner().getFormerAddress()).isNotEmpty().isEqualTo(formerAddress);
         assertThat(next.ledger.size()).isEqualTo(20);
         agent.send(agent.claim());
         agent.request(50, 1);

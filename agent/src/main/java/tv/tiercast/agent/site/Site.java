@@ -363,7 +363,9 @@ public final class Site implements Standing {
         if (turn == Claim.Turn.GAINED) {
             installer.readTable(claim.epoch());
             digests.restart(nowMs);
-            audience.onGained(before.getViewerAddress(), nowMs);
+            // An agent that could not read the table may never have heard of the owner before it.
+            String former = owner.getFormerAddress().isEmpty() ? before.getViewerAddress() : owner.getFormerAddress();
+            audience.onGained(former, nowMs);
             // An agent that restarts with a renewed certificate also counts as replacing its former self.
             boolean elsewhere = !before.getViewerAddress().equals(lane.viewerAddress());
             concerns.onGained(elsewhere && !owner.getReplaced().isEmpty(), nowMs);

@@ -97,16 +97,23 @@ final class Herald {
         return notices.draw(NOTICES_IN_A_CALL, nowMs);
     }
 
-    ToViewer answer(@Nullable Session session, CheckIn checkIn, long nowMs) {
+    /** @param clockId that of the viewer's agent; 0 if it names none */
+    ToViewer answer(@Nullable Session session, long clockId, CheckIn checkIn, long nowMs) {
         if (session != null && checkIn.getWaiting()) {
             waiting.putAndMoveToLast(session, nowMs);
         }
         Redirect toUs = agents.toUs();
-        return toUs != null
-                ? ToViewer.newBuilder().setRedirect(toUs).build()
-                : ToViewer.newBuilder()
-                        .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(agents.standsIn(nowMs)))
-                        .build();
+        if (toUs != null) {
+            return ToViewer.newBuilder().setRedirect(toUs).build();
+        }
+        ToViewer.Builder answer = ToViewer.newBuilder()
+                .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(agents.standsIn(nowMs)));
+        // The viewer is still with a replaced agent. The owner cannot call it if they have never met.
+        Redirect toOwner = agents.toOwner();
+        if (toOwner != null && clockId != 0 && ViewerClock.predates(clockId, toOwner.getEpoch())) {
+            answer.setRedirect(toOwner);
+        }
+        return answer.build();
     }
 
     void advance(long nowMs) {

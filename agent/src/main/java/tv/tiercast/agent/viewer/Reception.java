@@ -99,7 +99,7 @@ public final class Reception {
                 sessions.restartSilence(session);
             }
         }
-        from.send(herald.answer(sessions.find(viewer), checkIn, nowMs));
+        from.send(herald.answer(sessions.find(viewer), clockId, checkIn, nowMs));
     }
 
     private static boolean isNewestCheckIn(Session session, long clockId, long sentMs) {
@@ -154,7 +154,7 @@ public final class Reception {
         noteHeld(session, report.heldNumber);
         if (measure(session, report, nowMs)) {
             locate(session, ticket, report.measuredMs, from);
-            noteForgottenEnd(session, report.heldNumber, Reason.EXPIRED);
+            noteUnseenEnd(session, report.heldNumber, false);
             onSignOfLife(session, report.heldNumber, from, nowMs);
         }
         return true;
@@ -204,7 +204,8 @@ public final class Reception {
             }
         }
         if (request.getChannel() == 0) {
-            noteForgottenEnd(session, message.getHeldNumber(), Reason.LEFT);
+            session.requests.hasWatched |= message.getHeldNumber() != 0;
+            noteUnseenEnd(session, message.getHeldNumber(), true);
         }
         if (desk.isNew(session, request, nowMs)) {
             session.newestMessageMs = Math.max(session.newestMessageMs, request.getId() / 1_000);
@@ -223,11 +224,11 @@ public final class Reception {
         }
     }
 
-    /** The viewer may think that it is watching, though its session ended before this agent's memory of it begins. */
-    private void noteForgottenEnd(Session session, long heldNumber, Reason reason) {
-        if (session.number == 0 && heldNumber != 0 && site.caughtUp() && session.requests.idle()) {
+    /** The viewer may think that it is watching, in a session that began and ended where this agent did not see it. */
+    private void noteUnseenEnd(Session session, long heldNumber, boolean leaving) {
+        if (heldNumber > session.number && !session.isMember() && site.caughtUp() && session.requests.idle()) {
             session.number = installedVersion;
-            session.reason = reason;
+            session.reason = leaving || site.departures().keyOf(session.viewer) != 0 ? Reason.LEFT : Reason.EXPIRED;
         }
     }
 

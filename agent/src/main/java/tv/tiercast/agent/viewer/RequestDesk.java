@@ -17,6 +17,9 @@ final class RequestDesk {
      */
     static final long MAX_AGE_MS = 30_000;
 
+    /** No session is forgotten sooner after its last request. It allows for a request that was dated ahead. */
+    private static final long FORGOTTEN_AFTER_MS = Sessions.SILENCE_MS - 2_000;
+
     static final int MAX_DEVICE_CHARS = 64;
 
     private final Sessions sessions;
@@ -96,6 +99,10 @@ final class RequestDesk {
         RequestHistory history = ask.session.requests;
         if (history.mayHaveForgotten(ask.id)) {
             return ask.pending().setReason(Reason.TOO_OLD);
+        }
+        if (ask.isLeave() && ask.id / 1_000 < ask.arrivedMs - FORGOTTEN_AFTER_MS) {
+            return ask.pending()
+                    .setReason(Reason.AGENT_CHANGED); // it may have been done in a session that is forgotten
         }
         if (ask.madeUnder != ask.session.clock.clockId(site.clockId())) {
             return ask.refused(Reason.AGENT_CHANGED); // its date cannot be trusted; a client asks again at once

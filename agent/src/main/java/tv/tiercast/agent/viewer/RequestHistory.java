@@ -27,6 +27,9 @@ final class RequestHistory {
     /** The key of the last request of an earlier agent that this one has given a final answer. */
     long judgedInheritedKey;
 
+    /** Whether a leave of its has shown that it has held an assignment, which that leave may have ended. */
+    boolean hasWatched;
+
     long newestId;
     private long forgottenId;
     private Answer[] answers = NONE;

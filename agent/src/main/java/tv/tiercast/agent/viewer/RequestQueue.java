@@ -32,6 +32,7 @@ final class RequestQueue {
     private final ArrayDeque<Ask> waiting = new ArrayDeque<>();
     private final ArrayDeque<Ask> underWay = new ArrayDeque<>();
     private final List<Ask> inherited = new ArrayList<>();
+    private final LateAnswers lateAnswers = new LateAnswers(this::reply);
     private long lastSeq;
     private long pendingCheckMs;
 
@@ -99,6 +100,7 @@ final class RequestQueue {
             inherited.forEach(first -> answerInherited(first.session, nowMs));
             inherited.clear();
         }
+        lateAnswers.advance(nowMs);
         if (nowMs >= pendingCheckMs) {
             pendingCheckMs = nowMs + PENDING_AFTER_MS / 2;
             waiting.forEach(ask -> tellPendingIfLate(ask, nowMs));
@@ -135,6 +137,9 @@ final class RequestQueue {
                 localRefusals.add(ask, answer.getReason(), nowMs);
             }
             reply(ask.session, answer, nowMs);
+            if (nowMs - ask.arrivedMs >= LateAnswers.LATE_MS) {
+                lateAnswers.add(ask.session, answer, nowMs);
+            }
         }
     }
 
@@ -200,7 +205,9 @@ final class RequestQueue {
         Ask ask = session.requests.inherited;
         session.requests.inherited = null;
         if (ask != null) {
-            reply(session, verdictOnInherited(ask).build(), nowMs);
+            Answer answer = verdictOnInherited(ask).build();
+            reply(session, answer, nowMs);
+            lateAnswers.add(session, answer, nowMs);
         }
     }
 
@@ -223,11 +230,18 @@ final class RequestQueue {
         if (movedOn && history.judgedInheritedKey != ask.key()) {
             return ask.pending().setReason(Reason.TOO_OLD);
         }
-        if (ask.isLeave() && history.inheritedKey == 0 && site.departures().isFull()) {
+        if (ask.isLeave() && history.inheritedKey == 0 && (site.departures().isFull() || hasLeftNoTrace(ask.session))) {
             return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been done, and forgotten
         }
         history.judgedInheritedKey = ask.key();
         return ask.refused(Reason.AGENT_CHANGED);
+    }
+
+    /** Whether the viewer has had a session, and the ledger no longer shows how that ended. */
+    private boolean hasLeftNoTrace(Session session) {
+        return session.requests.hasWatched
+                && !session.isMember()
+                && site.departures().keyOf(session.viewer) == 0;
     }
 
     private static boolean isLate(Ask ask, long nowMs) {

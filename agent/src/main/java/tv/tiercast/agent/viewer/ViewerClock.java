@@ -39,6 +39,11 @@ public final class ViewerClock {
         return distance > 0 && distance <= EPOCHS / 2;
     }
 
+    /** Whether the clock is not that of the owner of this epoch, nor of a later one. */
+    static boolean predates(long id, long epoch) {
+        return !ofAnOwner(id) || isEarlier(id, id(epoch, 0));
+    }
+
     /** Whether the request with this key was made after the request {@code id} under {@code madeUnder}. */
     static boolean isLaterRequest(long key, long madeUnder, long id) {
         long idOfKey = key ^ madeUnder;

@@ -135,6 +135,7 @@ final class Claims {
         return Owner.newBuilder()
                 .setCertificate(attach.getCertificate())
                 .setReplaced(sameAgent ? "" : replaced)
+                .setFormerAddress(present.getViewerAddress())
                 .setSinceWallMs(host.node().wallMs().getAsLong())
                 .setEpoch(Math.max(present.getEpoch(), attach.getForwarderEpoch()) + 1)
                 .setClockId(claim.message.getClockId())
