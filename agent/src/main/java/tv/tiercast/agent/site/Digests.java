@@ -32,7 +32,7 @@ final class Digests {
     /** For each replica that has every digest so far, the connection on which it got them. */
     private final Map<ControllerLink, Long> inStep = new LinkedHashMap<>(4);
 
-    private LinkCapacity capacity = LinkCapacity.getDefaultInstance();
+    private final SteadyCapacity capacity;
     private Counters counters = Counters.getDefaultInstance();
     private final NodeVitals.Builder vitals =
             NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION);
@@ -49,6 +49,8 @@ final class Digests {
     Digests(Audience audience, Backlog backlog) {
         this.backlog = backlog;
         this.audience = audience;
+        capacity = new SteadyCapacity(
+                kbps -> backlog.delivered().parked() > 0 && backlog.delivered().loadKbps() <= kbps);
     }
 
     /** Where in each period a site of this phase, from 0 to 1, is surveyed. */
@@ -58,13 +60,14 @@ final class Digests {
     }
 
     long capacityKbps() {
-        return capacity.hasKbps() ? capacity.getKbps() : Long.MAX_VALUE;
+        return capacity.kbps();
     }
 
-    /** Returns whether the reading changed. */
+    /** Returns whether the capacity that counts has changed. */
     boolean onCapacity(LinkCapacity reading) {
-        boolean changed = !reading.equals(capacity);
-        capacity = reading;
+        long beforeKbps = capacity.kbps();
+        capacity.onReading(reading.hasKbps() ? reading.getKbps() : Long.MAX_VALUE);
+        boolean changed = capacity.kbps() != beforeKbps;
         repeatDue |= changed;
         return changed;
     }
@@ -87,8 +90,9 @@ final class Digests {
                 .addAllConcerns(concerns);
     }
 
-    /** The next digest will look at every viewer. */
+    /** Called once in each period. The next digest will look at every viewer. */
     void survey() {
+        capacity.onPeriod();
         surveyDue = true;
         repeatDue = true;
     }
@@ -131,8 +135,8 @@ final class Digests {
                 .setForwarderDown(forwarderDown)
                 .setFull(!surveyed && !surveysNow())
                 .setOldestMeasurementMs(oldestMeasurementMs);
-        if (capacity.hasKbps()) {
-            digest.setLinkCapacityKbps(capacity.getKbps());
+        if (capacity.kbps() != Long.MAX_VALUE) {
+            digest.setLinkCapacityKbps(capacity.kbps());
         }
         if (surveysNow()) {
             surveyDue = false;
