@@ -30,6 +30,8 @@ public final class ViewerSession {
     private static final long FIRST_RETRY_US = 30_000;
     private static final long STEADY_RETRY_US = 960_000;
     private static final long LONGEST_RETRY_US = 8_000_000;
+    /** Somebody is waiting for a picture, and a few losses in a row must not keep them waiting for half a minute. */
+    private static final long LONGEST_RETRY_IF_BUSY_US = 2_000_000;
     /** An agent that has said "pending" sends its answer unasked, so a retry only guards against its loss. */
     private static final long FIRST_PENDING_RETRY_US = 480_000;
 
@@ -442,7 +444,8 @@ public final class ViewerSession {
     /** Pauses double up to a second, and then grow more slowly. If they stopped there, a crowd could keep an agent down. */
     private long retryAt(long sinceUs, long nowUs) {
         long waitedUs = nowUs - sinceUs;
-        long longestUs = Math.min(LONGEST_RETRY_US, Math.max(STEADY_RETRY_US, waitedUs / 2));
+        long limitUs = busy() ? LONGEST_RETRY_IF_BUSY_US : LONGEST_RETRY_US;
+        long longestUs = Math.min(limitUs, Math.max(STEADY_RETRY_US, waitedUs / 2));
         long atUs = nowUs + Math.min(longestUs, Math.max(firstRetryUs, waitedUs));
         host.wakeAt(atUs);
         return atUs;

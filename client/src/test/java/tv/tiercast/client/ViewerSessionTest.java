@@ -180,7 +180,7 @@ class ViewerSessionTest implements SessionHost {
         sent.clear();
         checkIns = 0;
         passMs(80_000);
-        assertThat(sent).hasSize(10);
+        assertThat(sent).hasSize(40);
         assertThat(checkIns).isBetween(3, 5);
 
         sent.clear();
@@ -290,6 +290,15 @@ class ViewerSessionTest implements SessionHost {
         }
         assertThat(told).containsExactly(Address.loopback(7004));
         assertThat(last().hasHello()).isTrue();
+    }
+
+    @Test
+    void anOpenRequestIsRepeatedAtLeastEveryTwoSeconds() {
+        ask();
+        passMs(30_000);
+        sent.clear();
+        passMs(20_000);
+        assertThat(sent).filteredOn(FromViewer::hasRequest).hasSize(10);
     }
 
     @Override
