@@ -31,7 +31,7 @@ class OutsideCheckIT {
 
     @Test
     void everyCheckFailsOnADoctoredRecord(@TempDir Path folder) throws Exception {
-        String said = succeeds(folder, "python3", "-B", "-m", "unittest", "test_checks", "test_wire");
+        String said = succeeds(folder, "python3", "-B", "-m", "unittest", "discover");
         assertTrue(said.endsWith("OK\n"), said);
     }
 
