@@ -122,19 +122,16 @@ class FallbackTest {
     }
 
     @Test
-    void aCutThatIsCommittedUnderItNeedNotUseMeasurements() {
-        for (boolean fallsBack : new boolean[] {true, false}) {
-            Story story =
-                    new Story().at(1).measures(4, 50_000).joins(1, 1, 4_500).joins(4, 1, 1_500);
-            story.at(9).linkReads(5_000).budget(5_000);
-            if (fallsBack) {
-                story.fallsBack(5_000, holds(4, 1, 400, BUDGET))
-                        .commits(holds(4, 1, 400, BUDGET))
-                        .answers(holds(4, 1, 400, BUDGET));
-            } else {
-                story.delivers(holds(4, 1, 400, BUDGET));
-            }
-            assertThat(story.broken()).isEqualTo(fallsBack ? List.of() : List.of("priority"));
+    void aRecordThatWaitsForTheAnswerIsJudgedWithMeasurements() {
+        for (int linkKbps : new int[] {2_000, 50_000}) {
+            Story story = new Story().at(1).measures(4, linkKbps).joins(1, 1, 4_500);
+            story.joins(4, 1, 1_500).joins(14, 2, 1_500).at(9).linkReads(6_400);
+            story.fallsBack(6_400, holds(14, 2, 400, BUDGET))
+                    .linkReads(5_300)
+                    .budget(5_300)
+                    .commits(holds(4, 1, 400, BUDGET), holds(14, 2, 400, BUDGET))
+                    .answers(holds(14, 2, 400, BUDGET));
+            assertThat(story.broken()).isEqualTo(linkKbps < 4_500 ? List.of() : List.of("priority"));
         }
     }
 

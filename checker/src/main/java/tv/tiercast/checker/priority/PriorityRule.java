@@ -254,9 +254,7 @@ public final class PriorityRule implements Rule {
             int sureKbps = !forgot ? presentKbps : undelivered ? 0 : viewer.lowestKbpsOnChannel();
             Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
-            // Under a fallback only the answer is planned with measurements, and no record takes effect without it.
-            boolean measured = (site.table().fallbackNumber() == 0 || commit.kind() == Commit.Kind.MEND)
-                    && site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
+            boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
             Ceiling ceiling = measured
                     ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
                     : kept;
