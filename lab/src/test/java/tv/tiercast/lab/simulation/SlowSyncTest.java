@@ -3,10 +3,10 @@ package tv.tiercast.lab.simulation;
 import static com.google.common.math.Quantiles.percentiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.history.History;
@@ -43,39 +43,68 @@ class SlowSyncTest {
         assertThat(run.figure("/time_to_fit_ms/max"))
                 .isBetween(ownDisk ? syncMs / 2.0 : 0, ownDisk ? twoSyncsMs + 50 : syncMs / 2.0);
         assertThat(run.figure("/tune_ms/p50")).isBetween(syncMs / 2.0, 2.0 * syncMs);
-        assertThat(percentiles().index(99).compute(waitsMs(run.history()))).isLessThan(twoSyncsMs + 50);
         // The slowest requests also wait for the same viewer's previous one.
         assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + 50);
+
+        List<Wait> waits = waits(run.history());
+        // The answer to a fallback may just miss the sync of a request that is on its way, which then waits for a
+        // third.
+        assertThat(waits)
+                .allSatisfy(wait ->
+                        assertThat(wait.ms(wait.sentUs)).isLessThan((wait.isOvertaken() ? 1.5 : 1) * twoSyncsMs + 50));
+        assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.dueUs))))
+                .isLessThan(twoSyncsMs + 50);
+        assertThat(p99(waits.stream().map(wait -> wait.ms(Math.max(wait.dueUs, wait.overtakenUs)))))
+                .as("the fallback is answered within two syncs")
+                .isLessThan(twoSyncsMs + 50);
     }
 
-    /** A fallback holds back the requests that are on their way until its answer, so their two syncs start with it. */
-    private static List<Double> waitsMs(History history) {
+    private static double p99(Stream<Double> values) {
+        return percentiles().index(99).compute(values.toList());
+    }
+
+    private static List<Wait> waits(History history) {
         record Asked(int site, long viewer, long id) {}
-        Map<Asked, Long> sinceUs = new HashMap<>();
+        Map<Asked, Wait> waits = new HashMap<>();
         Map<Integer, Long> fallbacks = new HashMap<>();
-        List<Double> waitsMs = new ArrayList<>();
         for (String part : history.parts()) {
             history.readPart(part, event -> {
                 int site = event.getSite();
                 long fallback = event.getDelivery().getFallbackNumber();
                 if (event.hasRequest() && event.getAtUs() >= history.window().getStartUs()) {
-                    sinceUs.put(
+                    waits.put(
                             new Asked(
                                     site, event.getViewer(), event.getRequest().getId()),
-                            event.getRequest().getDueUs());
+                            new Wait(event.getRequest().getDueUs(), event.getAtUs(), 0, History.NEVER_US));
                 } else if (fallback > fallbacks.getOrDefault(site, 0L)) {
                     fallbacks.put(site, fallback);
-                    sinceUs.replaceAll((asked, atUs) -> asked.site == site ? event.getAtUs() : atUs);
+                    waits.replaceAll((asked, wait) -> asked.site == site ? wait.fellBack(event.getAtUs()) : wait);
                 } else if (event.hasAnswer() && event.getAnswer().getOutcome() != Answer.Outcome.PENDING) {
-                    Long atUs = sinceUs.remove(
-                            new Asked(site, event.getViewer(), event.getAnswer().getId()));
-                    if (atUs != null) {
-                        waitsMs.add((event.getAtUs() - atUs) / 1e3);
-                    }
+                    waits.computeIfPresent(
+                            new Asked(site, event.getViewer(), event.getAnswer().getId()),
+                            (asked, wait) -> wait.settled(event.getAtUs()));
                 }
             });
         }
-        assertThat(sinceUs).isEmpty();
-        return waitsMs;
+        return List.copyOf(waits.values());
+    }
+
+    /** @param overtakenUs the first fallback while it was open; 0 if there was none */
+    private record Wait(long dueUs, long sentUs, long overtakenUs, long settledUs) {
+        boolean isOvertaken() {
+            return overtakenUs != 0;
+        }
+
+        double ms(long sinceUs) {
+            return (settledUs - sinceUs) / 1e3;
+        }
+
+        Wait fellBack(long atUs) {
+            return isOvertaken() || settledUs <= atUs ? this : new Wait(dueUs, sentUs, atUs, settledUs);
+        }
+
+        Wait settled(long atUs) {
+            return new Wait(dueUs, sentUs, overtakenUs, Math.min(settledUs, atUs));
+        }
     }
 }
