@@ -30,7 +30,9 @@ record PartCheck(Findings findings, Traffic traffic) {
             endUs[0] = event.getAtUs();
             if (event.hasTally()) {
                 traffic.add(event.getTally());
-            } else if (!event.hasUnread()) {
+            } else if (event.hasUnread()) {
+                traffic.add(event.getUnread(), run);
+            } else {
                 sites.computeIfAbsent(
                                 event.getSite(),
                                 id -> new SiteReplay(

@@ -2,9 +2,12 @@ package tv.tiercast.checker;
 
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.Tally;
+import tv.tiercast.checker.history.UnreadReports;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Request;
+import tv.tiercast.checker.replay.RunFacts;
 import tv.tiercast.checker.replay.Site;
 import tv.tiercast.checker.replay.Viewer;
 
@@ -13,6 +16,12 @@ public final class Traffic {
     private static final long ANSWER_US = 2_000_000;
     private static final long STRANDED_US = 20_000_000;
     private static final long EXPIRY_GRACE_US = 20_000_000;
+
+    /** A dropped report excuses a late raise, so an agent that is too slow to read must not get far by that. */
+    private static final int MOST_DROPPED_PERCENT = 2;
+
+    /** For an agent to empty its socket after a fault. */
+    private static final long DRAIN_US = 1_000_000;
 
     private long servedSites;
     private long comparedLedgers;
@@ -26,6 +35,7 @@ public final class Traffic {
     private long overstayed;
     private long viewerSeconds;
     private long reports;
+    private long dropped;
     private long worstLagUs;
 
     Traffic() {}
@@ -115,6 +125,17 @@ public final class Traffic {
                 tally.getWorstLagUsList().stream().reduce(Math.max(worstLagUs, tally.getColdStartLagUs()), Math::max);
     }
 
+    /** Counts what an agent's socket dropped, unless a fault of that agent explains it. */
+    void add(UnreadReports unread, RunFacts run) {
+        boolean explained = unread.getSitesList().stream()
+                .anyMatch(site -> run.outages(site)
+                        .any(
+                                unread.getFromUs() - DRAIN_US,
+                                unread.getUntilUs(),
+                                span -> span.hits(Fault.Target.AGENT)));
+        dropped += explained ? 0 : unread.getDropped();
+    }
+
     void add(Traffic other) {
         servedSites += other.servedSites;
         comparedLedgers += other.comparedLedgers;
@@ -128,6 +149,7 @@ public final class Traffic {
         overstayed += other.overstayed;
         viewerSeconds += other.viewerSeconds;
         reports += other.reports;
+        dropped += other.dropped;
         worstLagUs = Math.max(worstLagUs, other.worstLagUs);
     }
 
@@ -146,6 +168,10 @@ public final class Traffic {
         }
         if (reports == 0 || reports < viewerSeconds / 4) {
             doubts.add("only " + reports + " reports were sent in " + viewerSeconds + " viewer-seconds");
+        }
+        if (dropped * 100 > reports * MOST_DROPPED_PERCENT) {
+            doubts.add("agents with no fault left " + dropped + " datagrams unread, which is over "
+                    + MOST_DROPPED_PERCENT + "% of the " + reports + " reports");
         }
         return doubts;
     }

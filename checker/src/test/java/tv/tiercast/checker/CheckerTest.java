@@ -19,6 +19,7 @@ import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
+import tv.tiercast.checker.history.UnreadReports;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -34,6 +35,27 @@ class CheckerTest {
         Verdict verdict = unfired.verdict();
         assertThat(verdict.passed()).isFalse();
         assertThat(verdict.toText()).contains("only 0 of 1 faults fired");
+    }
+
+    @Test
+    void aRunDoesNotPassIfAnAgentWithNoFaultDropsManyReports() {
+        assertThat(dropping(twoViewers(), 20).passed()).isTrue();
+        assertThat(dropping(twoViewers().fault(Fault.Kind.PAUSE, Fault.Target.AGENT, "", 1), 500)
+                        .passed())
+                .isTrue();
+        assertThat(dropping(twoViewers(), 21).doubts())
+                .singleElement()
+                .asString()
+                .contains("21 datagrams unread");
+    }
+
+    /** Of 1,010 reports. */
+    private static Verdict dropping(Story story, int datagrams) {
+        UnreadReports.Builder unread = UnreadReports.newBuilder().addSites(0).setDropped(datagrams);
+        return story.site(SiteEvent.newBuilder()
+                        .setUnread(unread.setFromUs(2_000_000).setUntilUs(2_100_000)))
+                .site(SiteEvent.newBuilder().setTally(Tally.newBuilder().setReportsSent(1_000)))
+                .verdict();
     }
 
     @Test

@@ -96,7 +96,7 @@ public final class RunFacts {
         return declarations.getOrDefault(site, new Declarations());
     }
 
-    Outages outages(int site) {
+    public Outages outages(int site) {
         return outages.getOrDefault(site, new Outages());
     }
 

@@ -76,7 +76,7 @@ final class UnreadLog {
         }
         if (gained > 0) {
             dropped += gained;
-            record(fromUs - FLUSH_US, untilUs);
+            record(fromUs - FLUSH_US, untilUs, gained);
         }
     }
 
@@ -95,16 +95,17 @@ final class UnreadLog {
 
     private void endLateness() {
         if (lateFromUs <= lateUntilUs) {
-            record(lateFromUs, lateUntilUs);
+            record(lateFromUs, lateUntilUs, 0);
             lateFromUs = Long.MAX_VALUE;
         }
     }
 
-    private void record(long fromUs, long untilUs) {
+    private void record(long fromUs, long untilUs, long datagrams) {
         lane.record(SiteEvent.newBuilder()
                 .setUnread(UnreadReports.newBuilder()
                         .addAllSites(sites)
                         .setFromUs(fromUs)
-                        .setUntilUs(untilUs)));
+                        .setUntilUs(untilUs)
+                        .setDropped(datagrams)));
     }
 }
