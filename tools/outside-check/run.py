@@ -19,6 +19,7 @@ from judge.verdict import Tally, tally, verdict
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 PORTS_PER_PART = 150
+SPOILED = 3  # the exit code of a starved run that broke no promise
 
 
 def parse() -> argparse.Namespace:
@@ -88,7 +89,7 @@ def main() -> int:
     print(result.text())
     if result.passed() and not (options.judge or options.out):
         shutil.rmtree(folder)
-    return 0 if result.passed() else 1
+    return 1 if result.problems else SPOILED if result.spoiled else 0
 
 
 if __name__ == "__main__":

@@ -176,6 +176,20 @@ class ChecksTest(unittest.TestCase):
         self.assertFalse(complaints(never_dropped.a_running_agent_answers, slow, add(event("stall", 14.6, since=14))))
         self.assertTrue(complaints(never_dropped.a_running_agent_answers, slow, add(event("stall", 14.4, since=14))))
 
+    def test_only_a_node_that_is_concerned_may_have_waited_for_a_core(self):
+        slow = change("latecomer refused", t=15.5)
+        for node, excuses in {"agent-a2": True, "agent-b": False, "forwarder-a": False, "controller-0": False}.items():
+            with self.subTest(node):
+                wait = add(event("starved", 15, since=14, node=node))
+                self.assertEqual(excuses, not complaints(never_dropped.a_running_agent_answers, slow, wait))
+
+    def test_a_starved_run_does_not_pass(self):
+        longer = add(event("counters", 79, link="a2", at=79, bytes=0, groups=[(1, 5000, 2), (2, 1000, 4)]))
+        for seconds, spoiled in ((0.4, False), (0.6, True)):
+            waits = [add(event("starved", t, since=t - seconds, node="controller-0")) for t in range(20, 30)]
+            result = verdict([tally("story", doctored(longer, *waits))], whole=False, short=False)
+            self.assertEqual(([], not spoiled), (result.problems, result.passed()))
+
     def test_the_limit_on_retries_covers_only_a_viewer_unknown_to_a_new_agent(self):
         refused = [add(event("welcome", 90, viewer=HIGH, clock=2)), add(answer(92, HIGH, 11, REFUSED, AGENT_CHANGED))]
         left = add(event("request", 85, viewer=HIGH, key=15, channel=0))

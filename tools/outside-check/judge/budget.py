@@ -75,7 +75,7 @@ def load_never_rises_past_the_link(e):
         for state in e.during(site, start, end):
             if state.follows and state.link == reading["link"] and state.planned_load > state.before.planned_load:
                 lost = sum(e.down(role, site, start, state.t) for role in ("agent", "forwarder"))
-                if state.accepted - start > 1 + lost + e.stalled(start, state.t):
+                if state.accepted - start > 1 + lost + e.stalled(site, start, state.t):
                     yield unless(
                         state.planned_load <= reading["kbps"],
                         lambda: f"{state} rose to {state.planned_load} kbit/s on a link of {reading['kbps']}",
@@ -89,7 +89,7 @@ def link_readings_bind_the_site(e):
         faults = e.faults("agent", site, "") + e.faults("forwarder", site, "")
         faults += [f for f in e.all("fault") if f["what"] in ("kill all", "second restart")]
         for state in e.during(site, reading["t"] + 5, end):
-            start = state.t - 5 - e.stalled(state.t - 5, state.t)
+            start = state.t - 5 - e.stalled(site, state.t - 5, state.t)
             if reading["t"] < start and not any(f["since"] < state.t and start < f["t"] for f in faults):
                 yield unless(state.budget <= reading["kbps"], lambda: f"{state} ignores a link of {reading['kbps']}")
 

@@ -44,7 +44,7 @@ def may_claim(e: Evidence, viewer: int, commit: Commit) -> bool:
     times = _timely_reports(e, viewer)
     last = max(times[: bisect.bisect(times, commit.state.accepted)], default=0)
     limit_s = FRESH_S + DIGEST_S + SILENT_CLAIM_S
-    return e.within(limit_s, last, commit.decided_after, _unmeasured(e, commit.state.site))
+    return e.within(commit.state.site, limit_s, last, commit.decided_after, _unmeasured(e, commit.state.site))
 
 
 @functools.cache
@@ -69,6 +69,7 @@ def _proven(e: Evidence, viewer: int, moment: float) -> bool:
     times, start, end = _timely_reports(e, viewer), moment - PROVEN_S, moment + DIGEST_S
     if bisect.bisect(times, moment) - bisect.bisect(times, start) < PROVING_REPORTS:
         return False
-    if any(f["since"] < end and start < f["t"] for f in _disturbances(e, e.people[viewer]["site"])):
+    site = e.people[viewer]["site"]
+    if any(f["since"] < end and start < f["t"] for f in _disturbances(e, site)):
         return False
-    return not any(start < welcome["t"] < end for welcome in e.welcomes[viewer]) and e.stalled(start, end) < 1
+    return not any(start < welcome["t"] < end for welcome in e.welcomes[viewer]) and e.stalled(site, start, end) < 1

@@ -15,7 +15,8 @@ def _cuts(e):
     for site in network.SITES:
         for cut in e.faults("agent", site, "cut off", "deafen"):
             start = cut["since"]
-            yield site, start, start + NOTICE_S + e.stalled(start, start + NOTICE_S), cut["t"]
+            stalled = e.stalled(site, start, start + NOTICE_S, ["agent", "forwarder"])
+            yield site, start, start + NOTICE_S + stalled, cut["t"]
 
 
 def assignments_are_kept(e):
@@ -47,7 +48,8 @@ def requests_are_refused_once_noticed(e):
                 if answers and _made_under_the_running_agent(e, request, answers[0]["t"]):
                     downs = e.faults("agent", site, "kill", "pause")
                     back = max((down["t"] for down in downs if down["since"] < request.sent), default=0)
-                    grace = back + NOTICE_S + e.stalled(back, back + NOTICE_S)  # only a running agent can notice
+                    grace = back + NOTICE_S  # only a running agent can notice
+                    grace += e.stalled(site, back, grace, ["agent"])
                     yield unless(
                         request.outcome == network.REFUSED and request.settled <= max(answers[0]["t"], grace),
                         lambda: f"{request} and first heard {answers[0]}",

@@ -83,7 +83,7 @@ def bad_disks_are_mended(e):
         for last, state in zip(states, states[1:]):
             if last.current and not state.current:
                 end = next((s.t for s in e.during(site, state.t, math.inf) if s.current), math.inf)
-                mended = e.within(MEND_S, state.t, end, e.faults("agent", site, "kill", "pause"))
+                mended = e.within(site, MEND_S, state.t, end, e.faults("agent", site, "kill", "pause"))
                 yield unless(mended, lambda: f"{state} stood for {end - state.t:.1f} s")
 
 
@@ -107,7 +107,7 @@ def moved_viewers_are_told(e):
         down = e.faults("agent", state.site, "kill", "pause")
         down = down + e.faults("forwarder", state.site, "kill", "pause", "copy", "part")
         yield unless(
-            e.within(TELL_S, state.t, told, down + e.silences[viewer]),
+            e.within(state.site, TELL_S, state.t, told, down + e.silences[viewer], ["agent", "forwarder"]),
             lambda: f"{state}: viewer {viewer} heard of {new} after {told - state.t:.1f} s",
         )
 

@@ -10,6 +10,7 @@ import math
 from collections.abc import Sequence
 
 import network
+from judge.starved import EVERY_ROLE, Starvation, overlap
 
 FRESH_S = 5
 SERVING_S = 5  # for controllers to serve again, once enough of them run
@@ -87,8 +88,7 @@ class Evidence:
             self._events[event["kind"]].append(event)
         self.people = {person["viewer"]: person for person in self.all("person")}
         self.reports, self.heard, self.welcomes = (self.by("viewer", k) for k in ("report", "assigned", "welcome"))
-        self._stalls = _merged(self.all("stall") + self.all("starved"))
-        self._stall_ends = [stall["t"] for stall in self._stalls]
+        self.starvation = Starvation(self.all("stall"), self.all("starved"))
         self.silences = self.by("viewer", "silence")
         self.offsets = {clock["link"]: clock["offset"] for clock in self.all("clock")}
         self.states = collections.defaultdict(list)
@@ -187,17 +187,19 @@ class Evidence:
 
     def down(self, role, site, start, end):
         """Seconds from start to end in which a site's agent or forwarder was killed or paused."""
-        return _overlap(self.faults(role, site, "kill", "pause", "copy"), start, end)
+        return overlap(self.faults(role, site, "kill", "pause", "copy"), start, end)
 
-    def stalled(self, start, end):
-        """Seconds from start to end in which the tool, or a node's working thread, was waiting for a core."""
-        return _overlap(self._stalls_in(start, end), start, end)
+    def stalled(self, site: int, start: float, end: float, roles: Sequence[str] = EVERY_ROLE) -> float:
+        """Seconds from start to end in which the tool, or one of the site's nodes, was waiting for a core."""
+        return overlap(self.starvation.spans(site, start, end, roles), start, end)
 
-    def within(self, limit_s: float, start: float, end: float, spans: Sequence[dict] = ()) -> bool:
-        """Whether start to end took no longer, apart from these spans and the waits for a core."""
+    def within(
+        self, site: int, limit_s: float, start: float, end: float, spans: Sequence[dict] = (), roles=EVERY_ROLE
+    ) -> bool:
+        """Whether start to end took no longer, apart from these spans and the site's waits for a core."""
         if end - start <= limit_s or end == math.inf:
             return end < math.inf
-        return end - start - _overlap([*spans, *self._stalls_in(start, end)], start, end) <= limit_s
+        return end - start - overlap([*spans, *self.starvation.spans(site, start, end, roles)], start, end) <= limit_s
 
     @functools.cache
     def outages(self, site: int) -> list[dict]:
@@ -208,9 +210,6 @@ class Evidence:
         unheard = self.faults("owner", site, "mute")  # it is replaced only after 3 to 5 s
         forwarder = self.faults("forwarder", site, "kill", "pause", "copy", "part")
         return spans + unheard + forwarder + self.faults("agent", site, "")
-
-    def _stalls_in(self, start: float, end: float) -> list[dict]:
-        return self._stalls[bisect.bisect(self._stall_ends, start) : bisect.bisect(self._stall_ends, end) + 1]
 
     def _forget_what_no_site_had(self, start: float, end: float) -> None:
         """With every controller's disk go the records on their way, and versions restart until a site is adopted."""
@@ -260,26 +259,6 @@ class Evidence:
 
 def ledger_load(ledger):
     return sum(kbps for _, kbps in {tuple(row[2:4]) for row in ledger["rows"]})
-
-
-def _merged(spans: list[dict]) -> list[dict]:
-    merged: list[dict] = []
-    for span in sorted(spans, key=lambda span: span["since"]):
-        if merged and span["since"] <= merged[-1]["t"]:
-            merged[-1]["t"] = max(merged[-1]["t"], span["t"])
-        else:
-            merged.append({"since": span["since"], "t": span["t"]})
-    return merged
-
-
-def _overlap(spans, start, end):
-    total = 0
-    for since, until in sorted((span["since"], span["t"]) for span in spans if span["t"] > start):
-        if since >= end:
-            break
-        total += max(0, min(until, end) - max(since, start))
-        start = max(start, until)
-    return total
 
 
 def unless(holds, complaint):

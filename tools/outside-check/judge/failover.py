@@ -26,7 +26,7 @@ def ambushes(e):
 def cuts_outlast_their_leader(e):
     for cut, fault, fitted, _ in ambushes(e):
         yield unless(
-            fitted - cut["t"] <= BIND_S + e.stalled(cut["t"], fitted),
+            fitted - cut["t"] <= BIND_S + e.stalled(cut["site"], cut["t"], fitted),
             lambda: f"{cut['t']:.3f} site {cut['site']}: a cut took {fitted - cut['t']:.2f} s, with {fault['what']}",
         )
 
@@ -48,7 +48,7 @@ def two_controllers_serve_after_a_restart(e: Evidence) -> Iterator[str | None]:
             start = fault["started"]
             served = next((s.t for s in e.during(site, start, fault["t"]) if s.t > start and s.decisions), math.inf)
             yield unless(
-                served - start <= SERVING_S + e.stalled(start, min(served, fault["t"])),
+                served - start <= SERVING_S + e.stalled(site, start, min(served, fault["t"])),
                 lambda: f"{start:.3f} site {site} waited {served - start:.2f} s for {fault['node']}, {fault['disk']}",
             )
 

@@ -96,14 +96,15 @@ def the_controllers_take_it_in(e: Evidence) -> Iterator[str | None]:
     """It ends in time, by a version above its number, with and a fallen viewer that then moves is numbered above it."""
     for state in fallbacks(e):
         if not (end := _end(e, state)):
-            yield unless(e.within(ANSWER_S, state.t, e.all("counters")[-1]["t"]), lambda: f"{state} never ended")
+            last = e.all("counters")[-1]["t"]
+            yield unless(e.within(state.site, ANSWER_S, state.t, last), lambda: f"{state} never ended")
             continue
         behind = [
             viewer
             for viewer, old, new in end.changes
             if old and new and old.number > state.version and old[1:3] != new[1:3] and new.number <= old.number
         ]
-        timely = e.within(ANSWER_S, state.t, end.t, e.outages(state.site))
+        timely = e.within(state.site, ANSWER_S, state.t, end.t, e.outages(state.site))
         yield unless(
             timely and end.version > state.fallback and not behind,
             lambda: f"{state} was ended by {end}, which left viewers {behind[:3]} behind",
@@ -129,7 +130,7 @@ def _cause(e: Evidence, state: State) -> Cause | None:
     site, made = state.site, state.accepted if _seen_made(state) else state.before.t
     for reading, end in link_cuts(e):
         if reading["site"] == site and reading["kbps"] == state.budget and reading["t"] <= state.t:
-            if made <= end or e.within(READING_S, end, made, e.outages(site)):
+            if made <= end or e.within(site, READING_S, end, made, e.outages(site)):
                 return Cause(reading["t"], True)
     calls = [d for d in e.all("declared") if d["site"] == site and not d["late"] and d["sent"] <= state.t]
     applied = max((d["sequence"] for d in calls if d["state"] == "in_force" and d["t"] < made), default=0)

@@ -21,7 +21,7 @@ def two_groups_for_two_seconds(e):
                 end = state.t if viewer not in leaving else max(x["t"] for x in e.all("counters") + e.all("delivery"))
                 allowed = LIMIT_S
                 if end - start > allowed:
-                    allowed += e.down("forwarder", site, start, end) + e.stalled(start, end)
+                    allowed += e.down("forwarder", site, start, end) + e.stalled(site, start, end, ["forwarder"])
                 yield unless(
                     end - start <= allowed, lambda: f"{state}: viewer {viewer} had two groups for {end - start:.2f} s"
                 )

@@ -123,7 +123,8 @@ def a_running_agent_answers(e):
         if end - start <= ANSWER_S:
             yield None
         elif not _has_no_agent(e, request):
-            timely = e.within(ANSWER_S, start, end, e.faults("agent", request.site, "kill", "pause"))
+            down = e.faults("agent", request.site, "kill", "pause")
+            timely = e.within(request.site, ANSWER_S, start, end, down, roles=["agent"])
             yield unless(timely, lambda: f"{request} and waited {end - start:.2f} s")
 
 

@@ -26,7 +26,7 @@ def deliveries_carry_the_right_priority(e: Evidence) -> Iterator[str | None]:
             if not any(
                 priority == state.table[viewer].priority
                 and start <= state.t
-                and e.within(APPLY_S, end, max(end, state.t), e.outages(site))
+                and e.within(site, APPLY_S, end, max(end, state.t), e.outages(site))
                 for priority, start, end in reversed(spells)
             )
         )

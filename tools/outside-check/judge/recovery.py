@@ -28,7 +28,7 @@ def the_passed_over_are_raised_in_time(e: Evidence) -> Iterator[str | None]:
                 if (viewer, seat) not in passed_over:
                     waited, limit = min(moment, reliefs[site]["t"]) - since, HOLD_S[seat.priority] + RAISE_S
                     yield unless(
-                        waited <= limit or waited <= limit + e.stalled(since, moment),
+                        waited <= limit or waited <= limit + e.stalled(site, since, moment),
                         lambda: f"{commit}: viewer {viewer} at {seat} was passed over for {waited:.1f} s",
                     )
             waiting[site] = {who: waiting[site].get(who, moment) for who in passed_over}
@@ -67,7 +67,7 @@ def the_parked_resume_at_once(e: Evidence) -> Iterator[str | None]:
         for seat in waiting[site].keys() - (() if commit.version == e.states[site][-1].version else fits):
             since = waiting[site][seat]
             yield unless(
-                e.within(RAISE_S, since, moment, e.outages(site)),
+                e.within(site, RAISE_S, since, moment, e.outages(site)),
                 lambda: f"{commit}: {seat} stayed parked beside its room for {moment - since:.1f} s",
             )
         waiting[site] = {seat: waiting[site].get(seat, moment) for seat in fits}

@@ -64,8 +64,9 @@ def takeovers_settle_requests(e: Evidence) -> Iterator[str | None]:
         for request in requests:
             start = max(request.sent, fault["since"])
             waited = request.settled - start
+            stalled = e.stalled(request.site, start, min(request.settled, start + 2 * limit_s))
             yield unless(
-                waited <= limit_s or waited <= limit_s + e.stalled(start, min(request.settled, start + 2 * limit_s)),
+                waited <= limit_s + stalled,
                 lambda: f"{request} and waited {waited:.2f} s, with {fault['what']} of the owner",
             )
 
@@ -76,7 +77,7 @@ def takeovers_restore_service(e: Evidence) -> Iterator[str | None]:
         for site in {request.site for request in requests}:
             waited = _served_s(e, fault, site)
             yield unless(
-                waited <= limit_s + e.stalled(fault["since"], fault["since"] + min(waited, 2 * limit_s)),
+                waited <= limit_s + e.stalled(site, fault["since"], fault["since"] + min(waited, 2 * limit_s)),
                 lambda: f"{fault['since']:.3f} site {site} waited {waited:.2f} s, with {fault['what']}",
             )
 

@@ -1,4 +1,4 @@
-"""Runs every check. A run fails for a broken promise, and also if it tested too little."""
+"""Runs every check. A run fails for a broken promise, and also if it tested too little or was starved."""
 
 from __future__ import annotations
 
@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from types import ModuleType
 
 from judge import budget, cut_off, durable, failover, fallback, fresh, handoff, never_dropped, overrides, priority
-from judge import recovery, standby
+from judge import recovery, standby, starved
 from judge.evidence import Evidence
 
 PROMISES: tuple[ModuleType, ...] = (
@@ -36,18 +36,21 @@ class Tally:
     controllers_killed: int = 0
     lines: list[str] = dataclasses.field(default_factory=list)
     problems: list[str] = dataclasses.field(default_factory=list)
+    spoiled: bool = False
 
 
 @dataclasses.dataclass
 class Verdict:
     lines: list[str]
     problems: list[str]
+    spoiled: bool  # its time limits said too little
 
     def passed(self) -> bool:
-        return not self.problems
+        return not (self.problems or self.spoiled)
 
     def text(self) -> str:
-        return "\n".join([*self.lines, "", *self.problems, "PASSED" if self.passed() else "FAILED"])
+        outcome = "FAILED" if self.problems else "SPOILED" if self.spoiled else "PASSED"
+        return "\n".join([*self.lines, "", *self.problems, outcome])
 
 
 def _checks() -> Iterable[tuple[str, Callable, int]]:
@@ -84,17 +87,19 @@ def verdict(tallies: list[Tally], whole: bool, short: bool) -> Verdict:
     if (whole or short) and not any(t.controllers_killed for t in tallies):
         thin.append("no controller was killed")
     problems = [problem for t in tallies for problem in t.problems] + [f"too thin: {what}" for what in thin]
-    return Verdict(lines + [line for t in tallies for line in t.lines], problems)
+    return Verdict(lines + [line for t in tallies for line in t.lines], problems, any(t.spoiled for t in tallies))
 
 
 def _describe(part: str, evidence: Evidence, result: Tally) -> None:
     sent = ", ".join(f"{len(evidence.all(kind))} {kind}s" for kind in ("report", "request", "answer"))
     moments = [counters["t"] for counters in evidence.all("counters")] or [0]
-    run_s = moments[-1] - moments[0]
-    stalled_s = evidence.stalled(moments[0], moments[-1])
+    starved_s = evidence.starvation.worst_window_s(moments[0], moments[-1])
+    result.spoiled = starved_s > starved.MOST_S
     result.lines += [
         "",
-        f"[{part}] {len(evidence.people)} viewers, {sent}. Short of a core for {stalled_s:.0f} s of {run_s:.0f}.",
+        f"[{part}] {len(evidence.people)} viewers, {sent}, in {moments[-1] - moments[0]:.0f} s.",
+        f"A site was short of a core for up to {starved_s:.1f} s in {starved.WINDOW_S}."
+        + f" Over {starved.MOST_S} s spoils the run: repeat it with more cores." * result.spoiled,
     ]
     faults = [fault for fault in evidence.all("fault") if fault["what"] != "copy"]
     fired = collections.Counter((f["node"].split("-")[0], f["what"]) for f in faults if f["fired"])

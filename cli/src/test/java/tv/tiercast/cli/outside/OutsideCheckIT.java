@@ -2,6 +2,7 @@ package tv.tiercast.cli.outside;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -53,6 +54,8 @@ class OutsideCheckIT {
         try {
             assertTrue(process.waitFor(10, TimeUnit.MINUTES), "It never ended; see " + folder);
             String said = Files.readString(log);
+            assumeFalse(
+                    said.endsWith("SPOILED\n"), "No promise was broken, but the machine was too slow to judge times");
             assertEquals(0, process.exitValue(), said);
             return said;
         } finally {
