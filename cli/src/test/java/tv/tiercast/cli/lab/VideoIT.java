@@ -20,11 +20,10 @@ class VideoIT {
 
             assertThat(summary.get("violations")).hasSize(7).allMatch(count -> count.asLong() == 0);
             JsonNode damage = summary.get("picture_damage_s");
+            assertThat(damage).hasSize(4).allMatch(kind -> kind.get("n").asInt() > 0);
             assertThat(damage.at("/forced_move/n").asInt()
                             + damage.at("/bystander/n").asInt())
                     .isEqualTo(12);
-            assertThat(damage.at("/planned_move/n").asInt()).isPositive();
-            assertThat(damage.at("/restart/n").asInt()).isPositive();
             // Without any picture each would be charged all of its 2.5 s, or more.
             assertThat(damage).allMatch(kind -> kind.get("mean").asDouble() < 2.4);
             assertThat(damage.at("/forced_move/max").asDouble()).isPositive();
