@@ -11,6 +11,7 @@ import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.SiteSet;
@@ -74,6 +75,24 @@ class ContinuityTest {
         assertThat(agent.owns()).isTrue();
         agent.request(41, 1);
         cluster.await("a join", () -> agent.ledger.contains(41));
+    }
+
+    @Test
+    void aRestoredClusterAsksTheOwnerForItsLedgerThoughAStandbyKeepsClaiming() {
+        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        standby.ledger = new Ledger(agent.ledger);
+        standby.standby = true;
+        standby.offersLedger = false;
+        agent.offersLedger = false;
+        cluster.found(TestCluster.firstSettings());
+        agent.offersLedger = true;
+
+        for (int claims = 0; claims < 200; claims++) {
+            standby.beat();
+            cluster.run(20);
+        }
+
+        assertThat(cluster.ledger(0, 0).size()).isEqualTo(agent.ledger.size()).isPositive();
     }
 
     @Test
