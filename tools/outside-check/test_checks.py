@@ -190,16 +190,10 @@ class ChecksTest(unittest.TestCase):
             result = verdict([tally("story", doctored(longer, *waits))], whole=False, short=False)
             self.assertEqual(([], not spoiled), (result.problems, result.passed()))
 
-    def test_the_limit_on_retries_covers_only_a_viewer_unknown_to_a_new_agent(self):
-        refused = [add(event("welcome", 90, viewer=HIGH, clock=2)), add(answer(92, HIGH, 11, REFUSED, AGENT_CHANGED))]
+    def test_a_new_agent_may_not_refuse_the_old_join_of_a_viewer_that_has_left(self):
         left = add(event("request", 85, viewer=HIGH, key=15, channel=0))
-        known = [add(event("request", 91, viewer=HIGH, key=16, channel=1)), add(answer(91.1, HIGH, 16, ADMITTED))]
-        self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused))
-        self.assertFalse(complaints(never_dropped.retries_get_the_same_answer, *refused, left))
-        self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused, left, *known))
-        asleep = change("high sleeps", since=-200, t=90)
-        expired = add(delivery(85, 11, 30_000, row(HIGH, 11, 0, channel=0), link="a2"))
-        self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, *refused, asleep, expired))
+        refused = [add(event("welcome", 90, viewer=HIGH, clock=2)), add(answer(92, HIGH, 11, REFUSED, AGENT_CHANGED))]
+        self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, left, *refused))
 
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits

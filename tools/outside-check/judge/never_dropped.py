@@ -89,26 +89,9 @@ def retries_get_the_same_answer(e):
         if sum(a["outcome"] != PENDING for a in request.answers) > 1:
             story = [(round(a["t"], 3), a["outcome"], a["reason"]) for a in request.answers]
             yield unless(
-                not _contradiction(request) or within_the_stated_limit(e, request),
+                all(a["outcome"] in (PENDING, request.outcome) for a in request.answers),
                 lambda: f"{request}: (time, outcome, reason) were {story}",
             )
-
-
-def _contradiction(request):
-    return next((a for a in request.answers if a["outcome"] not in (PENDING, request.outcome)), None)
-
-
-def within_the_stated_limit(e, request):
-    """A viewer replays a request that it has long settled, and has left since. A new agent has no trace of it, and
-    until it asks anew, refuses its earlier joins. No true retry is excused."""
-    answer = _contradiction(request)
-    if not answer or not request.channel or (answer["outcome"], answer["reason"]) != (REFUSED, network.AGENT_CHANGED):
-        return False
-    welcomes = [w for w in e.welcomes[request.viewer] if w["t"] <= answer["t"]]
-    met = min((w["t"] for w in welcomes if w["clock"] == welcomes[-1]["clock"]), default=0)
-    later = [r for r in e.requests_of[request.viewer] if r.sent > request.sent]
-    left = any(not r.channel and r.outcome != REFUSED and r.sent < met for r in later)
-    return left and not any(r.sent > met and r.answers and r.answers[0]["t"] < answer["t"] for r in later)
 
 
 def a_running_agent_answers(e):

@@ -108,8 +108,6 @@ def _describe(part: str, evidence: Evidence, result: Tally) -> None:
         if counts := [f"{what} ({count})" for (of, what), count in sorted(fired.items()) if of == role]:
             result.lines.append(f"Faults of {role}s: {'; '.join(counts)}")
     result.lines += standby.figures(evidence)
-    if limited := sum(never_dropped.within_the_stated_limit(evidence, r) for r in evidence.requests.values()):
-        result.lines.append(f"Replays from viewers that had left, which a new agent answered differently: {limited}")
     result.problems += [f"did not fire: {f['what']} of {f['node']}" for f in faults if not f["fired"]]
     result.problems += [f"trouble: {trouble['what']}" for trouble in evidence.all("trouble")[:EXAMPLES]]
     result.problems += [f"viewer {bad['viewer']} got a wrong tag" for bad in evidence.all("bad_tag")[:EXAMPLES]]
