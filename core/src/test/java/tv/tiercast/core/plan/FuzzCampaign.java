@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,15 +11,16 @@ import java.util.stream.LongStream;
 final class FuzzCampaign {
     private FuzzCampaign() {}
 
-    /** Takes the first seed and how many to play. One seed comes with its whole story. */
+    /** Takes the first seed, how many to play and perhaps a {@link FuzzMix}. One seed comes with its whole story. */
     public static void main(String[] args) {
         long seeds = Long.parseLong(args[1]);
+        FuzzMix mix = args.length > 2 ? FuzzMix.valueOf(args[2].toUpperCase(Locale.ROOT)) : FuzzMix.DEFAULT;
         StringBuilder story = seeds == 1 ? new StringBuilder() : null;
         LongAdder records = new LongAdder();
         Map<Long, String> findings = findings(
                 Long.parseLong(args[0]),
                 seeds,
-                seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
+                seed -> records.add(new FuzzedSite(mix, seed, false, story).play().size()));
         System.out.print(story == null ? "" : story);
         findings.forEach((seed, finding) -> System.out.println(seed + " " + finding));
         System.out.printf("%,d records judged, %d findings%n", records.sum(), findings.size());

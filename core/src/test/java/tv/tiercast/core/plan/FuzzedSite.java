@@ -28,6 +28,7 @@ final class FuzzedSite {
     private static final long FORGIVEN_MS = 310_000;
     private static final String[] DEVICES = {"tv", "tv", "tablet", "phone"};
 
+    private final FuzzMix mix;
     private final SplittableRandom random;
     private final Lineup lineup;
     private final TestSite site;
@@ -38,7 +39,6 @@ final class FuzzedSite {
     private final boolean withFallbacks;
     private final int crowd;
     private final int budgetOdds;
-    private final long scaleKbps;
     private SiteState installed;
     private long nextViewer = 1;
     private long lastChangeMs;
@@ -46,15 +46,15 @@ final class FuzzedSite {
     private boolean flapping;
 
     /** {@code story} is null, or is told each step. */
-    FuzzedSite(long seed, boolean exhaustive, StringBuilder story) {
+    FuzzedSite(FuzzMix mix, long seed, boolean exhaustive, StringBuilder story) {
+        this.mix = mix;
         this.random = new SplittableRandom(seed);
         this.exhaustive = exhaustive;
         this.story = story;
         this.withFallbacks = seed < 0;
-        this.lineup = lineupOf(seed / 64 % 4096);
-        this.crowd = 2 + random.nextInt(12);
+        this.lineup = mix.lineup(seed / 64 % 4096);
+        this.crowd = mix.crowd(random);
         this.budgetOdds = random.nextBoolean() ? 12 : 150;
-        this.scaleKbps = 3_000L * Math.min(crowd, 2 * lineup.ladders().size());
         this.site = new TestSite(random.nextInt(100), lineup, budgetKbps());
         site.planner = new SitePlanner(exhaustive);
         site.afterRecord = records::add;
@@ -70,25 +70,19 @@ final class FuzzedSite {
         return records;
     }
 
-    /** Built-in or odd ladders, and at times devices that share no codec. */
-    private static Lineup lineupOf(long seed) {
-        SplittableRandom random = new SplittableRandom(seed);
-        int channels = 1 + random.nextInt(5);
-        NetworkConfig.Builder network = (random.nextBoolean()
-                        ? BuiltIn.network(channels)
-                        : Crowd.oddLineup(seed, channels).config())
-                .toBuilder();
-        network.getPolicyBuilder().setMaxGroups(1 + random.nextInt(4));
-        if (random.nextInt(4) == 0) {
-            network.getDevicesBuilder(0).addCodecs("h264");
-            network.getDevicesBuilder(1).addCodecs("hevc").setMaxHeight(720);
-        }
-        return Lineup.of(network.build());
-    }
-
     private void step() {
         if (withFallbacks && site.ledger.loadKbps() > 0 && random.nextInt(15) == 0) {
             upset();
+            return;
+        }
+        if (mix == FuzzMix.SILENCE && random.nextInt(25) == 0) {
+            silenceAThird();
+            takeOver();
+            dipTo(site.ledger.loadKbps() * 2 / 3);
+            return;
+        }
+        if (mix == FuzzMix.RIDES && random.nextInt(6) == 0) {
+            dipTo(site.ledger.budgetKbps() * random.nextInt(20, 71) / 100);
             return;
         }
         if (random.nextInt(budgetOdds) == 0) {
@@ -120,10 +114,31 @@ final class FuzzedSite {
             site.plan(Work.of(Budgets.of(budgetKbps())));
             oracle.forgetLinks(); // a record is lost only with its planner
         } else {
-            tell("a takeover");
-            site.takeOver(random.nextBoolean());
-            site.planner = new SitePlanner(exhaustive);
-            oracle.newPlanner();
+            takeOver();
+        }
+    }
+
+    private void takeOver() {
+        tell("a takeover");
+        site.takeOver(random.nextBoolean());
+        site.planner = new SitePlanner(exhaustive);
+        oracle.newPlanner();
+    }
+
+    private void silenceAThird() {
+        for (int slot = 0; slot < site.ledger.size(); slot++) {
+            if (random.nextInt(3) == 0) {
+                site.report(site.ledger.viewer(slot), LinkState.NONE);
+            }
+        }
+        pass(500);
+    }
+
+    /** A cut that ends at once. */
+    private void dipTo(long lowKbps) {
+        for (long kbps : new long[] {lowKbps, site.ledger.budgetKbps()}) {
+            noteBudget(kbps);
+            settle(Work.of(Budgets.of(kbps)));
         }
     }
 
@@ -317,14 +332,13 @@ final class FuzzedSite {
         Ladder ladder = lineup.ladder(channel);
         int kind = random.nextInt(10);
         int ceilingKbps = kind < 5 ? LinkState.NO_CEILING : ladder.kbps(random.nextInt(ladder.size()));
-        return kind < 2
+        return kind < 2 && mix != FuzzMix.RIDES
                 ? LinkState.NONE
                 : LinkState.of(ceilingKbps, random.nextInt(10) == 0 ? random.nextInt(9_000) : 0);
     }
 
     private long budgetKbps() {
-        long kbps = (long) (scaleKbps * (random.nextInt(8) == 0 ? 20 : 1.5) * Math.pow(random.nextDouble(), 2.5));
-        return random.nextBoolean() ? kbps : kbps / 100 * 100;
+        return mix.budgetKbps(random, crowd, lineup.ladders().size());
     }
 
     /** The forwarder has an older table, or none. */

@@ -26,7 +26,7 @@ class PriorityFuzzTest {
         Map<Long, String> findings = FuzzCampaign.findings(
                 FIRST,
                 SEEDS,
-                seed -> records.add(new FuzzedSite(seed, false, story).play().size()));
+                seed -> records.add(new FuzzedSite(FuzzMix.DEFAULT, seed, false, story).play().size()));
 
         System.out.printf(
                 "%s%,d records judged, %d findings%n", story == null ? "" : story, records.sum(), findings.size());
@@ -42,15 +42,15 @@ class PriorityFuzzTest {
                 -286, -316, -339, -13321
             })
     void rareStatesKeepThePromises(long seed) {
-        assertThat(new FuzzedSite(seed, false, null).play()).isNotEmpty();
+        assertThat(new FuzzedSite(FuzzMix.DEFAULT, seed, false, null).play()).isNotEmpty();
     }
 
     /** The other planner keeps no survey, and runs the full solve on every record. */
     @Test
     void theShortCutsChangeNoDecision() {
         assertThat(FuzzCampaign.findings(FIRST, (SEEDS + 9) / 10, seed -> {
-                    List<SiteRecord> quick = new FuzzedSite(seed, false, null).play();
-                    List<SiteRecord> full = new FuzzedSite(seed, true, null).play();
+                    List<SiteRecord> quick = new FuzzedSite(FuzzMix.DEFAULT, seed, false, null).play();
+                    List<SiteRecord> full = new FuzzedSite(FuzzMix.DEFAULT, seed, true, null).play();
                     for (int i = 0; i < quick.size(); i++) {
                         assertThat(quick.get(i).getChangesList())
                                 .containsExactlyInAnyOrderElementsOf(full.get(i).getChangesList());

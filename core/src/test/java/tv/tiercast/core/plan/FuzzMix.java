@@ -1,0 +1,45 @@
+package tv.tiercast.core.plan;
+
+import java.util.SplittableRandom;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.config.NetworkConfig;
+
+/** The kinds of site that the fuzzer plays. Those after the first are busier, and make one rare fault frequent. */
+enum FuzzMix {
+    /** Tiny sites of every shape, under any budget. */
+    DEFAULT,
+    /** Viewers fall silent just as the leader changes, and are then lowered. */
+    SILENCE,
+    /** Everyone is measured, and the budget keeps dipping, so that many are raised and ride up in one record. */
+    RIDES;
+
+    /** Built-in or odd ladders, and at times devices that share no codec. */
+    Lineup lineup(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int channels = this == DEFAULT ? 1 + random.nextInt(5) : 4 + random.nextInt(4);
+        NetworkConfig.Builder network = (random.nextBoolean()
+                        ? BuiltIn.network(channels)
+                        : Crowd.oddLineup(seed, channels).config())
+                .toBuilder();
+        network.getPolicyBuilder().setMaxGroups(this == DEFAULT ? 1 + random.nextInt(4) : 3 + random.nextInt(2));
+        if (random.nextInt(4) == 0) {
+            network.getDevicesBuilder(0).addCodecs("h264");
+            network.getDevicesBuilder(1).addCodecs("hevc").setMaxHeight(720);
+        }
+        return Lineup.of(network.build());
+    }
+
+    int crowd(SplittableRandom random) {
+        return (this == DEFAULT ? 2 : 10) + random.nextInt(12);
+    }
+
+    long budgetKbps(SplittableRandom random, int crowd, int channels) {
+        if (this != DEFAULT) {
+            return channels * random.nextLong(1_000, 6_000);
+        }
+        long scaleKbps = 3_000L * Math.min(crowd, 2 * channels);
+        long kbps = (long) (scaleKbps * (random.nextInt(8) == 0 ? 20 : 1.5) * Math.pow(random.nextDouble(), 2.5));
+        return random.nextBoolean() ? kbps : kbps / 100 * 100;
+    }
+}
