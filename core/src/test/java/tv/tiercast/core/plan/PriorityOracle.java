@@ -26,7 +26,8 @@ final class PriorityOracle {
     /** A takeover may stop the planner's clock for this long. */
     private static final long TAKEOVER_MS = 2_000;
 
-    private record Refused(Watcher viewer, long neededKbps, long atMs) {}
+    /** {@code lackedKbps} is what was missing for it beside everyone's lowest tiers. */
+    private record Refused(Watcher viewer, long neededKbps, long lackedKbps, long atMs) {}
 
     /** Since when a viewer has been passed over, and the budget then. */
     private record Wait(long sinceMs, long budgetKbps) {}
@@ -175,9 +176,9 @@ final class PriorityOracle {
         }
         for (Refusal refusal : record.getRefusalsList()) {
             if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
-                refused.put(
-                        refusal.getViewer(),
-                        new Refused(asker(after, refusal, requests), refusal.getNeededKbps(), nowMs));
+                Watcher asker = asker(after, refusal, requests);
+                int neededKbps = refusal.getNeededKbps();
+                refused.put(asker.id(), new Refused(asker, neededKbps, lackKbps(after, asker, neededKbps), nowMs));
             }
         }
         record.getRefusalsList().forEach(refusal -> judgeRefusal(after, asker(after, refusal, requests), refusal));
@@ -301,15 +302,26 @@ final class PriorityOracle {
 
     private void judgeKeptRoom(SiteState rest, SiteState after, int bestChanged) {
         boolean tookRoom = after.fallenKbps(viewer -> true) > rest.fallenKbps(viewer -> true);
-        long floorKbps = after.floorKbps(viewer -> true);
         for (Refused refusal : refused.values()) {
             int rank = refusal.viewer.rank();
             boolean couldFit =
                     after.fallenKbps(viewer -> viewer.rank() <= rank) + refusal.neededKbps <= after.budgetKbps();
             if (rank < bestChanged && nowMs < refusal.atMs + KEPT_MS && couldFit && tookRoom) {
-                require(floorKbps + refusal.neededKbps <= after.budgetKbps(), "its kept room was taken", refusal);
+                long lackedKbps = lackKbps(rest, refusal.viewer, refusal.neededKbps);
+                boolean cameFree = lackedKbps <= 0 || lackedKbps < refusal.lackedKbps;
+                require(
+                        !cameFree || lackKbps(after, refusal.viewer, refusal.neededKbps) <= 0,
+                        "its kept room was taken",
+                        refusal);
             }
         }
+    }
+
+    /** How far over the budget the lowest tiers are with an asker's. A group that it can share is charged once. */
+    private static long lackKbps(SiteState site, Watcher asker, long lowestKbps) {
+        Watcher seated = asker.withLink(LinkState.NONE).at((int) lowestKbps);
+        long apartKbps = site.floorKbps(viewer -> true) + lowestKbps;
+        return Math.min(apartKbps, site.with(seated).floorKbps(viewer -> true)) - site.budgetKbps();
     }
 
     /** The lowest priority for whose sake a group was opened above a lowest tier, or -1. Others in it only ride along. */
