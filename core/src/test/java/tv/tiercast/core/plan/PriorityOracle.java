@@ -173,6 +173,7 @@ final class PriorityOracle {
         }
         if (!record.hasBudget() && record.getMendId() == 0) {
             judgeTakenRoom(held, after, bestChanged, anyFell, admitted);
+            judgeRises(held, after, admitted);
         }
         for (Refusal refusal : record.getRefusalsList()) {
             if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
@@ -296,6 +297,29 @@ final class PriorityOracle {
                     SiteState raised = after.with(viewer.at(after.ladder(viewer).kbps(tier)));
                     require(raised.stayKbps(taker + 1) <= after.budgetKbps(), "a lower priority rose first", viewer);
                 }
+            }
+        }
+    }
+
+    /**
+     * Whoever else a record moves, it opens no group for a lower priority with the room of a viewer that it leaves passed
+     * over.
+     */
+    private void judgeRises(SiteState held, SiteState after, Set<Long> admitted) {
+        int taker = lowestToOpenGroup(held, after);
+        for (Watcher viewer : after.viewers()) {
+            Ladder ladder = after.ladder(viewer);
+            if (viewer.rank() >= taker
+                    || viewer.kbps() == 0
+                    || admitted.contains(viewer.id())
+                    || Integer.bitCount(after.openTiers(ladder, v -> true)) >= after.lineup().maxGroups()) {
+                continue;
+            }
+            Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, claimedLink(viewer));
+            int tiers = after.passedOverFor(claimant, 0) & after.worthwhile(claimant);
+            if (tiers != 0) {
+                SiteState raised = after.with(viewer.at(ladder.kbps(Integer.numberOfTrailingZeros(tiers))));
+                require(raised.stayKbps(taker + 1) <= after.budgetKbps(), "a lower priority rose beside it", viewer);
             }
         }
     }
