@@ -130,6 +130,7 @@ final class Digests {
     void send(Shard shard, boolean blind, boolean forwarderDown, long nowMs, BiConsumer<ControllerLink, Digest> out) {
         Digest.Builder digest = Digest.newBuilder()
                 .setSeq(++seq)
+                .setTimesSilence(true)
                 .setSentBytes(counters.getSentBytes())
                 .setSentKbps(forwarderDown ? 0 : sentKbps)
                 .setForwarderDown(forwarderDown)

@@ -32,7 +32,7 @@ public final class Audience {
         reception = new Reception(
                 sessions, new RequestDesk(sessions, queue, announcer, keyring, site), announcer, herald, keyring, site);
         priorities = new PriorityKeeper(sessions, queue, keyring);
-        surveyor = new Surveyor(lane);
+        surveyor = new Surveyor(lane, briefs::repeat);
     }
 
     public Reception reception() {
@@ -128,6 +128,7 @@ public final class Audience {
 
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
+        surveyor.countPeriod(elapsedMs);
         silence.look(elapsedMs);
         sessions.run(elapsedMs, silent -> queue.add(Ask.expiry(silent, nowMs)));
     }

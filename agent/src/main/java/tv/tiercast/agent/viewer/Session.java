@@ -79,6 +79,9 @@ public final class Session {
 
     int digestedLink;
 
+    /** Its silence when the standbys were last told of it, in the steps of {@link Surveyor}. */
+    byte briefedSteps;
+
     Session(long viewer, long runningMs, Consumer<Session> onNewTicket) {
         this.onNewTicket = onNewTicket;
         this.viewer = viewer;

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.function.LongSupplier;
 import tv.tiercast.core.link.LinkState;
@@ -9,13 +10,18 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /** Turns a site's reports into the link states that digests and requests carry. */
 final class Surveyor {
+    /** A standby's count of a silence is behind by less than this. */
+    private static final int BRIEF_EVERY_MS = 5_000;
+
     private final LinkSurvey survey = new LinkSurvey();
     private final Ladders ladders;
     private final PortLines lines;
     private final LongSupplier sleptUntilMs;
+    private final Consumer<Session> briefAgain;
     private long forgottenBeforeMs;
 
-    Surveyor(ViewerLane lane) {
+    Surveyor(ViewerLane lane, Consumer<Session> briefAgain) {
+        this.briefAgain = briefAgain;
         this.ladders = lane.ladders();
         this.sleptUntilMs = lane.sleptUntilMs();
         this.lines = new PortLines(ladders);
@@ -23,6 +29,10 @@ final class Surveyor {
 
     void doubtUplink(long nowMs) {
         survey.doubtUplink(nowMs);
+    }
+
+    void countPeriod(long periodMs) {
+        survey.countPeriod(periodMs);
     }
 
     /** Site time stands still while the machine sleeps, so earlier reports are older than their dates say. */
@@ -47,14 +57,23 @@ final class Surveyor {
             // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
             int[] ladder = blind || session.requestUnderWay ? null : ladders.of(session.channel);
             int link = ladder == null
-                    ? LinkState.NONE
+                    ? session.isMember() ? session.filter.unsurveyedState() : LinkState.NONE
                     : survey.survey(session.filter, session.channel, ladder, session.kbps);
+            passOnSilence(session);
             if (!lines.add(session, link)) {
                 listIfChanged(session, link, digest);
             }
         }
         lines.divide(nowMs, (session, link) -> listIfChanged(session, link, digest));
         digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
+    }
+
+    private void passOnSilence(Session session) {
+        byte steps = (byte) (session.filter.silentMs() / BRIEF_EVERY_MS);
+        if (steps != session.briefedSteps) {
+            session.briefedSteps = steps;
+            briefAgain.accept(session);
+        }
     }
 
     private static void listIfChanged(Session session, int link, Digest.Builder digest) {

@@ -31,11 +31,13 @@ public final class ViewerBriefs {
         this.site = site;
         this.sessions = sessions;
         this.lane = lane;
-        sessions.onContactChange(session -> {
-            if (listenedTo) {
-                due.add(session);
-            }
-        });
+        sessions.onContactChange(this::repeat);
+    }
+
+    void repeat(Session session) {
+        if (listenedTo) {
+            due.add(session);
+        }
     }
 
     /** Starts again with every viewer, or stops if nobody listens. */
@@ -79,6 +81,7 @@ public final class ViewerBriefs {
             sessions.restartSilence(session);
             session.briefedSilenceMs = Math.max(0, brief.getSilentMs());
         }
+        session.filter.restoreSilence(brief.getUnmeasuredMs());
         // Otherwise a move has overtaken the brief, and the filter has already seen that.
         if (session.number == brief.getNumber()) {
             session.filter.restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
@@ -111,6 +114,7 @@ public final class ViewerBriefs {
         ViewerBrief.Builder brief = ViewerBrief.newBuilder()
                 .setViewer(session.viewer)
                 .setNumber(session.number)
+                .setUnmeasuredMs(session.filter.silentMs())
                 .addAllHolds(Longs.asList(session.filter.saveHolds(nowMs)));
         if (session.contactChanged && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
             brief.setSilentMs(Ints.saturatedCast(sessions.silentMs(session)));

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.protocol.ledger.ClaimAges;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -14,7 +13,7 @@ import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * What a ledger remembers for its planner: the uplink's hold, silences, and the recent refusals for budget. A refusal
+ * What a ledger remembers for its planner: the uplink's hold, and the recent refusals for budget. A refusal
  * reserves room for its priority until it lapses, or its viewer is admitted or leaves. Times are on the clock of
  * {@link Holds}.
  */
@@ -27,23 +26,17 @@ public final class SavedHolds {
     private final Long2ObjectLinkedOpenHashMap<Reservation> byViewer = new Long2ObjectLinkedOpenHashMap<>(0);
 
     private Holds saved = Holds.getDefaultInstance();
-    private ClaimAges claimAges = ClaimAges.getDefaultInstance();
 
     SavedHolds() {}
 
     SavedHolds(Holds message) {
         saved = message.toBuilder().clearReservations().clearClaimAges().build();
-        claimAges = message.getClaimAges();
         message.getReservationsList().forEach(this::add);
     }
 
-    /** Without the reservations and silences. It has no uplink hold until a planner has saved one. */
+    /** Without the reservations. It has no uplink hold until a planner has saved one. */
     public Holds saved() {
         return saved;
-    }
-
-    public ClaimAges claimAges() {
-        return claimAges;
     }
 
     /** The lowest priority has nobody to keep room from. */
@@ -81,8 +74,7 @@ public final class SavedHolds {
     }
 
     Holds toMessage() {
-        Holds.Builder message = saved.toBuilder().addAllReservations(byViewer.values());
-        return (claimAges.getViewerCount() == 0 ? message : message.setClaimAges(claimAges)).build();
+        return saved.toBuilder().addAllReservations(byViewer.values()).build();
     }
 
     private void add(Reservation reservation) {
@@ -116,11 +108,6 @@ public final class SavedHolds {
                     .setWallMs(record.getWallMs())
                     .clearSiteMs()
                     .build();
-        }
-        if (record.getHolds().hasClaimAges()) {
-            claimAges = record.getHolds().getClaimAges();
-        } else if (record.hasOwner()) {
-            claimAges = claimAges.toBuilder().clearAtMs().build();
         }
         if (record.hasHolds()) {
             long nowMs = Math.max(carriedMs, record.getHolds().getNowMs());

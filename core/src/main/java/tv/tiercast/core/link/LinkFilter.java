@@ -13,6 +13,9 @@ public final class LinkFilter extends ReportWindow {
     /** No state rests on a report older than this. */
     public static final long WINDOW_MS = MAX_AGE_MS;
 
+    /** A viewer whose states have not shown its goal for this long has {@link LinkState#LAPSED lapsed}. */
+    public static final int LAPSE_MS = 15_000;
+
     /** A steady link must carry this many times a tier's rate for a move up to it. */
     public static final double HEADROOM = 1.15;
 
@@ -64,7 +67,9 @@ public final class LinkFilter extends ReportWindow {
     /** What all the screens of its {@link SharedLine} held at the last survey; 0 on a line of its own. */
     int lineLoadKbps;
 
-    // All that is remembered beyond the window is about moves.
+    private short silentMs;
+
+    // All else that is remembered beyond the window is about moves.
     private long droppedMs = LONG_AGO;
     private long raisedMs = LONG_AGO;
     private int tierKbps;
@@ -192,6 +197,27 @@ public final class LinkFilter extends ReportWindow {
         yieldedForBudget = (saved[7] & 8) != 0;
     }
 
+    /** For how long its states have not shown its goal while its site was surveyed; at most {@link #LAPSE_MS}. */
+    public int silentMs() {
+        return silentMs;
+    }
+
+    /** Goes on from another agent's count. */
+    public void restoreSilence(int countedMs) {
+        silentMs = (short) Math.max(0, Math.min(LAPSE_MS, countedMs));
+    }
+
+    /** The state of a viewer that a survey must leave out. */
+    public int unsurveyedState() {
+        return silentMs < LAPSE_MS ? LinkState.NONE : LinkState.LAPSED;
+    }
+
+    /** Counts the time since the last survey as silence unless this state ends it, and returns the state to send. */
+    int timeSilence(int state, int elapsedMs) {
+        silentMs = (short) (LinkState.showsGoal(state) ? 0 : Math.min(LAPSE_MS, silentMs + elapsedMs));
+        return silentMs < LAPSE_MS ? state : LinkState.LAPSED;
+    }
+
     private boolean isTrying(long nowMs) {
         return trying && nowMs - raisedMs < TRY_MS;
     }
@@ -277,6 +303,7 @@ public final class LinkFilter extends ReportWindow {
         if (count == 0) {
             return LinkState.NONE;
         }
+        silentMs = 0;
         int lossPpm = droppedForLoss ? leastLossPpm(count) : 0; // any other loss may be upstream
         double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, count, nowMs);
         return held(ladderKbps, offerKbps, allowedOnAnyChannelKbps(nowMs), lossPpm, count);

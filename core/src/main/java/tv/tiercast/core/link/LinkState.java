@@ -11,6 +11,12 @@ public final class LinkState {
     /** No fresh measurement: never move the viewer up, nor down for its link. */
     public static final int NONE = 0;
 
+    /**
+     * The same as {@link #NONE}, for a viewer whose reports have not {@link #showsGoal shown its goal} for
+     * {@link LinkFilter#LAPSE_MS}. No room is kept for it.
+     */
+    public static final int LAPSED = 1 << 2;
+
     /** The ceiling of a link whose limit is not known: every tier is an option. */
     public static final int NO_CEILING = Integer.MAX_VALUE;
 
@@ -79,6 +85,11 @@ public final class LinkState {
         return (state & FRESH) != 0;
     }
 
+    /** Whether the measurement could have shown room for more, and so says what the viewer's goal is. */
+    public static boolean showsGoal(int state) {
+        return isFresh(state) && !has(state, THIN);
+    }
+
     /** {@link #NO_CEILING} if none is known, as for {@link #NONE}. */
     public static int ceilingKbps(int state) {
         int ceiling = state >>> CEILING_SHIFT;
@@ -96,7 +107,7 @@ public final class LinkState {
     }
 
     public static boolean has(int state, int flag) {
-        return (state & ((flag & THIN) == 0 ? flag : THIN)) == flag;
+        return isFresh(state) && (state & ((flag & THIN) == 0 ? flag : THIN)) == flag;
     }
 
     public static String describe(int state) {

@@ -18,6 +18,8 @@ public final class LinkSurvey {
     private long nowMs = Long.MIN_VALUE / 2;
     private long oldestMs;
     private long unusedSum;
+    private int servedMs;
+    private int countedMs;
     private long doubtedFromMs = Long.MIN_VALUE / 2;
     private long doubtedUntilMs = Long.MIN_VALUE / 2;
 
@@ -27,7 +29,14 @@ public final class LinkSurvey {
         doubtedUntilMs = nowMs;
     }
 
+    /** The site has been served for a period. The next survey counts that towards its viewers' silences. */
+    public void countPeriod(long periodMs) {
+        servedMs = (int) Math.min(LinkFilter.LAPSE_MS, periodMs);
+    }
+
     public void begin(long nowMs) {
+        countedMs = servedMs;
+        servedMs = 0;
         LossCensus spare = taken;
         taken = underWay;
         takenMs = this.nowMs;
@@ -63,7 +72,7 @@ public final class LinkSurvey {
                 && (lossy || viewer.showsOverflow(fresh))
                 && viewer.liesWithin(doubtedFromMs, doubtedUntilMs, fresh);
         oldestMs = Math.min(oldestMs, shared ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
-        return viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs);
+        return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs), countedMs);
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

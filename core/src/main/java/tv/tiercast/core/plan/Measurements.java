@@ -24,6 +24,7 @@ public final class Measurements {
     private final ViewerIndex links = new ViewerIndex();
     private final LongArrayList changed = new LongArrayList();
     private final LongSet ignored = new LongOpenHashSet(0);
+    private @Nullable UntimedSilences untimed;
     private boolean allChanged;
     private boolean complete;
     private boolean news;
@@ -56,6 +57,10 @@ public final class Measurements {
         }
         if (digest.getFull()) {
             links.clear();
+            allChanged = true;
+            untimed = digest.getTimesSilence() ? null : new UntimedSilences(digest);
+        }
+        if (untimed != null && untimed.follow(digest, this::noteChange)) {
             allChanged = true;
         }
         for (int i = 0; i < digest.getViewerCount(); i++) {
@@ -116,13 +121,14 @@ public final class Measurements {
             public int mostKbps(long viewer) {
                 // Reports that show no room for an earlier tier show none above it, whatever the viewer holds now.
                 int link = fresh ? link(viewer) : LinkState.NONE;
-                boolean bounded = Seat.showsGoal(link) && LinkState.has(link, LinkState.UNPROVEN);
+                boolean bounded = LinkState.showsGoal(link) && LinkState.has(link, LinkState.UNPROVEN);
                 return bounded ? LinkState.ceilingKbps(link) : LinkState.NO_CEILING;
             }
 
             @Override
-            public boolean isSilent(long viewer, long number) {
-                return fresh && number <= surveyedVersion && !LinkState.isFresh(link(viewer));
+            public boolean hasLapsed(long viewer) {
+                return fresh
+                        && (untimed == null ? link(viewer) == LinkState.LAPSED : untimed.hasLapsed(viewer, link(viewer)));
             }
 
             @Override

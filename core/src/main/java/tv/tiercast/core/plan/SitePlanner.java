@@ -215,13 +215,11 @@ public final class SitePlanner {
     }
 
     private void noteChanges(Draft draft, SiteHolds holds, @Nullable LongList changed) {
-        SiteSurvey kept = changed == null ? null : survey;
-        survey = kept;
-        LongConsumer outdate = kept == null ? viewer -> {} : viewer -> kept.noteChange(draft.ledger, viewer);
-        if (changed != null) {
-            changed.forEach(outdate);
+        survey = changed == null ? null : survey;
+        for (int i = 0; changed != null && survey != null && i < changed.size(); i++) {
+            survey.noteChange(draft.ledger, changed.getLong(i));
         }
-        holds.followLinks(draft, changed, outdate);
+        holds.followLinks(draft, changed);
     }
 
     private static Basis basisOf(Ledger ledger, Lineup lineup) {

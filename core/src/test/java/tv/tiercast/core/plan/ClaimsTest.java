@@ -245,9 +245,12 @@ class ClaimsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"14, 1", "17, 0"})
-    void changesOfLeaderNeitherProlongNorShortenAClaim(int seconds, int refusals) {
+    @CsvSource({"true, 14, 1", "true, 17, 0", "false, 14, 1", "false, 17, 0"})
+    void changesOfLeaderNeitherProlongNorShortenAClaim(boolean agentTimesSilence, int seconds, int refusals) {
         TestSite site = loweredPremium();
+        site.timesSilence = agentTimesSilence;
+        site.takeOver(true);
+        site.run(20_000);
         site.report(1, LinkState.NONE);
         for (int second = 0; second < seconds; second++) {
             site.run(1_000);
@@ -259,8 +262,37 @@ class ClaimsTest {
     }
 
     @Test
-    void aNewLeaderGivesNoClaimToASilentViewerThatItLowers() {
+    void aViewerThatFallsSilentAtAChangeOfLeaderGetsAClaimByBeingLowered() {
         TestSite site = new TestSite(LINEUP, 100_000);
+        site.join(1, 1, PREMIUM, 800);
+        site.join(2, 2, BASIC, 400);
+        site.report(1, LinkState.NONE);
+        site.run(500);
+        site.takeOver(false);
+        site.budget(800);
+        site.leave(2);
+
+        assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
+
+    @Test
+    void aSilenceThatGoesOnCostsNoRecords() {
+        TestSite site = loweredPremium();
+        site.report(1, LinkState.NONE);
+        site.run(1_000);
+        int before = site.records.size();
+
+        site.run(13_000);
+
+        assertThat(site.records).hasSize(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewLeaderGivesNoClaimToALongSilentViewerThatItLowers(boolean agentTimesSilence) {
+        TestSite site = new TestSite(LINEUP, 100_000);
+        site.timesSilence = agentTimesSilence;
+        site.takeOver(true);
         site.join(1, 1, PREMIUM, 800);
         site.join(2, 2, BASIC, 400);
         site.report(1, LinkState.NONE);

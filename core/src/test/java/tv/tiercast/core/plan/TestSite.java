@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,9 +29,12 @@ final class TestSite {
     SitePlanner planner = new SitePlanner();
     Consumer<SiteRecord> afterRecord = record -> {};
     boolean reporting = true;
+    boolean timesSilence = true;
     long nowMs = 10_000;
 
     private final Map<Long, Integer> unsentLinks = new LinkedHashMap<>();
+    private final Map<Long, Long> silentMs = new HashMap<>();
+    private long surveyedMs;
     private long requestSeq;
     private long digestSeq;
     private long wallOffsetMs;
@@ -212,8 +216,29 @@ final class TestSite {
     Digest nextDigest() {
         Digest.Builder digest =
                 Digest.newBuilder().setSeq(++digestSeq).setFull(digestSeq == 1).setOldestMeasurementMs(nowMs - 3000);
+        if (timesSilence) {
+            digest.setTimesSilence(true);
+            timeSilences();
+        }
         unsentLinks.forEach((viewer, link) -> digest.addViewer(viewer).addLink(link));
         unsentLinks.clear();
         return digest.build();
+    }
+
+    /** As an agent does. However long since the last survey, it counts as one period. */
+    private void timeSilences() {
+        long periodMs = Math.max(0, Math.min(500, wallMs() - surveyedMs));
+        surveyedMs = wallMs();
+        links.forEach((viewer, link) -> {
+            if (LinkState.showsGoal(link)) {
+                silentMs.remove(viewer);
+                return;
+            }
+            long beforeMs = silentMs.getOrDefault(viewer, 0L);
+            silentMs.put(viewer, beforeMs + periodMs);
+            if (beforeMs + periodMs >= 15_000 && (beforeMs < 15_000 || unsentLinks.containsKey(viewer))) {
+                unsentLinks.put(viewer, LinkState.LAPSED);
+            }
+        });
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.draft;
 
+import tv.tiercast.protocol.ledger.Reason;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -104,8 +105,12 @@ public final class Draft {
         return links.linkOf(ledger.viewer(slot), ledger.number(slot), ledger.kbps(slot));
     }
 
-    public boolean isSilentAt(int slot) {
-        return links.isSilent(ledger.viewer(slot), ledger.number(slot));
+    /** Whether it has been silent for too long to keep a claim. A request since the survey may have ended that. */
+    public boolean hasLapsedAt(int slot) {
+        return links.hasLapsed(ledger.viewer(slot))
+                && (ledger.number(slot) <= links.surveyedVersion()
+                        || ledger.reason(slot) != Reason.REQUESTED
+                        || !ledger.isRationed(slot));
     }
 
     private Seat seatAt(int slot, int heldKbps) {

@@ -20,6 +20,6 @@ public interface LinkSource {
     /** Before a look at many of the viewers. */
     void prefetch();
 
-    /** Whether the site was measured after that assignment, and this viewer was not. */
-    boolean isSilent(long viewer, long number);
+    /** Whether the last survey found that the viewer has been silent for too long to keep a claim. */
+    boolean hasLapsed(long viewer);
 }

@@ -101,6 +101,11 @@ public final class RecordWriter {
     }
 
     private boolean isRationed(Seat seat, int tier) {
+        if (!seat.knowsGoal()) {
+            if (seat.slot == Ledger.NONE ? draft.links.hasLapsed(seat.viewer) : draft.hasLapsedAt(seat.slot)) {
+                return false;
+            }
+        }
         if (!seat.isMeasured() && seat.slot != Ledger.NONE) {
             // Its goal is not known, so whatever it has lost may be owed to it.
             return ledger.isRationed(seat.slot)

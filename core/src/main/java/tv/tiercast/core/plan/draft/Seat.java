@@ -92,11 +92,7 @@ public final class Seat {
 
     /** Whether its measurement could have shown room for more, and so says what its goal is. */
     public boolean knowsGoal() {
-        return showsGoal(link);
-    }
-
-    public static boolean showsGoal(int link) {
-        return LinkState.isFresh(link) && !LinkState.has(link, LinkState.THIN);
+        return LinkState.showsGoal(link);
     }
 
     /** Where the draft puts it; 0 on the slate. */

@@ -1,98 +1,54 @@
 package tv.tiercast.core.plan.hold;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.protocol.ledger.ClaimAges;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * A viewer that was below its goal for budget when last measured keeps its claim for a while if it falls silent. The
- * ledger's {@code rationed} mark says who was, so that a successor knows it too, and this class keeps that mark true.
- * Silence is timed on a clock that runs only while the site as a whole is measured. The ledger also keeps how long
- * each claimant has been silent, so that changes of leader do not prolong a claim.
+ * A viewer that was below its goal for budget when last measured keeps its claim if it falls silent, until its agent says
+ * that it has {@link LinkState#LAPSED lapsed}. The ledger's {@code rationed} mark says who was, so that a successor knows it
+ * too, and this class keeps that mark true.
  */
-final class SilentViewers {
-    private static final long CLAIM_MS = 15_000;
-
+public final class SilentViewers {
     /** It has nobody to keep room from. */
     private static final int LOWEST_RANK = Priorities.COUNT - 1;
-
-    /** While a claim is kept, a measured site is planned at least this often. A longer gap was an outage. */
-    private static final long LONGEST_GAP_MS = 5_500;
-
-    private static final long SAVE_EVERY_MS = 1_000;
-
-    /** The longest silences are saved. The others' turn comes as those lapse. */
-    private static final int MAX_SAVED = 2_000;
 
     /** The marks that the record being planned must change. */
     private Map<Long, Boolean> corrections = new LinkedHashMap<>();
 
-    /** When each viewer fell silent, and those of them that are rationed. */
-    private final Long2LongOpenHashMap sinceMs = new Long2LongOpenHashMap(0);
+    SilentViewers() {}
 
-    private final LongSet claimants = new LongOpenHashSet(0);
-    private long clockMs;
-    private long savedClockMs = -SAVE_EVERY_MS;
-
-    /** What the last planner saved, until the site is first measured. */
-    private @Nullable ClaimAges inherited;
-
-    /** This agent's viewers may have been silent for any time before this planner first sees them measured. */
-    private boolean joinedLate;
-
-    SilentViewers(Ledger ledger) {
-        inherited = ledger.holds().claimAges();
-        joinedLate = ledger.holds().saved().hasSiteMs();
+    /** Whether a seat's goal is unknown, and it may still be owed whatever its link can carry. */
+    public static boolean keepsClaim(Draft draft, Seat seat) {
+        return !seat.knowsGoal()
+                && seat.slot() != Ledger.NONE
+                && seat.rank < LOWEST_RANK
+                && (seat.kbps() < seat.heldKbps || draft.ledger.isRationed(seat.slot()))
+                && !draft.hasLapsedAt(seat.slot());
     }
 
-    /** The site is measured. The first time, counts the silence from before this planner, but for an outage. */
-    void catchUp(long nowMs) {
-        if (inherited == null) {
-            joinedLate = false;
-            return;
-        }
-        long gapMs = inherited.hasAtMs() ? Math.max(0, nowMs - inherited.getAtMs()) : 0;
-        long countedMs = gapMs > LONGEST_GAP_MS ? 0 : gapMs;
-        for (int i = 0; i < Math.min(inherited.getViewerCount(), inherited.getSilentMsCount()); i++) {
-            sinceMs.put(inherited.getViewer(i), clockMs - countedMs - inherited.getSilentMs(i));
-        }
-        inherited = null;
-    }
-
-    /** The site has been measured for so much longer. */
-    void pass(long elapsedMs) {
-        clockMs += Math.min(elapsedMs, LONGEST_GAP_MS);
-    }
-
-    /** Starts a record, and tells {@code lapses} of each claim that has ended. */
-    void expire(Ledger ledger, LongConsumer lapses) {
-        corrections = corrections.isEmpty() ? corrections : new LinkedHashMap<>();
-        for (long viewer : claimants.isEmpty() ? LongArrays.EMPTY_ARRAY : claimants.toLongArray()) {
-            int slot = ledger.slotOf(viewer);
-            if (slot == Ledger.NONE || !ledger.isRationed(slot)) {
-                claimants.remove(viewer);
-                lapses.accept(viewer);
-            } else if (!keepsClaim(viewer)) {
-                corrections.put(viewer, false);
-                lapses.accept(viewer);
+    static boolean anyKeepsClaim(Draft draft) {
+        Ledger ledger = draft.ledger;
+        for (int slot = 0; slot < ledger.size() && ledger.rationed() + ledger.parked() > 0; slot++) {
+            if (ledger.isRationed(slot) && keepsClaim(draft, draft.seatOf(ledger.viewer(slot)))) {
+                return true;
             }
         }
+        return false;
+    }
+
+    void startRecord() {
+        corrections = corrections.isEmpty() ? corrections : new LinkedHashMap<>();
     }
 
     /** Takes the viewers whose links have changed, or null for all. {@code scarce} says whether the budget binds. */
@@ -110,18 +66,14 @@ final class SilentViewers {
     }
 
     private void follow(Draft draft, long viewer, int slot, boolean scarce) {
-        boolean rationed = draft.ledger.isRationed(slot);
-        if (Seat.showsGoal(draft.linkAt(slot))) {
-            forget(viewer);
-            if (rationed != (scarce && isBelowGoal(draft, draft.seatOf(viewer)))) {
-                corrections.put(viewer, !rationed);
-            }
-        } else if (rationed) {
-            claim(viewer);
-        } else if (joinedLate && draft.isSilentAt(slot)) {
-            sinceMs.put(viewer, clockMs - CLAIM_MS);
-        } else {
-            sinceMs.putIfAbsent(viewer, clockMs);
+        boolean marked = draft.ledger.isRationed(slot);
+        boolean rationed = LinkState.showsGoal(draft.linkAt(slot))
+                ? scarce && isBelowGoal(draft, draft.seatOf(viewer))
+                : marked && !draft.hasLapsedAt(slot);
+        if (rationed != marked) {
+            corrections.put(viewer, rationed);
+        } else if (!corrections.isEmpty()) {
+            corrections.remove(viewer);
         }
     }
 
@@ -133,46 +85,15 @@ final class SilentViewers {
         return ladder == null || !seat.isAtGoal(ladder);
     }
 
-    /** Being lowered gives no claim to a viewer that has been silent for too long already. */
-    private void claim(long viewer) {
-        sinceMs.putIfAbsent(viewer, clockMs);
-        claimants.add(viewer);
-        if (!keepsClaim(viewer)) {
-            corrections.put(viewer, false);
-        }
-    }
-
     /** Whether the record must be made, even if it moves nobody. */
     boolean mustSave() {
         return !corrections.isEmpty();
     }
 
-    /** Whether the ledger's silences are out of date. */
-    boolean hasAged(Ledger ledger) {
-        return claimants.isEmpty()
-                ? ledger.holds().claimAges().getViewerCount() > 0
-                : clockMs - savedClockMs >= SAVE_EVERY_MS;
-    }
-
-    ClaimAges saveAges(long nowMs) {
-        savedClockMs = clockMs;
-        ClaimAges.Builder claimAges = ClaimAges.newBuilder().setAtMs(nowMs);
-        claimants
-                .longStream()
-                .boxed()
-                .sorted(Comparator.<Long>comparingLong(viewer -> sinceMs.get(viewer.longValue()))
-                        .thenComparing(Comparator.naturalOrder()))
-                .limit(MAX_SAVED)
-                .mapToLong(Long::longValue)
-                .forEachOrdered(viewer -> claimAges.addViewer(viewer).addSilentMs((int)
-                        Math.min(CLAIM_MS, clockMs - sinceMs.get(viewer))));
-        return claimAges.build();
-    }
-
     /** Adds the corrections to a record, but for those viewers that it marks by placing them. */
     void save(Draft draft, SiteRecord.Builder record, boolean scarce) {
-        for (int i = 0; i < record.getChangesCount() && (scarce || mustSave() || !sinceMs.isEmpty()); i++) {
-            placed(record.getChanges(i), draft.seatOf(record.getChanges(i).getViewer()));
+        for (int i = 0; i < record.getChangesCount() && (scarce || mustSave()); i++) {
+            placed(draft, record.getChanges(i));
         }
         corrections.forEach((viewer, rationed) -> {
             if (rationed) {
@@ -183,35 +104,14 @@ final class SilentViewers {
         });
     }
 
-    private void placed(Change change, Seat seat) {
-        if (seat.knowsGoal() || change.getRequestKey() != 0 || change.getGone()) {
-            forget(change.getViewer());
-        }
-        if (!seat.knowsGoal() && change.getRationed() && seat.rank < LOWEST_RANK) {
-            claim(change.getViewer());
-        }
-        // The ledger counts every move for budget as rationing, even an old one that a mend only makes again.
-        boolean forBudget = change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY;
-        if (forBudget && seat.knowsGoal() && !change.getRationed() && seat.rank < LOWEST_RANK) {
-            corrections.put(change.getViewer(), false);
-        }
-    }
-
-    boolean keepsClaim(long viewer) {
-        return claimants.contains(viewer) && clockMs - sinceMs.get(viewer) < CLAIM_MS;
-    }
-
-    boolean anyKeepsClaim() {
-        return !claimants.isEmpty();
-    }
-
-    private void forget(long viewer) {
+    private void placed(Draft draft, Change change) {
         if (!corrections.isEmpty()) {
-            corrections.remove(viewer);
+            corrections.remove(change.getViewer());
         }
-        if (!sinceMs.isEmpty()) {
-            sinceMs.remove(viewer);
-            claimants.remove(viewer);
+        // The ledger counts every move for budget as rationing, even one that gives no claim.
+        boolean forBudget = change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY;
+        if (forBudget && !change.getRationed() && draft.seatOf(change.getViewer()).rank < LOWEST_RANK) {
+            corrections.put(change.getViewer(), false);
         }
     }
 }

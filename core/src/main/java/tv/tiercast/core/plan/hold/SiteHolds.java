@@ -18,7 +18,7 @@ import tv.tiercast.protocol.site.UnheardCut;
 
 /**
  * All that the planner remembers of time at one site, under one agent. What a successor could not work out again, it saves
- * in the site's records: the uplink's hold, how long claimants have been silent, and when requests were refused.
+ * in the site's records: the uplink's hold, who has a claim, and when requests were refused.
  */
 public final class SiteHolds {
     private final long clockId;
@@ -30,7 +30,7 @@ public final class SiteHolds {
     private @Nullable Long offsetMs;
 
     private final ReviewClock reviews;
-    private final SilentViewers silent;
+    private final SilentViewers silent = new SilentViewers();
     private final RaiseTimers[] timers =
             IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
 
@@ -47,7 +47,6 @@ public final class SiteHolds {
         clockId = ledger.owner().getClockId();
         phase = ((ledger.site() * 0x9E3779B9) >>> 8) / (double) (1 << 24);
         nowMs = saved.getNowMs();
-        silent = new SilentViewers(ledger);
         reviews = new ReviewClock(phase);
         damper = new UplinkDamper(phase);
         reload(ledger);
@@ -86,15 +85,10 @@ public final class SiteHolds {
      */
     public void observe(Ledger ledger, long budgetKbps, OptionalLong siteNowMs, boolean nowFresh) {
         followClock(ledger);
-        long beforeMs = nowMs;
         if (siteNowMs.isPresent()) {
             offsetMs = offsetMs == null ? nowMs - siteNowMs.getAsLong() : offsetMs;
             nowMs = Math.max(nowMs, siteNowMs.getAsLong() + offsetMs);
             reviews.startAt(nowMs);
-        }
-        silent.pass(fresh && nowFresh ? nowMs - beforeMs : 0);
-        if (nowFresh) {
-            silent.catchUp(nowMs);
         }
         fresh = nowFresh;
         scarce |= ledger.holds().nextLapseMs(nowMs) != Long.MAX_VALUE;
@@ -113,15 +107,12 @@ public final class SiteHolds {
         }
     }
 
-    /**
-     * Takes the viewers whose links have changed, or null for all, and tells {@code lapses} of each silent viewer whose
-     * claim ends.
-     */
-    public void followLinks(Draft draft, @Nullable LongList changed, LongConsumer lapses) {
+    /** Starts a record. Takes the viewers whose links have changed, or null for all. */
+    public void followLinks(Draft draft, @Nullable LongList changed) {
         if (changed == null || !changed.isEmpty()) {
             reviews.noteLinkChanges();
         }
-        silent.expire(draft.ledger, lapses);
+        silent.startRecord();
         if (scarce || draft.ledger.parked() > 0) {
             followWaiting(draft, changed);
         } else {
@@ -200,11 +191,12 @@ public final class SiteHolds {
     }
 
     /** After a review, which has {@code denied} someone uplink or not, and has left waste for later or not. */
-    public void reviewed(Ledger ledger, boolean denied, boolean wasteLeft) {
+    public void reviewed(Draft draft, boolean denied, boolean wasteLeft) {
+        Ledger ledger = draft.ledger;
         restless = denied && reviews.isRestless(ledger);
         reviews.reviewed(ledger.version(), wasteLeft, nowMs);
         wave = false;
-        boolean roomIsKept = silent.anyKeepsClaim() || !reservations(ledger).isEmpty();
+        boolean roomIsKept = SilentViewers.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();
         scarce = denied || roomIsKept;
         if (roomIsKept) {
             reviews.noteLinkChanges(); // room will come free by the mere passing of time
@@ -246,18 +238,13 @@ public final class SiteHolds {
         prices[rank] = gainPerKbps;
     }
 
-    /** For a viewer that is unmeasured. */
-    public boolean keepsClaim(long viewer) {
-        return silent.keepsClaim(viewer);
-    }
-
     public Collection<Reservation> reservations(Ledger ledger) {
         return ledger.holds().reservationsAt(nowMs);
     }
 
-    /** Whether a claim has begun, aged or ended, or a hold is running that the ledger cannot yet time by the new agent's clock. */
+    /** Whether a claim has begun or ended, or a hold is running that the ledger cannot yet time by the new agent's clock. */
     public boolean mustSave(Ledger ledger) {
-        if (silent.mustSave() || mustSaveClaimAges(ledger)) {
+        if (silent.mustSave()) {
             return true;
         }
         return scarce
@@ -266,29 +253,20 @@ public final class SiteHolds {
                 && !ledger.holds().saved().hasSiteMs();
     }
 
-    private boolean mustSaveClaimAges(Ledger ledger) {
-        return fresh && silent.hasAged(ledger);
-    }
-
     /** Adds to a record whatever its ledger would otherwise not know. */
     public void save(Draft draft, SiteRecord.Builder record) {
         Ledger ledger = draft.ledger;
         silent.save(draft, record, scarce);
-        boolean aged = mustSaveClaimAges(ledger);
         boolean routine =
                 !scarce && !record.hasBudget() && ledger.holds().saved().hasSiteMs() && ledger.rationed() == 0;
-        if (routine && !aged && record.getRefusalsCount() == 0) {
+        if (routine && record.getRefusalsCount() == 0) {
             return;
         }
         UplinkHold uplink = damper.save();
-        if (aged
-                || record.getRefusalsCount() > 0
+        if (record.getRefusalsCount() > 0
                 || !ledger.holds().saved().hasSiteMs()
                 || !uplink.equals(ledger.holds().saved().getUplink())) {
             Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(uplink);
-            if (aged) {
-                holds.setClaimAges(silent.saveAges(nowMs));
-            }
             record.setHolds(offsetMs == null ? holds : holds.setSiteMs(nowMs - offsetMs));
         }
     }

@@ -83,7 +83,7 @@ public final class Rationing {
         if (holds.isReviewDue(draft.ledger)) {
             holds.startReview(draft.ledger);
             raiseAll();
-            holds.reviewed(draft.ledger, denied, Consolidation.run(site, holds.settledVersion()));
+            holds.reviewed(draft, denied, Consolidation.run(site, holds.settledVersion()));
         } else if (holds.isRaiseDue()) {
             raiseAll();
         }

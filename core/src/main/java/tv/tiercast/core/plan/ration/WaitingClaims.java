@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.hold.SilentViewers;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Collection;
 import java.util.List;
@@ -176,9 +177,6 @@ final class WaitingClaims {
 
     /** A viewer that was below its goal for budget, and is briefly unmeasured, may have a link for any tier. */
     private Preference claim(Seat seat, Ladder ladder) {
-        boolean silent = !seat.knowsGoal()
-                && seat.slot() != Ledger.NONE
-                && (seat.kbps() < seat.heldKbps || holds.keepsClaim(seat.viewer));
-        return silent ? draft.wishWithoutCeiling(seat, ladder) : seat.wish();
+        return SilentViewers.keepsClaim(draft, seat) ? draft.wishWithoutCeiling(seat, ladder) : seat.wish();
     }
 }

@@ -68,7 +68,8 @@ final class TiercastRule implements Rule {
     private final Int2ObjectOpenHashMap<int[]> rates = new Int2ObjectOpenHashMap<>();
     private final PriorityQueue<Report> late = new PriorityQueue<>(Comparator.comparingLong(Report::arrivesMs));
     private final List<SiteRequest> requests = new ArrayList<>();
-    private Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true);
+    private Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true).setTimesSilence(true);
+    private long surveyedMs;
 
     TiercastRule(Population population, int site) {
         lineup = population.lineup();
@@ -183,6 +184,8 @@ final class TiercastRule implements Rule {
     }
 
     private void sendDigest(List<Viewer> present, long nowMs) {
+        survey.countPeriod(nowMs - surveyedMs);
+        surveyedMs = nowMs;
         survey.begin(nowMs);
         for (Viewer viewer : present) {
             if (viewer.isAdmitted()) {
