@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.plan.ration.OfferBar;
 import it.unimi.dsi.fastutil.longs.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -44,7 +45,8 @@ public final class SitePlanner {
             Lineup lineup,
             LinkSource links,
             Work work,
-            @Nullable LongList changed) {
+            @Nullable LongList changed,
+            OfferBar bar) {
         Draft draft(boolean sweeping) {
             return new Draft(ledger, lineup, links, sweeping);
         }
@@ -89,8 +91,12 @@ public final class SitePlanner {
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
-        Decision decision =
-                decide(new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed), holds);
+        Occasion now = new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
+        Decision decision = decide(now, holds);
+        while (decision == null) {
+            survey = null;
+            decision = decide(now, holds);
+        }
         Draft draft = decision.draft();
         // A viewer that max_groups holds down may come to lack uplink instead, before any review sees a shortage.
         wasTight = holds.wasScarce() || draft.loadKbps() > AmplePlan.maxLoadKbps(draft, budgetKbps);
@@ -115,24 +121,28 @@ public final class SitePlanner {
         return record;
     }
 
-    /** Drafts the first kind of record that there is cause for. While the budget binds, a record is of one kind only. */
-    private Decision decide(Occasion now, SiteHolds holds) {
+    /**
+     * Drafts the first kind of record that there is cause for. While the budget binds, a record is of one kind only.
+     *
+     * @return null if the draft gave a higher priority's room away, and must be made again under the new {@link OfferBar}
+     */
+    private @Nullable Decision decide(Occasion now, SiteHolds holds) {
         Ledger ledger = now.ledger;
         boolean cut = ledger.loadKbps() > holds.budgetKbps();
         Draft draft = now.draft(cut);
         noteChanges(draft, holds, now.changed);
         if (cut || now.work.upsets(ledger, now.lineup)) {
-            return refit(draft, holds, now.work.mend(), cut);
+            return refit(now, draft, holds, cut);
         }
         if (!holds.wasScarce() && ledger.parked() == 0) {
             int settled = AmplePlan.plan(draft, now.changed, now.work.requests(), holds.placingCapKbps(LOWEST_RANK));
             if (settled != AmplePlan.NO_ROOM) {
-                return ample(draft, holds, settled);
+                return ample(now, draft, holds, settled);
             }
             draft = now.draft(false);
             holds.followWaiting(draft, now.changed);
         }
-        Rationing rationing = rationing(draft, holds);
+        Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);
         if (rationing.changesPictures()) {
             return rationing.finish(0);
@@ -145,7 +155,8 @@ public final class SitePlanner {
     }
 
     /** A cut, a mend or a new lineup: everyone is placed anew, and requests wait. */
-    private Decision refit(Draft draft, SiteHolds holds, @Nullable Mend mend, boolean cut) {
+    private @Nullable Decision refit(Occasion now, Draft draft, SiteHolds holds, boolean cut) {
+        Mend mend = now.work.mend();
         if (mend != null) {
             if (mend.getFallen()) {
                 holds.noteShortage();
@@ -158,7 +169,7 @@ public final class SitePlanner {
         if (draft.hasNewLineup()) {
             Upheavals.followLineup(draft);
         }
-        Rationing rationing = rationing(draft, holds);
+        Rationing rationing = rationing(now, draft, holds);
         // Solving afresh after a fallback would move its viewers a second time.
         rationing.settle(cut && (mend == null || !mend.getFallen()));
         if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
@@ -168,21 +179,21 @@ public final class SitePlanner {
     }
 
     /** Nobody waits for uplink, so the order of requests does not matter, and one record takes many. */
-    private Decision ample(Draft draft, SiteHolds holds, int settled) {
+    private @Nullable Decision ample(Occasion now, Draft draft, SiteHolds holds, int settled) {
         survey = null;
         if (!holds.isReviewDue(draft.ledger) && !exhaustive) {
             return new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
         }
-        Rationing rationing = rationing(draft, holds);
+        Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);
         rationing.reviewIfDue();
         survey = null;
         return rationing.finish(settled);
     }
 
-    private Rationing rationing(Draft draft, SiteHolds holds) {
+    private Rationing rationing(Occasion now, Draft draft, SiteHolds holds) {
         survey = survey == null || exhaustive ? new SiteSurvey() : survey;
-        return new Rationing(draft, survey, holds);
+        return new Rationing(draft, survey, holds, now.bar);
     }
 
     /**

@@ -32,8 +32,8 @@ final class ChannelClaims {
     /** For each rank, the channel's cost when it and those above it stay, and lower ones fall. */
     final int[] stayKbps = new int[Priorities.COUNT];
 
-    /** For each rank, the most that one viewer's move up into an open group adds to {@link #stayKbps}. */
-    final int[] rideKbps = new int[Priorities.COUNT];
+    /** For each rank, the tiers that it and those above it hold. */
+    private final int[] heldTiers = new int[Priorities.COUNT];
 
     /** Each is one viewer's move: what it adds to {@link #stayKbps}, the rate that it opens, and its rank. */
     private final LongSet steps = new LongArraySet(0);
@@ -79,19 +79,20 @@ final class ChannelClaims {
                 members[tier * Priorities.COUNT + rank] += rank == 0 ? 0 : members[tier * Priorities.COUNT + rank - 1];
                 staying |= members[tier * Priorities.COUNT + rank] > 0 ? 1 << tier : 0;
             }
+            heldTiers[rank] = staying;
             int fallen = withFallen(staying, rank);
             stayKbps[rank] = ChannelSurvey.costKbps(ladder, fallen == NO_SET ? openTiers : fallen);
             for (Wish wish : wishes) {
                 if (wish.rank == rank) {
                     boolean alone = members[wish.tier * Priorities.COUNT + rank] == 1;
-                    addSteps(wish, alone ? staying & ~(1 << wish.tier) : staying, openTiers);
+                    addSteps(wish, alone ? staying & ~(1 << wish.tier) : staying);
                 }
             }
         }
     }
 
     /** A dearer tier that gains no more is claimed only if the step to it is the smaller one. */
-    private void addSteps(Wish wish, int others, int openTiers) {
+    private void addSteps(Wish wish, int others) {
         long cheaperKbps = Long.MAX_VALUE;
         for (int rest = wish.better; rest != 0; rest &= rest - 1) {
             int tier = Integer.lowestOneBit(rest);
@@ -99,9 +100,6 @@ final class ChannelClaims {
             cheaperKbps = (tier & wish.worthwhile) != 0 ? Long.MAX_VALUE : cheaperKbps;
             long extraKbps =
                     tiers == NO_SET ? cheaperKbps : ChannelSurvey.costKbps(ladder, tiers) - stayKbps[wish.rank];
-            if (tiers != NO_SET && (tier & openTiers) != 0) {
-                rideKbps[wish.rank] = Math.max(rideKbps[wish.rank], (int) extraKbps);
-            }
             if (extraKbps < cheaperKbps) {
                 cheaperKbps = extraKbps;
                 steps.add(extraKbps << 32 | (long) ChannelSurvey.costKbps(ladder, tier & ~others) << 2 | wish.rank);
@@ -114,13 +112,23 @@ final class ChannelClaims {
      * nobody could be raised. It takes no credit for the group that the viewer would leave, since others may keep that open.
      */
     int claimKbps(int rank, long roomKbps) {
+        return claimKbps(rank, roomKbps, 0);
+    }
+
+    /** The same, where the groups of {@code lastStaying} and the ranks above it are paid for already. */
+    int claimBesideKbps(int rank, long roomKbps, int lastStaying) {
+        return claimKbps(rank, roomKbps, heldTiers[lastStaying]);
+    }
+
+    private int claimKbps(int rank, long roomKbps, int paidTiers) {
         int largest = -1;
         if ((wantingRanks >> rank & 1) == 0) {
             return largest;
         }
         for (long step : steps) {
             if ((step & 3) == rank && step >> 32 <= roomKbps) {
-                largest = Math.max(largest, (int) step >> 2);
+                int kbps = (int) step >> 2;
+                largest = Math.max(largest, paidTiers != 0 && (ladder.bitOf(kbps) & paidTiers) != 0 ? 0 : kbps);
             }
         }
         return largest;

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -22,6 +23,7 @@ import tv.tiercast.protocol.site.SiteRequest;
 /**
  * Plans one record with the whole site in view. Each step changes who is present or what someone is entitled to, and ends
  * with a {@link SurveyedDraft#fit}. Nothing else places a viewer, so the record inherits what the last fit guarantees.
+ * A fit may move more viewers up than an offer reckoned with, so each step that makes offers is then {@link #judge judged}.
  */
 public final class Rationing {
     private static final int MAX_ROUNDS = 8;
@@ -30,21 +32,25 @@ public final class Rationing {
     private final Draft draft;
     private final SiteHolds holds;
     private final WaitingClaims claims;
+    private final OfferBar bar;
     private final long budgetKbps;
     private final boolean recovering;
     private int fits;
+    private int judgedFits;
     private boolean denied;
     private boolean offered;
     private boolean cut;
     private int favouredRank = Priorities.COUNT;
 
     /** Brings the survey up to date. It is either empty, or the one that the ledger's last record left. */
-    public Rationing(Draft draft, SiteSurvey survey, SiteHolds holds) {
+    public Rationing(Draft draft, SiteSurvey survey, SiteHolds holds, OfferBar bar) {
         boolean whole = survey.channels.isEmpty();
         int[] channels = whole ? draft.ledger.groups().channels() : survey.outdated.toIntArray();
         this.site = new SurveyedDraft(draft, survey, channels.length);
         this.draft = draft;
         this.holds = holds;
+        this.bar = bar;
+        bar.startDraft();
         this.claims = new WaitingClaims(site, holds);
         this.budgetKbps = holds.budgetKbps();
         this.recovering = holds.isWave();
@@ -83,7 +89,10 @@ public final class Rationing {
         if (holds.isReviewDue(draft.ledger)) {
             holds.startReview(draft.ledger);
             raiseAll();
-            holds.reviewed(draft, denied, Consolidation.run(site, holds.settledVersion()));
+            boolean wasteLeft = Consolidation.run(site, holds.settledVersion());
+            if (judge()) {
+                holds.reviewed(draft, denied, wasteLeft);
+            }
         } else if (holds.isRaiseDue()) {
             raiseAll();
         }
@@ -99,7 +108,7 @@ public final class Rationing {
             List<ChannelSurvey> wanting = wanting(site.survey.channels, rank);
             if (!wanting.isEmpty()) {
                 holds.setPrice(rank, raise(rank, wanting));
-            } else if (!holds.isRestless()) {
+            } else if (!holds.isRestless() && !bar.bars(rank)) {
                 holds.setPrice(rank, 0);
             }
         }
@@ -159,8 +168,15 @@ public final class Rationing {
         return true;
     }
 
-    /** Ends the record, which has settled so many requests, and leaves the survey and the holds ready for the next. */
-    public Decision finish(int settled) {
+    /**
+     * Ends the record, which has settled so many requests, and leaves the survey and the holds ready for the next.
+     *
+     * @return null if the draft is rejected. The survey is then spoilt.
+     */
+    public @Nullable Decision finish(int settled) {
+        if (!judge()) {
+            return null;
+        }
         if (denied) {
             holds.noteShortage();
         }
@@ -174,6 +190,18 @@ public final class Rationing {
         return new Decision(draft, new MoveReasons(cut ? Priorities.COUNT : favouredRank, recovering), settled);
     }
 
+    /** Returns whether the draft stands. No rank may open a group unless the claims above it still fit beside what it has. */
+    private boolean judge() {
+        for (int ranks = fits > judgedFits ? Openers.ranks(site) : 0; ranks != 0; ranks &= ranks - 1) {
+            int opener = Integer.numberOfTrailingZeros(ranks);
+            if (!bar.bars(opener) && !claims.fitBeside(opener)) {
+                bar.reject(opener);
+            }
+        }
+        judgedFits = fits;
+        return !bar.hasRejected();
+    }
+
     /** A site may leave the last 1% unspent. */
     private List<ChannelSurvey> passedOver(int rank) {
         return claims.passedOver(rank, budgetKbps - budgetKbps / 100);
@@ -181,7 +209,7 @@ public final class Rationing {
 
     /** Raises those above a rank at once, into the whole budget but for {@code sparedKbps}, unless the uplink is held. */
     private void raiseClaimants(int rank, long sparedKbps) {
-        for (int higher = 0; higher < rank && holds.raisingCapKbps(higher) == budgetKbps; higher++) {
+        for (int higher = 0; higher < rank && !isHeld(higher); higher++) {
             List<ChannelSurvey> channels = claims.passedOver(higher, budgetKbps - sparedKbps);
             if (!channels.isEmpty()) {
                 long roomKbps = roomAsItStandsKbps(higher, channels, budgetKbps - sparedKbps);
@@ -195,12 +223,16 @@ public final class Rationing {
     /** Moves into open groups cost nothing. They come before any offer, so that what they free goes to the highest priority. */
     private void rideOpenGroups(List<ChannelSurvey> channels) {
         boolean any = false;
-        for (int rank = 0; rank < Priorities.COUNT && holds.raisingCapKbps(rank) == budgetKbps; rank++) {
+        for (int rank = 0; rank < Priorities.COUNT && !isHeld(rank); rank++) {
             any |= UplinkOffer.grantOpenGroups(site, wanting(channels, rank), rank);
         }
         if (any) {
             fit();
         }
+    }
+
+    private boolean isHeld(int rank) {
+        return holds.raisingCapKbps(rank) < budgetKbps || bar.bars(rank);
     }
 
     /** Those of these channels in which viewers of a rank are below their goal, and may be raised now. */
@@ -210,7 +242,7 @@ public final class Rationing {
             int number = earlier.ladder.number();
             ChannelSurvey channel = site.surveyOf(number);
             if ((claims.of(channel).wantingRanks >> rank & 1) != 0) {
-                if (holds.mayRaise(number, rank)) {
+                if (holds.mayRaise(number, rank) && !bar.bars(rank)) {
                     wanting.add(channel);
                 } else {
                     denied = true;
@@ -271,12 +303,13 @@ public final class Rationing {
                 .mapToObj(site.survey::get)
                 .filter(Objects::nonNull)
                 .toList();
-        if (channels.isEmpty()) {
+        if (channels.isEmpty() || bar.bars(rank)) {
+            denied |= !channels.isEmpty();
             return;
         }
         long capKbps = holds.placingCapKbps(rank);
         UplinkOffer offer = offer(
-                rank, channels, eligible, claims.withRides(claims.above(rank).or(earlier), rank));
+                rank, channels, eligible, claims.above(rank).or(earlier));
         long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
         boolean rankIsShort = holds.isRestless() || holds.price(rank) > 0;
         offer.choose(rankIsShort ? shortRoomKbps : roomKbps(rank, capKbps), shortRoomKbps, holds.price(rank), false);
@@ -300,10 +333,6 @@ public final class Rationing {
         UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank));
         long roomKbps = roomKbps(rank, capKbps);
         long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
-        if (claims.waitForRegrouping(rank)) {
-            roomKbps = Math.min(roomKbps, roomAsItStandsKbps(rank, channels, capKbps));
-            shortRoomKbps = Math.min(shortRoomKbps, roomAsItStandsKbps(rank, channels, capKbps - capKbps / 100));
-        }
         offer.choose(
                 holds.isRestless() ? shortRoomKbps : roomKbps,
                 shortRoomKbps,

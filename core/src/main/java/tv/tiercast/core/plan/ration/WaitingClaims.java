@@ -52,23 +52,19 @@ final class WaitingClaims {
 
     /** The claims on the whole budget of the ranks above one. A tier that cannot fit anyway is no claim. */
     Above above(int rank) {
-        return rank == 0 ? NONE : through(rank - 1, stayKbps(rank));
+        return rank == 0 ? NONE : through(rank - 1, stayKbps(rank), false);
     }
 
-    /** Also keeps what a fit may give a rank by moving it up into lower priorities' groups, which then cannot be closed. */
-    Above withRides(Above above, int rank) {
-        long keptKbps = above.keptKbps;
-        for (ChannelSurvey channel : above.any ? site.survey.channels : List.<ChannelSurvey>of()) {
-            keptKbps += of(channel).rideKbps[rank];
-        }
-        return new Above(above.any, keptKbps);
+    /** Whether the claims above a rank can all be met without lowering that rank or those above it. */
+    boolean fitBeside(int rank) {
+        return rank == 0 || through(rank - 1, stayKbps(rank), true).keptKbps <= Math.max(0, roomKbps(rank, budgetKbps));
     }
 
     /** For each rank above one, the uplink that is claimed by it and those above it. */
     long[] claimedKbps(int rank) {
         long[] stayKbps = stayKbps(rank);
         return IntStream.range(0, rank)
-                .mapToLong(higher -> through(higher, stayKbps).keptKbps)
+                .mapToLong(higher -> through(higher, stayKbps, false).keptKbps)
                 .toArray();
     }
 
@@ -81,7 +77,8 @@ final class WaitingClaims {
         return stayKbps;
     }
 
-    private Above through(int lastRank, long[] stayKbps) {
+    /** With {@code besideNext}, a tier that the next rank or its betters hold costs a claim nothing. */
+    private Above through(int lastRank, long[] stayKbps, boolean besideNext) {
         long[] resumableKbps = new long[lastRank + 1];
         for (int rank = 0; rank <= lastRank && (draft.beganWithParked() || site.parkedAnyone()); rank++) {
             resumableKbps[rank] = pictureRoomKbps(rank);
@@ -92,7 +89,10 @@ final class WaitingClaims {
             ChannelClaims claims = of(channel);
             int largest = -1;
             for (int rank = 0; rank <= lastRank; rank++) {
-                largest = Math.max(largest, claims.claimKbps(rank, budgetKbps - stayKbps[rank]));
+                long roomKbps = budgetKbps - stayKbps[rank];
+                largest = Math.max(
+                        largest,
+                        besideNext ? claims.claimBesideKbps(rank, roomKbps, lastRank + 1) : claims.claimKbps(rank, roomKbps));
                 if (claims.resumeKbps[rank] > 0 && claims.resumeKbps[rank] <= resumableKbps[rank]) {
                     largest = Math.max(largest, claims.resumeKbps[rank]);
                 }
@@ -114,20 +114,6 @@ final class WaitingClaims {
         return site.survey.channels.stream()
                 .filter(channel -> of(channel).claimKbps(rank, roomKbps) >= 0)
                 .toList();
-    }
-
-    /** Whether what regrouping would free lets a rank above this one claim more than it can as the groups stand. */
-    boolean waitForRegrouping(int rank) {
-        for (int higher = 0; higher < rank; higher++) {
-            long roomKbps = roomKbps(higher, budgetKbps);
-            long regroupedKbps = budgetKbps - site.survey.keptKbps(Levels.shortfall(higher));
-            for (ChannelSurvey channel : site.survey.channels) {
-                if (of(channel).claimKbps(higher, regroupedKbps) > of(channel).claimKbps(higher, roomKbps)) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     /** What refused requests keep from an asker of a rank: a group for each channel, if it could fit at all. */
