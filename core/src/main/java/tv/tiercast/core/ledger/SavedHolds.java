@@ -83,20 +83,29 @@ public final class SavedHolds {
         }
     }
 
-    /** An agent repeats a viewer's admitted request to get it a higher number. That does not replace a refused one. */
+    /** An agent repeats a viewer's admitted request to get it a higher number or another priority. That does not replace a refused one. */
     private static boolean onlyRenumbers(Change change, Ledger before) {
         int slot = before.slotOf(change.getViewer());
         return slot != Ledger.NONE
                 && before.requestKey(slot) == change.getRequestKey()
-                && before.channel(slot) == change.getChannel()
-                && before.priority(slot) == change.getPriority();
+                && before.channel(slot) == change.getChannel();
+    }
+
+    /** Kept room goes with its viewer's priority. */
+    private void follow(Change requested, Ledger before) {
+        Reservation kept = byViewer.get(requested.getViewer());
+        if (requested.getGone() || requested.getPriority() == Priority.BASIC || !onlyRenumbers(requested, before)) {
+            byViewer.remove(requested.getViewer());
+        } else if (kept != null) {
+            byViewer.put(kept.getViewer(), kept.toBuilder().setPriority(requested.getPriority()).build());
+        }
     }
 
     void apply(SiteRecord record, Ledger before) {
         for (int i = 0; i < record.getChangesCount() && !byViewer.isEmpty(); i++) {
             Change change = record.getChanges(i);
-            if (change.getGone() || (Priorities.isValid(change.getPriority()) && !onlyRenumbers(change, before))) {
-                byViewer.remove(change.getViewer());
+            if (change.getGone() || Priorities.isValid(change.getPriority())) {
+                follow(change, before);
             }
         }
         // Until a planner has tied the clock to its agent's site time, only the time of day moves it on.

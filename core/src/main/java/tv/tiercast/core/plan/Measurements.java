@@ -119,10 +119,9 @@ public final class Measurements {
 
             @Override
             public int mostKbps(long viewer) {
-                // Reports that show no room for an earlier tier show none above it, whatever the viewer holds now.
+                // A state that is set aside still says what the reports show room for.
                 int link = fresh ? link(viewer) : LinkState.NONE;
-                boolean bounded = LinkState.showsGoal(link) && LinkState.has(link, LinkState.UNPROVEN);
-                return bounded ? LinkState.ceilingKbps(link) : LinkState.NO_CEILING;
+                return LinkState.showsGoal(link) ? LinkState.ceilingKbps(link) : LinkState.NO_CEILING;
             }
 
             @Override

@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
@@ -355,6 +357,64 @@ class ClaimsTest {
         site.leave(2);
 
         assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
+
+    @Test
+    void aSilentViewerKeepsItsClaimWhenItAsksForItsOwnChannel() {
+        TestSite site = loweredPremium();
+        site.submit(List.of(site.request(1, 1, "tv", PREMIUM, LinkState.NONE)));
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
+
+    @Test
+    void aViewerThatIsResumedOnALoneReportKeepsItsClaim() {
+        TestSite site = loweredPremium();
+        site.budget(400);
+        site.report(1, LinkState.of(400, 0, LinkState.THIN));
+        site.run(500);
+        site.budget(1000);
+        assertThat(site.kbps(1)).isEqualTo(400);
+        site.leave(2);
+
+        assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
+    }
+
+    /** The survey was made before the viewer's tier was installed, and shows that its link has shrunk. */
+    @Test
+    void aStateThatIsSetAsideStillBoundsAClaim() {
+        TestSite site = new TestSite(LINEUP, 2500);
+        site.join(2, 2, CRITICAL, 800);
+        long surveyedVersion = site.ledger.version();
+        site.tune(1, 1, "tv", CRITICAL);
+        assertThat(site.kbps(1)).isEqualTo(1500);
+        site.report(1, LinkState.of(800, 0));
+        site.measurements.accept(
+                0, site.nextDigest().toBuilder().setSurveyedVersion(surveyedVersion).build());
+        site.settle(Work.of(List.of(site.leaving(2))));
+
+        SiteRecord record = site.settle(Work.of(List.of(site.request(3, 4, "tv", BASIC, LinkState.of(400, 0)))));
+
+        assertThat(record.getRefusalsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CRITICAL, PREMIUM, 1", "STANDARD, BASIC, 1", "STANDARD, STANDARD, 0", "BASIC, BASIC, 0"})
+    void keptRoomFollowsAChangeOfPriority(Priority changedTo, Priority newcomer, int refusals) {
+        TestSite site = new TestSite(LINEUP, 800);
+        SiteRequest admitted = site.request(1, 1, "tv", PREMIUM, LinkState.of(400, 0));
+        site.submit(List.of(admitted));
+        site.join(2, 2, BASIC, 400);
+        site.join(3, 1, BASIC, 400);
+        assertThat(site.join(1, 4, PREMIUM, 400).getRefusalsList()).hasSize(1);
+
+        site.submit(List.of(site.request(1, 1, "tv", changedTo, admitted.getLink()).toBuilder()
+                .setRequestKey(admitted.getRequestKey())
+                .build()));
+        site.leave(2);
+
+        assertThat(site.join(4, 5, newcomer, 400).getRefusalsList()).hasSize(refusals);
     }
 
     /** Viewer 1 is on 400, and has room for 800 once viewer 2 leaves. */

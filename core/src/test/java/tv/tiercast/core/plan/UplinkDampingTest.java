@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -165,6 +166,52 @@ class UplinkDampingTest {
         site.run(5_000);
 
         assertThat(site.kbps(9)).isGreaterThan(2500);
+    }
+
+    /** Five links share a channel's four groups, so somebody is below its goal at every review. */
+    @Test
+    void channelChangesDelayNoRaiseOnceTheBudgetNoLongerBinds() {
+        TestSite site = new TestSite(LINEUP, 40_000);
+        int[] ceilings = {400, 800, 1500, 2500, 4500};
+        for (int i = 0; i < ceilings.length; i++) {
+            site.join(i + 1, 1, Priority.CRITICAL, ceilings[i]);
+        }
+        LongStream.range(20, 32).forEach(viewer -> site.tune(viewer, (int) viewer, "tv", Priority.BASIC));
+        zapFor(site, 20);
+        LongStream.range(20, 32).forEach(site::leave);
+        site.join(7, 2, Priority.BASIC, 400);
+        zapFor(site, 20);
+
+        site.report(7, LinkState.of(1500, 0));
+        zapFor(site, 6);
+
+        assertThat(site.kbps(7)).isEqualTo(1500);
+    }
+
+    /** The basic viewer cannot be lowered for the raise, since the real budget has room for both. */
+    @Test
+    void aRaiseStaysWithinTheHeldBudgetOfAFlappingUplink() {
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        site.join(1, 1, Priority.CRITICAL, 400);
+        site.tune(2, 2, "tv", Priority.BASIC);
+        site.budget(800);
+        site.budget(AMPLE_KBPS);
+        site.run(15_000);
+        site.budget(2_000);
+        site.budget(AMPLE_KBPS);
+        site.report(1, LinkState.of(1500, 0));
+
+        site.run(20_000);
+        assertThat(site.ledger.loadKbps()).isLessThanOrEqualTo(2_000);
+        site.run(12_000);
+        assertThat(site.kbps(1)).isEqualTo(1500);
+    }
+
+    private static void zapFor(TestSite site, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            site.join(10 + second % 5, 1, Priority.CRITICAL, 400);
+            site.run(1_000);
+        }
     }
 
     private static Set<Integer> openRates(TestSite site, int channel) {

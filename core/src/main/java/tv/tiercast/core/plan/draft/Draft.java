@@ -152,10 +152,36 @@ public final class Draft {
                 seat.kbps = present.kbps;
                 seat.ceilingKbps = present.ceilingKbps;
                 seat.entitledKbps = present.entitledKbps;
+            } else {
+                seat.ceilingKbps = Math.min(seat.ceilingKbps, mostForAskerKbps(seat));
             }
         }
         seat.request = request;
         return seat;
+    }
+
+    /** The slot of a seat's viewer if the ledger has it on that channel, or else {@link Ledger#NONE}. */
+    int slotOnChannel(Seat seat) {
+        int slot = seat.slot != Ledger.NONE ? seat.slot : ledger.slotOf(seat.viewer);
+        return slot != Ledger.NONE && ledger.channel(slot) == seat.channel ? slot : Ledger.NONE;
+    }
+
+    /**
+     * Asking for its own channel is no way up for an unmeasured viewer. And while the whole site is unmeasured, regrouping can
+     * only lower viewers, so an asker makes do with the groups of a channel that may have no more.
+     */
+    private int mostForAskerKbps(Seat asker) {
+        int slot = asker.isMeasured() ? Ledger.NONE : slotOnChannel(asker);
+        if (slot != Ledger.NONE) {
+            return ledger.kbps(slot);
+        }
+        Ladder ladder = links.oldestMs() == Long.MAX_VALUE ? lineup.ladder(asker.channel) : null;
+        int open = ladder == null ? 0 : openTiers(ladder);
+        if (ladder == null || asker.device < 0 || Integer.bitCount(open) < lineup.maxGroups()) {
+            return LinkState.NO_CEILING;
+        }
+        int options = open & ladder.options(asker.device, asker.ceilingKbps);
+        return options == 0 ? LinkState.NO_CEILING : ladder.kbps(31 - Integer.numberOfLeadingZeros(options));
     }
 
     /** Works out a seat's preference, and returns it. */

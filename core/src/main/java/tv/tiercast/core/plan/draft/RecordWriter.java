@@ -102,15 +102,14 @@ public final class RecordWriter {
 
     private boolean isRationed(Seat seat, int tier) {
         if (!seat.knowsGoal()) {
-            if (seat.slot == Ledger.NONE ? draft.links.hasLapsed(seat.viewer) : draft.hasLapsedAt(seat.slot)) {
+            int slot = draft.slotOnChannel(seat);
+            if (slot == Ledger.NONE ? draft.links.hasLapsed(seat.viewer) : draft.hasLapsedAt(slot)) {
                 return false;
             }
-        }
-        if (!seat.isMeasured() && seat.slot != Ledger.NONE) {
-            // Its goal is not known, so whatever it has lost may be owed to it.
-            return ledger.isRationed(seat.slot)
-                    || seat.wish().penalty(tier) > 0
-                    || seat.ceilingKbps < ledger.kbps(seat.slot);
+            if (slot != Ledger.NONE) {
+                // Whatever it has lost may be owed to it.
+                return ledger.isRationed(slot) || seat.wish().penalty(tier) > 0 || seat.ceilingKbps < ledger.kbps(slot);
+            }
         }
         return scarce && seat.wish().options() != 0 && seat.wish().penalty(tier) > 0;
     }

@@ -149,8 +149,8 @@ public final class SiteHolds {
     }
 
     /** A review that ends a restless spell is already free of its timers. */
-    public void startReview(Ledger ledger) {
-        restless = restless && reviews.isRestless(ledger);
+    public void startReview(Ledger ledger, boolean binds) {
+        restless = restless && binds && reviews.isRestless(ledger);
     }
 
     /** Whether so many viewers have just been placed that room seldom stays free. */
@@ -190,10 +190,10 @@ public final class SiteHolds {
         return wave;
     }
 
-    /** After a review, which has {@code denied} someone uplink or not, and has left waste for later or not. */
-    public void reviewed(Draft draft, boolean denied, boolean wasteLeft) {
+    /** After a review, which has {@code denied} someone uplink or not, and has left waste for later or not. A site is restless only while its budget {@code binds}. */
+    public void reviewed(Draft draft, boolean denied, boolean binds, boolean wasteLeft) {
         Ledger ledger = draft.ledger;
-        restless = denied && reviews.isRestless(ledger);
+        restless = denied && binds && reviews.isRestless(ledger);
         reviews.reviewed(ledger.version(), wasteLeft, nowMs);
         wave = false;
         boolean roomIsKept = SilentViewers.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();

@@ -87,11 +87,11 @@ public final class Rationing {
     /** Returns whether a review was due, or a raise at a restless site. */
     public boolean reviewIfDue() {
         if (holds.isReviewDue(draft.ledger)) {
-            holds.startReview(draft.ledger);
+            holds.startReview(draft.ledger, binds());
             raiseAll();
             boolean wasteLeft = Consolidation.run(site, holds.settledVersion());
             if (judge()) {
-                holds.reviewed(draft, denied, wasteLeft);
+                holds.reviewed(draft, denied, binds(), wasteLeft);
             }
         } else if (holds.isRaiseDue()) {
             raiseAll();
@@ -213,7 +213,7 @@ public final class Rationing {
             List<ChannelSurvey> channels = claims.passedOver(higher, budgetKbps - sparedKbps);
             if (!channels.isEmpty()) {
                 long roomKbps = roomAsItStandsKbps(higher, channels, budgetKbps - sparedKbps);
-                UplinkOffer offer = offer(higher, channels, seat -> true, claims.above(higher));
+                UplinkOffer offer = offer(higher, channels, seat -> true, claims.above(higher), Long.MAX_VALUE);
                 offer.choose(roomKbps, roomKbps, 0, false);
                 grant(higher, offer, Long.MAX_VALUE);
             }
@@ -229,6 +229,11 @@ public final class Rationing {
         if (any) {
             fit();
         }
+    }
+
+    /** A viewer may be denied a tier by max_groups alone, at a site with room for any. */
+    private boolean binds() {
+        return draft.loadKbps() > AmplePlan.maxLoadKbps(draft, budgetKbps);
     }
 
     private boolean isHeld(int rank) {
@@ -309,7 +314,7 @@ public final class Rationing {
         }
         long capKbps = holds.placingCapKbps(rank);
         UplinkOffer offer = offer(
-                rank, channels, eligible, claims.above(rank).or(earlier));
+                rank, channels, eligible, claims.above(rank).or(earlier), Long.MAX_VALUE);
         long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
         boolean rankIsShort = holds.isRestless() || holds.price(rank) > 0;
         offer.choose(rankIsShort ? shortRoomKbps : roomKbps(rank, capKbps), shortRoomKbps, holds.price(rank), false);
@@ -330,9 +335,11 @@ public final class Rationing {
                 return 0; // the rank waits out the uplink's hold
             }
         }
-        UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank));
-        long roomKbps = roomKbps(rank, capKbps);
-        long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
+        // Nobody is lowered while the real budget has room, so under a long hold only what is free can be spent within the cap.
+        long freeKbps = holds.placingCapKbps(rank) < budgetKbps ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
+        UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank), freeKbps);
+        long roomKbps = Math.min(freeKbps, roomKbps(rank, capKbps));
+        long shortRoomKbps = Math.min(freeKbps, shortRoomKbps(rank, channels, capKbps));
         offer.choose(
                 holds.isRestless() ? shortRoomKbps : roomKbps,
                 shortRoomKbps,
@@ -344,14 +351,14 @@ public final class Rationing {
 
     /** Whatever higher priorities wait for must still fit without taking back what this rank is given. */
     private UplinkOffer offer(
-            int rank, List<ChannelSurvey> channels, Predicate<Seat> eligible, WaitingClaims.Above above) {
+            int rank, List<ChannelSurvey> channels, Predicate<Seat> eligible, WaitingClaims.Above above, long openableKbps) {
         denied |= above.any();
         return new UplinkOffer(
                 site,
                 Levels.shortfall(rank),
                 channels,
                 seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat),
-                above.any() ? claims.roomKbps(rank, budgetKbps) - above.keptKbps() : Long.MAX_VALUE);
+                above.any() ? Math.min(openableKbps, claims.roomKbps(rank, budgetKbps) - above.keptKbps()) : openableKbps);
     }
 
     private boolean grant(int rank, UplinkOffer offer, long floorRoomKbps) {

@@ -1,0 +1,57 @@
+package tv.tiercast.core.plan;
+
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+
+/** Raises that fit as they are offered, and take a higher priority's room only through the fit that follows. */
+class TakenRoomTest {
+    private static final Lineup LINEUP = Lineup.builtIn();
+
+    /** To pay for viewer 3's raise, the fit would move the phone up into the basic group, which then could not be closed. */
+    @Test
+    void aRaiseIsTakenBackIfItsFitPinsALowerPrioritysGroup() {
+        TestSite site = new TestSite(LINEUP, 10_800);
+        site.join(1, 1, CRITICAL, 2500);
+        site.submit(List.of(site.request(2, 2, "phone", STANDARD, LinkState.of(1500, 0))));
+        site.join(3, 3, STANDARD, 400);
+        site.join(4, 2, BASIC, 4500);
+        site.tune(5, 4, "tv", BASIC);
+        site.report(1, LinkState.of(4500, 0));
+        site.sendDigest();
+        site.commit(Work.NONE);
+        site.report(1, LinkState.NONE);
+        site.report(2, TestSite.FAST);
+        site.report(3, LinkState.of(1500, 0));
+
+        site.run(6_000);
+
+        SiteState state = site.state();
+        assertThat(site.kbps(1)).isEqualTo(2500);
+        assertThat(state.with(state.find(1).at(4500)).stayKbps(3)).isLessThanOrEqualTo(10_800);
+    }
+
+    /** The phone is left alone on a tier above its goal, and the premium viewer's step fits only once it is regrouped. */
+    @Test
+    void aNewcomerIsNotRaisedIntoRoomThatRegroupingFreesForAHigherPriority() {
+        TestSite site = new TestSite(LINEUP, 4800);
+        site.join(1, 1, PREMIUM, 1500);
+        site.join(2, 2, PREMIUM, 2500);
+        site.tune(3, 2, "phone", PREMIUM);
+        site.report(1, LinkState.of(2500, 0));
+        site.leave(2);
+
+        site.join(4, 4, BASIC, 1500);
+
+        assertThat(site.kbps(4)).isLessThanOrEqualTo(800);
+        site.run(6_000);
+        assertThat(site.kbps(1)).isEqualTo(2500);
+    }
+}
