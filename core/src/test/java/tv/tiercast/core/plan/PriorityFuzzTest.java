@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -32,6 +33,13 @@ class PriorityFuzzTest {
                 "%s%,d records judged, %d findings%n", story == null ? "" : story, records.sum(), findings.size());
         assertThat(findings).isEmpty();
         assertThat(records.sum()).isGreaterThan(100 * SEEDS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENCE", "RIDES"})
+    void noRecordOfABusierSiteDoesEither(FuzzMix mix) {
+        assertThat(FuzzCampaign.findings(FIRST, (SEEDS + 19) / 20, seed -> new FuzzedSite(mix, seed, false, null).play()))
+                .isEmpty();
     }
 
     /** Seeds that once found something, such as a mend that gave a viewer at its goal a claim. */
