@@ -97,7 +97,9 @@ public final class SavedHolds {
         if (requested.getGone() || requested.getPriority() == Priority.BASIC || !onlyRenumbers(requested, before)) {
             byViewer.remove(requested.getViewer());
         } else if (kept != null) {
-            byViewer.put(kept.getViewer(), kept.toBuilder().setPriority(requested.getPriority()).build());
+            byViewer.put(
+                    kept.getViewer(),
+                    kept.toBuilder().setPriority(requested.getPriority()).build());
         }
     }
 

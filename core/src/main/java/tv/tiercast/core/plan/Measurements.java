@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.draft.LinkSource;
-import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.site.Digest;
 
 /** A replica's picture of one site's links, built from digests. Never logged, never persisted. */
@@ -127,7 +126,9 @@ public final class Measurements {
             @Override
             public boolean hasLapsed(long viewer) {
                 return fresh
-                        && (untimed == null ? link(viewer) == LinkState.LAPSED : untimed.hasLapsed(viewer, link(viewer)));
+                        && (untimed == null
+                                ? link(viewer) == LinkState.LAPSED
+                                : untimed.hasLapsed(viewer, link(viewer)));
             }
 
             @Override

@@ -1,7 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.plan.ration.OfferBar;
-import it.unimi.dsi.fastutil.longs.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;
@@ -18,6 +16,7 @@ import tv.tiercast.core.plan.draft.RecordWriter;
 import tv.tiercast.core.plan.draft.Upheavals;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.ration.AmplePlan;
+import tv.tiercast.core.plan.ration.OfferBar;
 import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -91,7 +90,8 @@ public final class SitePlanner {
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
-        Occasion now = new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
+        Occasion now =
+                new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;

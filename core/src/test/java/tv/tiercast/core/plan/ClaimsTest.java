@@ -1,7 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.site.SiteRequest;
-import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
@@ -16,8 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
 
 /** The room that is kept for viewers who wait to be raised. Ladders begin 400, 800, 1,500, 2,500 and 4,500 kbit/s. */
 class ClaimsTest {
@@ -391,7 +391,10 @@ class ClaimsTest {
         assertThat(site.kbps(1)).isEqualTo(1500);
         site.report(1, LinkState.of(800, 0));
         site.measurements.accept(
-                0, site.nextDigest().toBuilder().setSurveyedVersion(surveyedVersion).build());
+                0,
+                site.nextDigest().toBuilder()
+                        .setSurveyedVersion(surveyedVersion)
+                        .build());
         site.settle(Work.of(List.of(site.leaving(2))));
 
         SiteRecord record = site.settle(Work.of(List.of(site.request(3, 4, "tv", BASIC, LinkState.of(400, 0)))));

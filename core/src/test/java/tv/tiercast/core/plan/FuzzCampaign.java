@@ -20,7 +20,8 @@ final class FuzzCampaign {
         Map<Long, String> findings = findings(
                 Long.parseLong(args[0]),
                 seeds,
-                seed -> records.add(new FuzzedSite(mix, seed, false, story).play().size()));
+                seed -> records.add(
+                        new FuzzedSite(mix, seed, false, story).play().size()));
         System.out.print(story == null ? "" : story);
         findings.forEach((seed, finding) -> System.out.println(seed + " " + finding));
         System.out.printf("%,d records judged, %d findings%n", records.sum(), findings.size());

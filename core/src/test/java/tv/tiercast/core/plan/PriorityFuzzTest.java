@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
@@ -27,7 +27,9 @@ class PriorityFuzzTest {
         Map<Long, String> findings = FuzzCampaign.findings(
                 FIRST,
                 SEEDS,
-                seed -> records.add(new FuzzedSite(FuzzMix.DEFAULT, seed, false, story).play().size()));
+                seed -> records.add(new FuzzedSite(FuzzMix.DEFAULT, seed, false, story)
+                        .play()
+                        .size()));
 
         System.out.printf(
                 "%s%,d records judged, %d findings%n", story == null ? "" : story, records.sum(), findings.size());
@@ -38,7 +40,8 @@ class PriorityFuzzTest {
     @ParameterizedTest
     @EnumSource(names = {"SILENCE", "RIDES"})
     void noRecordOfABusierSiteDoesEither(FuzzMix mix) {
-        assertThat(FuzzCampaign.findings(FIRST, (SEEDS + 19) / 20, seed -> new FuzzedSite(mix, seed, false, null).play()))
+        assertThat(FuzzCampaign.findings(
+                        FIRST, (SEEDS + 19) / 20, seed -> new FuzzedSite(mix, seed, false, null).play()))
                 .isEmpty();
     }
 

@@ -312,7 +312,8 @@ final class PriorityOracle {
             if (viewer.rank() >= taker
                     || viewer.kbps() == 0
                     || admitted.contains(viewer.id())
-                    || Integer.bitCount(after.openTiers(ladder, v -> true)) >= after.lineup().maxGroups()) {
+                    || Integer.bitCount(after.openTiers(ladder, v -> true))
+                            >= after.lineup().maxGroups()) {
                 continue;
             }
             Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, claimedLink(viewer));

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan.draft;
 
-import tv.tiercast.protocol.ledger.Reason;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -15,6 +14,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.solve.MenuCache;
 import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.SiteRequest;
 

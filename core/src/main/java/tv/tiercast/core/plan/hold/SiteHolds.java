@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.OptionalLong;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -196,7 +195,8 @@ public final class SiteHolds {
         restless = denied && binds && reviews.isRestless(ledger);
         reviews.reviewed(ledger.version(), wasteLeft, nowMs);
         wave = false;
-        boolean roomIsKept = SilentViewers.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();
+        boolean roomIsKept =
+                SilentViewers.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();
         scarce = denied || roomIsKept;
         if (roomIsKept) {
             reviews.noteLinkChanges(); // room will come free by the mere passing of time

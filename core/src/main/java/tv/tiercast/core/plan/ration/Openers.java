@@ -32,7 +32,8 @@ final class Openers {
             int tier = audience.tierOf(seat);
             if (tier >= 0) {
                 highestRank[tier] = Math.min(highestRank[tier], seat.rank);
-                if (seat.kbps() > seat.heldKbps && Integer.lowestOneBit(seat.wish().options()) != 1 << tier) {
+                if (seat.kbps() > seat.heldKbps
+                        && Integer.lowestOneBit(seat.wish().options()) != 1 << tier) {
                     gained |= 1 << tier;
                 } else {
                     needed |= 1 << tier;

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan.ration;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Decision;
@@ -313,8 +313,7 @@ public final class Rationing {
             return;
         }
         long capKbps = holds.placingCapKbps(rank);
-        UplinkOffer offer = offer(
-                rank, channels, eligible, claims.above(rank).or(earlier), Long.MAX_VALUE);
+        UplinkOffer offer = offer(rank, channels, eligible, claims.above(rank).or(earlier), Long.MAX_VALUE);
         long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
         boolean rankIsShort = holds.isRestless() || holds.price(rank) > 0;
         offer.choose(rankIsShort ? shortRoomKbps : roomKbps(rank, capKbps), shortRoomKbps, holds.price(rank), false);
@@ -335,7 +334,8 @@ public final class Rationing {
                 return 0; // the rank waits out the uplink's hold
             }
         }
-        // Nobody is lowered while the real budget has room, so under a long hold only what is free can be spent within the cap.
+        // Nobody is lowered while the real budget has room, so under a long hold only what is free can be spent within
+        // the cap.
         long freeKbps = holds.placingCapKbps(rank) < budgetKbps ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
         UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank), freeKbps);
         long roomKbps = Math.min(freeKbps, roomKbps(rank, capKbps));
@@ -351,14 +351,20 @@ public final class Rationing {
 
     /** Whatever higher priorities wait for must still fit without taking back what this rank is given. */
     private UplinkOffer offer(
-            int rank, List<ChannelSurvey> channels, Predicate<Seat> eligible, WaitingClaims.Above above, long openableKbps) {
+            int rank,
+            List<ChannelSurvey> channels,
+            Predicate<Seat> eligible,
+            WaitingClaims.Above above,
+            long openableKbps) {
         denied |= above.any();
         return new UplinkOffer(
                 site,
                 Levels.shortfall(rank),
                 channels,
                 seat -> seat.rank == rank && seat.kbps() > 0 && eligible.test(seat),
-                above.any() ? Math.min(openableKbps, claims.roomKbps(rank, budgetKbps) - above.keptKbps()) : openableKbps);
+                above.any()
+                        ? Math.min(openableKbps, claims.roomKbps(rank, budgetKbps) - above.keptKbps())
+                        : openableKbps);
     }
 
     private boolean grant(int rank, UplinkOffer offer, long floorRoomKbps) {

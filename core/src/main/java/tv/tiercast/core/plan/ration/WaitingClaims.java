@@ -1,15 +1,14 @@
 package tv.tiercast.core.plan.ration;
 
-import tv.tiercast.core.plan.hold.SilentViewers;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.hold.SilentViewers;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Preference;
@@ -92,7 +91,9 @@ final class WaitingClaims {
                 long roomKbps = budgetKbps - stayKbps[rank];
                 largest = Math.max(
                         largest,
-                        besideNext ? claims.claimBesideKbps(rank, roomKbps, lastRank + 1) : claims.claimKbps(rank, roomKbps));
+                        besideNext
+                                ? claims.claimBesideKbps(rank, roomKbps, lastRank + 1)
+                                : claims.claimKbps(rank, roomKbps));
                 if (claims.resumeKbps[rank] > 0 && claims.resumeKbps[rank] <= resumableKbps[rank]) {
                     largest = Math.max(largest, claims.resumeKbps[rank]);
                 }
