@@ -17,4 +17,4 @@ not show in so few; the evidence for the fixes is the cases above, which `Priori
 
 Together with [the age of a claim](the-age-of-a-claim.md), 3 of 8,000 further fuzzer seeds fail: 22001621, 22002068 and 22007983. They fail
 without the changes above too. In each, a viewer at its goal falls silent just as a new leader takes over, and is then lowered for budget. The leader
-takes it to have been silent for long and gives it no claim; the oracle expects one. This is open.
+takes it to have been silent for long and gives it no claim; the oracle expects one. The oracle was right, and the agent now times silences.

@@ -6,11 +6,12 @@ for each viewer (`core.link`), which turns its reports into a *link state*: the 
 itself. [comparison.md](../../docs/comparison.md) has the measured results.
 
 The filter keeps the newest four reports, none older than 3.9 s, which leaves 1.1 s of the 5 s rule for the decision to
-reach the site. Beyond that it remembers only moves. Late, repeated and future reports are dropped, as are those with no rate.
+reach the site. Beyond that it remembers only moves, and the length of a silence. Late, repeated and future reports are dropped, as are those with no rate.
 
 ## The rules, in the order that they run
 
 1. **No fresh report: no state.** The viewer is not moved up, nor down for its link. The budget and `max_groups` may lower it like anyone else.
+   After 15 s without a state that shows its goal, the state is `LAPSED`, which ends its claim. Time in which the site is cut off does not count.
 2. **One or two reports** never lower a viewer for its link, and raise it only with twice the tier's rate. For a viewer that always
    reports 1.4 s or more apart, such as a player that reports once a segment, one report counts as a full window.
    A lone report may be inflated, so it raises only such a viewer, and by one tier.

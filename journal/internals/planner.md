@@ -35,7 +35,8 @@ lower priority takes it from a claim.
 ## The kinds of record (`SitePlanner.plan`)
 
 A viewer's ceiling comes from its link state. Without a fresh one it is the tier that the viewer holds, and the viewer has no other
-protection. If the site's oldest measurement is over 4.85 s old, nobody's is fresh. A viewer that joins unmeasured has no ceiling.
+protection. If the site's oldest measurement is over 4.85 s old, nobody's is fresh. A viewer that comes to a channel unmeasured has no ceiling.
+While nobody is measured, an asker takes an open group if its channel may have no more.
 
 A record is of the first of these kinds that has something to do. The leader plans the next on top of it at once, and puts them in one log entry.
 
@@ -45,8 +46,7 @@ A record is of the first of these kinds that has something to do. The leader pla
    changes channel or has a new link state is granted its goal, in an open group if there is one. Only this kind settles several requests.
 3. **A resumption** gives the parked a picture in priority order, parking lower priorities for them if need be.
 4. **A review** comes every 5 s while anything changes, and at once after a takeover. Viewers move into better open groups. Then each priority in
-   turn is offered the uplink that is free or spent on lower ones (`UplinkOffer`), less 1% unless all can be served. Room that only regrouping
-   would free is left out while a higher priority could use it. If the site then uses over 1% more
+   turn is offered the uplink that is free or spent on lower ones (`UplinkOffer`), less 1% unless all can be served. If the site then uses over 1% more
    uplink than it needs, the channels that save most per move are regrouped (`Consolidation`), except around viewers placed in the last 5 to 10 s.
    Between reviews, a record of this kind only follows links down.
 5. **One request** (`Admission`). It is admitted if its lowest tier fits with higher priorities where they are and all others on their lowest
@@ -65,15 +65,15 @@ of it, are parked until it returns or they change channel.
 ## Room that is kept
 
 No offer and no admission gives a lower priority the room of these claims (`WaitingClaims`). A tier that could not fit anyway is no claim.
+A draft in which a priority opens a group, and the claims above it no longer fit, is made again with no offers from that priority down (`OfferBar`).
 
 | Kept for | How much | Until |
 |---|---|---|
 | A passed-over viewer | The rate of the best tier that it could have | It is raised |
-| A viewer that was below its goal for budget when last measured, and has since had one fresh report at most | The same, as if its link had no limit | 15 s of that, not counting time in which the whole site is unmeasured |
+| A viewer that was below its goal for budget when last measured, and has since had one fresh report at most | The same, as if its link had no limit | Its agent says that it has [lapsed](link-filter.md) |
 | A request that was refused for budget | Its lowest tier, once for each channel | 10 s later, or when that viewer is admitted or leaves |
 
-A link state that predates its viewer's last move is set aside until the next digest. If its reports showed no room for its
-ceiling, the viewer claims nothing above that ceiling meanwhile.
+A link state that predates its viewer's last move is set aside until the next digest. The viewer claims nothing above its ceiling meanwhile.
 
 Room that is kept after a refusal holds back only lower priorities' requests. It delays no raise and no resumption.
 
@@ -90,6 +90,7 @@ A cut takes effect in the record that declares it. A rise resumes the parked at 
 Each site adds its own 0 to 4 s, though a steady uplink's further rises follow the first by 2 s. `critical` and `premium` viewers then go straight to their new tiers, and the others 3 s later.
 Three minutes beyond the hold without a cut resets it. While the uplink keeps dipping, shallower dips are followed only if they
 leave 1.5 times as much. A hold only delays moves up: lowering and refusing are always judged against the real budget.
+A long hold therefore lets a raise spend only what is free.
 Holds and refusals are saved in the ledger, so they outlast a change of leader or agent.
 
 Room that viewers free is given out at the next review. A site is *restless* while over a seventh of its viewers have changed channel since the
@@ -117,7 +118,7 @@ A refusal for `BUDGET` or `PRIORITY` gives the kbit/s needed and free. Others ar
 
 `PriorityFuzzTest` plays small sites under random requests, budgets, links, silences, mends and takeovers. It judges every record against a
 brute-force statement of the `priority` and `fresh` promises, and requires a planner that takes no short cut to decide the same. `-Dseeds=N -Dseed=FIRST`
-plays other seeds, as does the main class `FuzzCampaign FIRST N`. Its [results](../runs-of-0.2.0.md#the-simulations-results) are with those of the other checks.
+plays other seeds, as does the main class `FuzzCampaign FIRST N [default|silence|rides]`. Its [results](../runs-of-0.2.0.md#the-simulations-results) are with those of the other checks.
 
 `OptimalityTest` holds the planner against OR-Tools, for 50 to 5,000 viewers on built-in and random ladders. With ample budget
 it uses exactly the least uplink. In shortage it is no worse than the optimum for a budget 1% smaller. `-Dseeds=N` runs more
@@ -152,6 +153,6 @@ less is shared, and a cut takes about a third longer.
 
 - On a controller the search of step 4 stops after 4,000 steps and keeps the greedy plan; offline it stops after 20 million.
 - Within one priority, uplink goes to new requests and to the best gains as it comes free; nobody is lowered just to raise an equal.
-- A new leader counts an unfinished 15 s of silence from when it takes over.
+- A change of agent prolongs a silent viewer's claim by up to 5 s, or 15 s without a standby.
 - While the budget binds, a request looks at all viewers of its two channels, which takes milliseconds at a site of 50,000.
 - A tier is charged its catalog rate. Leave room for live peaks in the rate or in the site's TV share.
