@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.plane.DataPlane;
@@ -143,12 +144,18 @@ final class Site {
         watchers.removeIf(watcher -> watcher.link == closed);
     }
 
-    void setCapacity(Link monitor, LinkCapacity capacity, long nowUs) {
-        monitors.onReading(monitor, capacity, nowUs);
-        // The field is unsigned, and the upper half of its range is as good as no limit.
-        OptionalLong kbps = capacity.hasKbps() && capacity.getKbps() >= 0
-                ? OptionalLong.of(capacity.getKbps())
-                : OptionalLong.empty();
+    /** The monitor repeats its reading in every beat, so a change of the site's share counts from the next. */
+    void setCapacity(Link monitor, LinkCapacity reading, long nowUs) {
+        monitors.onReading(monitor, reading, nowUs);
+        // The fields are unsigned, and the upper half of their range is as good as no limit.
+        OptionalLong kbps =
+                reading.hasKbps() && reading.getKbps() >= 0 ? OptionalLong.of(reading.getKbps()) : OptionalLong.empty();
+        long shareKbps = Math.round(
+                reading.getUplinkKbps() * Budgets.tvShare(fanout.ledger().budget()));
+        if (reading.getUplinkKbps() > 0 && shareKbps < reading.getKbps()) {
+            kbps = OptionalLong.of(shareKbps);
+            outbox.add(monitor, event().setCapacity(reading.toBuilder().setKbps(shareKbps)));
+        }
         if (!kbps.equals(fanout.capacityKbps())) {
             LongList changed = fanout.setCapacity(kbps, nowUs);
             agents.forEach(agent -> outbox.add(agent, event().setCapacity(Readouts.capacity(fanout))));

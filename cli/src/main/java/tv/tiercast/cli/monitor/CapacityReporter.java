@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
@@ -24,10 +26,11 @@ import tv.tiercast.runtime.Redialer;
  * a cut runs through warm.
  */
 final class CapacityReporter implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(CapacityReporter.class);
     private static final long BEAT_MS = 200;
     private static final long SILENCE_MS = 2_000;
 
-    /** The forwarder answers only to refuse. One that has sent this many frames since has had time to. */
+    /** The forwarder does not confirm a reading. One that has sent this many frames since has had time to refuse it. */
     private static final int FRAMES_TO_BE_SURE = 3;
 
     /** Completes when the forwarder has the first reading. */
@@ -42,19 +45,20 @@ final class CapacityReporter implements LinkHandler {
     private volatile byte[] frame;
     private @Nullable Link link;
     private int framesHeard;
+    private LinkCapacity lowered = LinkCapacity.getDefaultInstance();
 
-    CapacityReporter(Platform platform, Address forwarder, int site, long kbps) {
+    CapacityReporter(Platform platform, Address forwarder, int site, LinkCapacity first) {
         this.loop = platform.newLoop("monitor");
         this.forwarder = forwarder;
         this.site = site;
-        this.frame = frameOf(site, kbps);
+        this.frame = frameOf(site, first);
         new Redialer(platform.network(), forwarder, loop, SILENCE_MS, this);
         loop.every(BEAT_MS, MILLISECONDS, this::send);
     }
 
-    /** Any thread may call it. {@link Gauge#UNLIMITED} withdraws the reading. */
-    void report(long kbps) {
-        frame = frameOf(site, kbps);
+    /** Any thread may call it. A reading without a figure withdraws the last. */
+    void report(LinkCapacity reading) {
+        frame = frameOf(site, reading);
         loop.execute(this::send);
     }
 
@@ -76,6 +80,9 @@ final class CapacityReporter implements LinkHandler {
                 if (event.hasRejected()) {
                     refuse("refuses readings for site " + site + ": "
                             + event.getRejected().getDetail());
+                } else if (event.hasCapacity() && !event.getCapacity().equals(lowered)) {
+                    lowered = event.getCapacity();
+                    LOG.info("the site's tv_share is lower; TV may use {}", Gauge.rate(lowered.getKbps()));
                 }
             }
         } catch (InvalidProtocolBufferException e) {
@@ -101,12 +108,9 @@ final class CapacityReporter implements LinkHandler {
         refusal.complete(new OperationFailedException(forwarder + " " + why));
     }
 
-    private static byte[] frameOf(int site, long kbps) {
-        LinkCapacity.Builder capacity = LinkCapacity.newBuilder();
+    private static byte[] frameOf(int site, LinkCapacity reading) {
         return ToForwarder.newBuilder()
-                .addCalls(ForwarderCall.newBuilder()
-                        .setSite(site)
-                        .setSetCapacity(kbps == Gauge.UNLIMITED ? capacity : capacity.setKbps(kbps)))
+                .addCalls(ForwarderCall.newBuilder().setSite(site).setSetCapacity(reading))
                 .build()
                 .toByteArray();
     }

@@ -7,8 +7,12 @@ interface Gauge {
     /** For a link that is up, and has no known limit. */
     long UNLIMITED = Long.MAX_VALUE;
 
-    /** A rate, with its grounds in words, such as "eth0 is shaped to 300 Mbit/s". */
-    record Reading(long kbps, String grounds) {}
+    /** A rate, with its grounds in words, such as "eth0 is shaped to 300 Mbit/s". One in doubt may be out of date. */
+    record Reading(long kbps, String grounds, boolean inDoubt) {
+        Reading(long kbps, String grounds) {
+            this(kbps, grounds, false);
+        }
+    }
 
     /** The first reading. Throws if there is none to be had, since the settings are then likely to be wrong. */
     Reading first();

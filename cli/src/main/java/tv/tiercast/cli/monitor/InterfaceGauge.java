@@ -2,26 +2,51 @@ package tv.tiercast.cli.monitor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.cli.monitor.ShaperLayout.Range;
 import tv.tiercast.forwarder.linux.KernelLinks;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 
-/** Follows an interface of this machine by the kernel's events. */
+/** Follows an interface of this machine by the kernel's events, and reads the shapers on the way that TV takes. */
 final class InterfaceGauge implements Gauge {
     private static final int MAX_NAME_BYTES = 15;
+    private static final Pattern SETTING = Pattern.compile("(?<name>[^/]*)(?:/(?<way>in|out))?"
+            + "(?:/(?<unshaped>unshaped)|/(?<major>\\p{XDigit}{1,4}):(?<minor>\\p{XDigit}{1,4}))?");
+
+    /** TV outweighs the other direction's traffic by this much within seconds. */
+    private static final long CLEAR_LEAD_BYTES = 1 << 20;
 
     private final String name;
+    private final @Nullable Boolean saidToComeIn;
+    private final boolean unshaped;
+    private final int tvClass;
     private final KernelLinks kernel;
+    private @Nullable Boolean seenToComeIn;
+    private @Nullable Long lastShaperKbps;
 
-    InterfaceGauge(String name) {
+    InterfaceGauge(String setting) {
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new BadInputException("--interface needs Linux");
         }
+        Matcher parts = SETTING.matcher(setting);
+        if (!parts.matches()) {
+            throw new BadInputException(
+                    "--interface takes a name, then perhaps /in or /out, then perhaps a class such as"
+                            + " /1:10 or /unshaped; not '" + setting + "'");
+        }
+        name = parts.group("name");
         if (name.isEmpty() || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
             throw new BadInputException("an interface's name has 1 to " + MAX_NAME_BYTES + " bytes");
         }
-        this.name = name;
-        this.kernel = new KernelLinks();
+        saidToComeIn = parts.group("way") == null ? null : parts.group("way").equals("in");
+        unshaped = parts.group("unshaped") != null;
+        tvClass = parts.group("major") == null
+                ? 0
+                : Integer.parseInt(parts.group("major"), 16) << 16 | Integer.parseInt(parts.group("minor"), 16);
+        kernel = new KernelLinks();
     }
 
     @Override
@@ -29,7 +54,11 @@ final class InterfaceGauge implements Gauge {
         if (kernel.read(name) == null) {
             throw new OperationFailedException("there is no interface '" + name + "'");
         }
-        return read();
+        Reading reading = read();
+        if (lastShaperKbps == null) {
+            lastShaperKbps = UNLIMITED; // it is down, and its shapers are judged when it comes up
+        }
+        return reading;
     }
 
     @Override
@@ -44,12 +73,39 @@ final class InterfaceGauge implements Gauge {
             return new Reading(0, name + (state == null ? " is gone" : " is down"));
         }
         long speedKbps = state.speedKbps().orElse(UNLIMITED);
-        long shaperKbps = state.shaperKbps().orElse(UNLIMITED);
-        if (shaperKbps < speedKbps) {
-            return new Reading(shaperKbps, name + " is shaped to " + Gauge.rate(shaperKbps));
+        ShaperLayout layout = new ShaperLayout(kernel.trafficControl(), state.index(), tvClass);
+        boolean comesIn = comesIn(state, layout);
+        Range shaped = unshaped ? Range.UNSHAPED : comesIn ? layout.incoming() : layout.outgoing();
+        if (shaped.leastKbps() < Math.min(shaped.mostKbps(), speedKbps)) {
+            String doubt = "the shapers of " + name + " do not show what TV can get: name its class (" + name
+                    + "/1:10) or the ifb that carries it, say which way it goes (" + name + "/in), or ignore them ("
+                    + name + "/unshaped)";
+            if (lastShaperKbps == null) {
+                throw new OperationFailedException(doubt);
+            }
+            long keptKbps = Math.min(Math.max(lastShaperKbps, shaped.leastKbps()), shaped.mostKbps());
+            return new Reading(
+                    Math.min(speedKbps, keptKbps), doubt + ". The last reading stands as far as it can", true);
+        }
+        lastShaperKbps = shaped.mostKbps();
+        if (shaped.mostKbps() < speedKbps) {
+            return new Reading(
+                    shaped.mostKbps(),
+                    (comesIn ? "what enters " : "what leaves ") + name + " is shaped to "
+                            + Gauge.rate(shaped.mostKbps()));
         }
         return new Reading(
                 speedKbps,
                 name + (speedKbps == UNLIMITED ? " is up, and has no speed" : " runs at " + Gauge.rate(speedKbps)));
+    }
+
+    /** Until the counters show which way most traffic goes, the side that has a shaper counts, the incoming first. */
+    private boolean comesIn(KernelLinks.State state, ShaperLayout layout) {
+        long leadBytes = state.receivedBytes() - state.sentBytes();
+        if (Math.abs(leadBytes) > CLEAR_LEAD_BYTES) {
+            seenToComeIn = leadBytes > 0;
+        }
+        Boolean known = saidToComeIn != null ? saidToComeIn : seenToComeIn;
+        return known != null ? known : !layout.incoming().equals(Range.UNSHAPED);
     }
 }

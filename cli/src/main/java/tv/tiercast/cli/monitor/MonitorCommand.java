@@ -17,6 +17,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.monitor.Gauge.Reading;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -52,7 +53,9 @@ public final class MonitorCommand implements Runnable {
             names = "--interface",
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
-            description = "A Linux interface to follow: its carrier, speed and shaper.")
+            description =
+                    "A Linux interface to follow: its carrier, speed and shapers. Add /in or /out for the way that TV crosses it,"
+                            + " /1:10 for TV's class, or /unshaped to ignore its shapers.")
     private List<String> interfaces = new ArrayList<>();
 
     @Option(
@@ -65,7 +68,8 @@ public final class MonitorCommand implements Runnable {
     @Option(
             names = "--tv-share",
             paramLabel = "SHARE",
-            description = "The part of the link that TV may use, less headers.")
+            description =
+                    "The most of the link that TV may use, less headers. A site's own tv_share counts if it is lower.")
     private double tvShare = 0.94;
 
     @Option(
@@ -91,7 +95,7 @@ public final class MonitorCommand implements Runnable {
         gauges.forEach(gauge -> readings.put(gauge, gauge.first()));
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             readings.values().forEach(this::log);
-            CapacityReporter reporter = new CapacityReporter(platform, forwarder, number, tvKbps());
+            CapacityReporter reporter = new CapacityReporter(platform, forwarder, number, lowest());
             gauges.forEach(gauge -> follow(gauge, reporter, platform));
             CompletableFuture<OperationFailedException> end =
                     platform.failure().applyToEither(reporter.refusal, why -> why);
@@ -143,21 +147,29 @@ public final class MonitorCommand implements Runnable {
 
     private synchronized void take(Gauge gauge, Reading reading, CapacityReporter reporter) {
         if (!reading.equals(readings.put(gauge, reading))) {
-            reporter.report(tvKbps());
+            reporter.report(lowest());
             log(reading);
         }
     }
 
-    private long tvKbps() {
+    private LinkCapacity lowest() {
         long kbps = readings.values().stream().mapToLong(Reading::kbps).min().orElse(Gauge.UNLIMITED);
-        return kbps == Gauge.UNLIMITED ? kbps : Math.round(kbps * tvShare);
+        LinkCapacity.Builder lowest = LinkCapacity.newBuilder();
+        readings.values().stream()
+                .filter(Reading::inDoubt)
+                .findFirst()
+                .ifPresent(old -> lowest.setDoubt(old.grounds()));
+        if (kbps != Gauge.UNLIMITED) {
+            lowest.setUplinkKbps(kbps).setKbps(Math.round(kbps * tvShare));
+        }
+        return lowest.build();
     }
 
     private void log(Reading reading) {
-        long kbps = tvKbps();
+        LinkCapacity tv = lowest();
         LOG.info(
                 "{}; TV {}",
                 reading.grounds(),
-                kbps == Gauge.UNLIMITED ? "has no known limit" : "may use " + Gauge.rate(kbps));
+                tv.hasKbps() ? "may use " + Gauge.rate(tv.getKbps()) : "has no known limit");
     }
 }

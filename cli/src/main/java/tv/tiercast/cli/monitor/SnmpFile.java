@@ -9,6 +9,7 @@ import org.snmp4j.Target;
 import org.snmp4j.fluent.SnmpBuilder;
 import org.snmp4j.fluent.TargetBuilder;
 import org.snmp4j.security.SecurityProtocols;
+import org.snmp4j.security.nonstandard.PrivAES256With3DESKeyExtension;
 import org.snmp4j.smi.OctetString;
 import org.snmp4j.smi.UdpAddress;
 import tv.tiercast.client.Viewer;
@@ -73,6 +74,7 @@ final class SnmpFile {
         SnmpBuilder builder = new SnmpBuilder()
                 .udp(new UdpAddress(Viewer.localAddressFor(device).resolve().getAddress(), 0))
                 .securityProtocols(SecurityProtocols.SecurityProtocolSet.maxCompatibility)
+                .addSecurityProtocol(new PrivAES256With3DESKeyExtension())
                 .v2c()
                 .v3()
                 .usm();
@@ -119,7 +121,9 @@ final class SnmpFile {
 
     private enum Privacy {
         AES128(TargetBuilder.PrivProtocol.aes128),
-        AES256(TargetBuilder.PrivProtocol.aes256);
+        AES256(TargetBuilder.PrivProtocol.aes256),
+        /** Cisco stretches a short key in another way than the draft standard does. */
+        AES256_CISCO(TargetBuilder.PrivProtocol.aes256with3DESKeyExtension);
 
         final TargetBuilder.PrivProtocol protocol;
 

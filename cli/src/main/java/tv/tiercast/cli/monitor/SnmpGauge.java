@@ -4,31 +4,24 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.snmp4j.PDU;
-import org.snmp4j.event.ResponseEvent;
-import org.snmp4j.smi.OID;
-import org.snmp4j.smi.VariableBinding;
-import org.snmp4j.util.DefaultPDUFactory;
-import org.snmp4j.util.TreeEvent;
-import org.snmp4j.util.TreeUtils;
+import tv.tiercast.cli.monitor.SnmpTable.Row;
 import tv.tiercast.runtime.OperationFailedException;
 
-/** Polls a switch's IF-MIB, and adds up the speeds of the named interfaces that are up. If a poll fails, the last stands. */
+/**
+ * Polls a switch's IF-MIB, and adds up the speeds of the named interfaces that are up. Doubt never lowers a reading:
+ * the last one stands for a device that is silent, and for an interface of which it is unsure.
+ */
 final class SnmpGauge implements Gauge {
-    private static final String IF_NAME = "1.3.6.1.2.1.31.1.1.1.1";
-    private static final String IF_HIGH_SPEED = "1.3.6.1.2.1.31.1.1.1.15";
-    private static final String IF_OPER_STATUS = "1.3.6.1.2.1.2.2.1.8";
-    private static final int UP = 1;
-    private static final int UNKNOWN = 4;
+    /** Rows come, go and are renumbered, and an old one may linger. A walk is too dear for every poll. */
+    private static final long WALK_EVERY_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final SnmpFile settings;
-
-    /** A device may number its interfaces anew when it restarts, so each poll checks their names. */
-    private final Map<String, Integer> indexes = new HashMap<>();
-
-    private SnmpFile.@Nullable Session session;
-    private long lastKbps;
+    private final Map<String, Long> lastKbps = new HashMap<>();
+    private @Nullable SnmpTable table;
+    private Map<String, List<Row>> lastRows = Map.of();
+    private long walkedNs;
 
     SnmpGauge(SnmpFile settings) {
         this.settings = settings;
@@ -49,7 +42,7 @@ final class SnmpGauge implements Gauge {
         try {
             return poll();
         } catch (IOException e) {
-            return new Reading(lastKbps, describe(e) + ", so its last reading stands");
+            return new Reading(totalKbps(), describe(e) + ", so its last reading stands", true);
         }
     }
 
@@ -59,82 +52,55 @@ final class SnmpGauge implements Gauge {
 
     private Reading poll() throws IOException {
         // A failed poll ends the session, since the device may come back with another address or engine.
-        SnmpFile.Session open = session == null ? settings.open() : session;
-        session = null;
+        SnmpTable open = table == null ? new SnmpTable(settings.open(), settings.interfaces) : table;
+        table = null;
         try {
-            Reading reading = poll(open);
-            session = open;
-            lastKbps = reading.kbps();
+            Map<String, List<Row>> rows = open.read();
+            if (!rows.equals(lastRows) || System.nanoTime() - walkedNs > WALK_EVERY_NS) {
+                open.walk();
+                walkedNs = System.nanoTime();
+                rows = open.read();
+            }
+            lastRows = rows;
+            Reading reading = sum(rows);
+            table = open;
             return reading;
         } finally {
-            if (session == null) {
-                indexes.clear();
-                open.snmp().close();
+            if (table == null) {
+                open.close();
             }
         }
     }
 
-    private Reading poll(SnmpFile.Session open) throws IOException {
-        if (indexes.isEmpty()) {
-            findIndexes(open);
-        }
-        PDU request = new DefaultPDUFactory(PDU.GET).createPDU(open.target());
+    private Reading sum(Map<String, List<Row>> rows) throws IOException {
+        boolean inDoubt = false;
+        StringBuilder remarks = new StringBuilder();
         for (String name : settings.interfaces) {
-            if (!indexes.containsKey(name)) {
+            List<Row> named = rows.getOrDefault(name, List.of());
+            // A device that lists none of them is starting, which is no reason to park a whole site.
+            if (named.isEmpty() && (rows.isEmpty() || !lastKbps.containsKey(name))) {
                 throw new IOException("it has no interface whose ifName is '" + name + "'");
             }
-            for (String column : List.of(IF_NAME, IF_OPER_STATUS, IF_HIGH_SPEED)) {
-                request.add(new VariableBinding(new OID(column).append(indexes.get(name))));
+            long kbps = Row.kbpsOf(named);
+            if (kbps != Row.UNSURE) {
+                lastKbps.put(name, kbps);
+                remarks.append(named.isEmpty() ? "; '" + name + "' is gone" : "");
+            } else if (lastKbps.containsKey(name)) {
+                inDoubt = true;
+                remarks.append("; it gives no state or no speed for '" + name + "', whose last reading stands");
+            } else {
+                throw new IOException("it gives no state or no speed for '" + name + "'");
             }
         }
-        ResponseEvent<?> exchange = open.snmp().send(request, open.target());
-        PDU answer = exchange.getResponse();
-        if (answer == null || answer.getType() == PDU.REPORT) {
-            throw new IOException("it does not answer, or refuses the credentials");
-        }
-        if (answer.getErrorStatus() != PDU.noError || answer.size() != request.size()) {
-            throw new IOException("it answers '" + answer.getErrorStatusText() + "'");
-        }
-        long kbps = 0;
-        int up = 0;
-        for (int i = 0; i < settings.interfaces.size(); i++) {
-            long one = kbpsOf(
-                    settings.interfaces.get(i), answer.getVariableBindings().subList(3 * i, 3 * i + 3));
-            kbps += one;
-            up += one > 0 ? 1 : 0;
-        }
+        long up = lastKbps.values().stream().filter(kbps -> kbps > 0).count();
         return new Reading(
-                kbps,
-                settings.address + " has " + up + " of " + settings.interfaces.size() + " up, at " + Gauge.rate(kbps));
+                totalKbps(),
+                settings.address + " has " + up + " of " + settings.interfaces.size() + " up, at "
+                        + Gauge.rate(totalKbps()) + remarks,
+                inDoubt);
     }
 
-    /** A device that is unsure, or says zero of a link that is up, is not believed: that would park a whole site. */
-    private static long kbpsOf(String name, List<? extends VariableBinding> row) throws IOException {
-        try {
-            int status = row.get(1).getVariable().toInt();
-            long mbps = row.get(2).getVariable().toLong();
-            if (row.stream().noneMatch(VariableBinding::isException)
-                    && row.get(0).toValueString().equals(name)
-                    && status != UNKNOWN
-                    && (status != UP || mbps > 0)) {
-                return status == UP ? mbps * 1000 : 0;
-            }
-        } catch (UnsupportedOperationException e) {
-            throw new IOException("the state or speed of '" + name + "' is no number", e);
-        }
-        throw new IOException("it gives no state or no speed for '" + name + "'");
-    }
-
-    private void findIndexes(SnmpFile.Session open) throws IOException {
-        for (TreeEvent part :
-                new TreeUtils(open.snmp(), new DefaultPDUFactory()).getSubtree(open.target(), new OID(IF_NAME))) {
-            if (part.isError()) {
-                throw new IOException("it does not answer, or refuses the credentials");
-            }
-            for (VariableBinding name :
-                    part.getVariableBindings() == null ? new VariableBinding[0] : part.getVariableBindings()) {
-                indexes.put(name.toValueString(), name.getOid().last());
-            }
-        }
+    private long totalKbps() {
+        return lastKbps.values().stream().mapToLong(Long::longValue).sum();
     }
 }

@@ -21,6 +21,9 @@ import tv.tiercast.cli.Distribution.Command;
 class MonitorIT {
     private static final String V3 = "user: poller\nauth_password: first-secret\nprivacy_password: second-secret\n";
 
+    private static final String CISCO = V3.replace("poller", "cisco") + "auth: sha1\nprivacy: aes256_cisco\n";
+    private static final int ABSENT = 0;
+
     @TempDir
     static Path home;
 
@@ -66,6 +69,20 @@ class MonitorIT {
     }
 
     @Test
+    void aMemberWhoseRowVanishesCountsForNothingAndOneThatIsRenumberedIsFound() throws Exception {
+        int port = freePort();
+        Command snmpd = snmpd(port, 9001, 1000, 1);
+        Command monitor = monitor("--site=3", "--snmp", device(port, "[lag1, lag2]", CISCO));
+        monitor.says("2 of 2 up, at 2,000 Mbit/s");
+
+        end(snmpd);
+        snmpd(port, 9101, 100, ABSENT);
+
+        monitor.says("1 of 2 up, at 100 Mbit/s; 'lag2' is gone");
+        end(monitor);
+    }
+
+    @Test
     void wrongSettingsAreNamedAtTheStart() throws Exception {
         int port = freePort();
         snmpd(port, 9001, 1000, 1);
@@ -90,28 +107,83 @@ class MonitorIT {
 
     @Test
     void anInterfacesSpeedShaperAndCarrierAreFollowed() throws Exception {
-        Command monitor = tiercast.startProgram(List.of(
-                "unshare",
-                "-Urn",
-                "sh",
-                "-ec",
-                "ip link add up0 type veth peer name far0; ip link set up0 up; ip link set far0 up;"
-                        + " exec \"$0\" monitor --keys keys/monitor --site 0 --interface up0 --tv-share 0.5",
-                Distribution.ROOT.resolve("cli/target/tiercast/bin/tiercast").toString()));
+        Command monitor = onOwnNetwork("true", "up0");
         monitor.says("up0 runs at 10,000 Mbit/s; TV may use 5,000 Mbit/s");
 
         beside(monitor, "tc qdisc add dev up0 root tbf rate 300mbit burst 64k latency 20ms");
         monitor.says("up0 is shaped to 300 Mbit/s; TV may use 150 Mbit/s");
-        beside(monitor, "tc qdisc replace dev up0 root handle 1: htb");
+        beside(monitor, "tc qdisc replace dev up0 root handle 1: htb default 10");
         beside(monitor, "tc class add dev up0 parent 1: classid 1:1 htb rate 50mbit ceil 80mbit");
-        beside(monitor, "tc class add dev up0 parent 1:1 classid 1:10 htb rate 10mbit ceil 30mbit");
-        monitor.says("shaped to 80 Mbit/s");
-        beside(monitor, "tc class change dev up0 parent 1: classid 1:1 htb rate 40mbit");
+        beside(monitor, "tc class add dev up0 parent 1:1 classid 1:10 htb rate 10mbit ceil 70mbit");
+        monitor.says("leaves up0 is shaped to 50 Mbit/s");
+        beside(monitor, "tc qdisc add dev up0 parent 1:10 tbf rate 40mbit burst 64k latency 20ms");
         monitor.says("shaped to 40 Mbit/s");
+        beside(monitor, "tc class add dev up0 parent 1:1 classid 1:20 htb rate 1mbit");
+        monitor.says("do not show what TV can get.*TV may use 20 Mbit/s");
+
+        beside(monitor, "ip link add ifb0 up type ifb");
+        beside(monitor, "tc qdisc add dev ifb0 root tbf rate 100mbit burst 64k latency 20ms");
+        beside(monitor, "tc qdisc add dev up0 ingress");
+        beside(monitor, "tc filter add dev up0 ingress u32 match u32 0 0 action mirred egress redirect dev ifb0");
+        monitor.says("enters up0 is shaped to 100 Mbit/s");
         beside(monitor, "ip link set far0 down");
         monitor.says("up0 is down; TV may use 0 Mbit/s");
         beside(monitor, "ip link del up0");
         monitor.says("up0 is gone");
+    }
+
+    @Test
+    void anUploadShaperStopsCountingOnceTrafficComesIn() throws Exception {
+        Command monitor = onOwnNetwork("tc qdisc add dev up0 root tbf rate 5mbit burst 5k latency 20ms", "up0");
+        monitor.says("leaves up0 is shaped to 5 Mbit/s");
+
+        beside(monitor, "ip addr add 192.0.2.2/24 dev up0");
+        beside(monitor, "ip addr add 198.51.100.1/24 dev far0");
+        beside(monitor, "ip route add 239.0.0.0/8 dev far0");
+        Path sender = Files.writeString(home.resolve("send"), "head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004");
+        beside(monitor, "bash " + sender);
+        monitor.says("up0 runs at 10,000 Mbit/s");
+    }
+
+    @Test
+    void aLayoutThatDoesNotShowTvsWayIsRefusedUntilItsClassIsNamed() throws Exception {
+        String layout = "tc qdisc add dev up0 root handle 1: htb default 20;"
+                + " tc class add dev up0 parent 1: classid 1:10 htb rate 30mbit;"
+                + " tc class add dev up0 parent 1: classid 1:20 htb rate 70mbit";
+
+        assertThat(onOwnNetwork(layout, "up0").ends(1).all()).contains("name its class (up0/1:10)");
+        onOwnNetwork(layout, "up0/out/1:10").says("leaves up0 is shaped to 30 Mbit/s");
+    }
+
+    @Test
+    void aHostThatRunsNothingFromTemporaryFoldersRunsTheMonitor() throws Exception {
+        String hardened = "mkdir hard; mount -t tmpfs -o noexec none hard;"
+                + " export XDG_CACHE_HOME=$PWD/hard TIERCAST_JAVA_OPTS=-Djava.io.tmpdir=$PWD/hard";
+
+        onOwnNetwork(hardened, "up0").says("up0 runs at");
+    }
+
+    @Test
+    void theSitesOwnShareCountsIfItIsLower() throws Exception {
+        int port = freePort();
+        snmpd(port, 9001, 5, 1);
+
+        Command monitor = monitor("--site=2", "--snmp", device(port, "lag1", "community: words"));
+
+        monitor.says("tv_share is lower; TV may use 2,500 kbit/s");
+        end(monitor);
+    }
+
+    /** A monitor of one end of a cable, in a namespace of its own. */
+    private static Command onOwnNetwork(String setUp, String setting) throws Exception {
+        return tiercast.startProgram(List.of(
+                "unshare",
+                "-Urnm",
+                "sh",
+                "-ec",
+                "ip link add up0 type veth peer name far0; ip link set up0 up; ip link set far0 up; " + setUp
+                        + "; exec \"$0\" monitor --keys keys/monitor --site 0 --tv-share 0.5 --interface " + setting,
+                Distribution.ROOT.resolve("cli/target/tiercast/bin/tiercast").toString()));
     }
 
     private static void beside(Command monitor, String command) throws Exception {
@@ -136,8 +208,10 @@ class MonitorIT {
                 rocommunity words 127.0.0.1
                 createUser poller SHA-256 first-secret AES second-secret
                 rouser poller priv
+                createUser cisco SHA first-secret AES-256-C second-secret
+                rouser cisco priv
                 """);
-        for (int i = 0; i < 2; i++) {
+        for (int i = 0; i < (secondStatus == ABSENT ? 1 : 2); i++) {
             String row = "." + (firstIndex + i);
             settings.append("override .1.3.6.1.2.1.31.1.1.1.1" + row + " octet_str lag" + (i + 1) + "\n")
                     .append("override .1.3.6.1.2.1.31.1.1.1.15" + row + " uinteger " + mbps + "\n")

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -30,9 +29,8 @@ public final class Fleet {
     private final Directory directory;
     private final Settings settings;
     private final Lineup lineup;
-    private final Int2LongOpenHashMap baseKbps;
+    private final Int2ObjectMap<SiteConfig> sites;
     private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
-    private final Int2LongOpenHashMap uplinkKbps;
     private final Map<Integer, List<Declaration>> restored;
 
     /** Reuses whatever has not changed since {@code previous}. */
@@ -50,16 +48,10 @@ public final class Fleet {
         NetworkConfig config = settings.getConfig();
         if (previous != null && previous.lineup.version() == config.getVersion()) {
             this.lineup = previous.lineup;
-            this.baseKbps = previous.baseKbps;
-            this.uplinkKbps = previous.uplinkKbps;
+            this.sites = previous.sites;
         } else {
             this.lineup = Lineup.of(config);
-            this.baseKbps = new Int2LongOpenHashMap(config.getSitesCount());
-            this.uplinkKbps = new Int2LongOpenHashMap(config.getSitesCount());
-            for (SiteConfig site : config.getSitesList()) {
-                baseKbps.put(site.getId(), Budgets.baseKbps(site));
-                uplinkKbps.put(site.getId(), site.getUplinkKbps());
-            }
+            this.sites = sitesBy(config.getSitesList());
         }
     }
 
@@ -68,8 +60,15 @@ public final class Fleet {
         this.settings = whole.settings;
         this.lineup = whole.lineup;
         this.restored = whole.restored;
-        this.uplinkKbps = whole.uplinkKbps;
-        this.baseKbps = new Int2LongOpenHashMap(new int[] {site}, new long[] {whole.baseKbps(site)});
+        this.sites =
+                sitesBy(List.of(whole.sites.get(site).toBuilder().setId(site).build()));
+    }
+
+    private static Int2ObjectMap<SiteConfig> sitesBy(List<SiteConfig> list) {
+        Int2ObjectMap<SiteConfig> byId = new Int2ObjectOpenHashMap<>(list.size());
+        byId.defaultReturnValue(SiteConfig.newBuilder().setTvShare(1).build());
+        list.forEach(site -> byId.put(site.getId(), site));
+        return byId;
     }
 
     /** The same fleet without its other sites. */
@@ -98,23 +97,24 @@ public final class Fleet {
     }
 
     public boolean hasSite(int site) {
-        return baseKbps.containsKey(site);
+        return sites.containsKey(site);
     }
 
     public IntStream sitesOf(int shard) {
-        return baseKbps.keySet()
-                .intStream()
-                .filter(site -> shardOf(site) == shard)
-                .sorted();
+        return sites.keySet().intStream().filter(site -> shardOf(site) == shard).sorted();
     }
 
     /** Nothing for a site that has been taken out of the configuration. */
     public long baseKbps(int site) {
-        return baseKbps.get(site);
+        return Budgets.baseKbps(sites.get(site));
     }
 
     public long uplinkKbps(int site) {
-        return uplinkKbps.get(site);
+        return sites.get(site).getUplinkKbps();
+    }
+
+    public double tvShare(int site) {
+        return sites.get(site).getTvShare();
     }
 
     public List<Declaration> restoredDeclarations(int site) {

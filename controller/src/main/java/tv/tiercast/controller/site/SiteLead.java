@@ -251,6 +251,7 @@ public final class SiteLead {
         }
         if (fleet.lineup().version() >= ledger.configVersion()) {
             budget = Budgets.withBase(budget, fleet.baseKbps(site.id()));
+            budget = Budgets.withTvShare(budget, fleet.tvShare(site.id()));
         }
         OptionalLong capacity = site.session.contact.capacityKbps();
         if (capacity != null) {

@@ -164,6 +164,21 @@ public final class Budgets {
                 : budget.toBuilder().setBaseKbps(baseKbps).build();
     }
 
+    /** Notes the site's share, so that the site can apply it to its monitor's readings by itself. */
+    public static Budget withTvShare(Budget budget, double share) {
+        if (share == tvShare(budget)) {
+            return budget;
+        }
+        return (share < 1
+                        ? budget.toBuilder().setTvShare(share)
+                        : budget.toBuilder().clearTvShare())
+                .build();
+    }
+
+    public static double tvShare(Budget budget) {
+        return budget.hasTvShare() ? budget.getTvShare() : 1;
+    }
+
     /**
      * Keeps declarations from lifting a site past its uplink. While one would, the uplink is listed as a link reading,
      * so that every release works out the same figure from the same record.

@@ -7,7 +7,7 @@ import com.sun.jna.Memory;
 import com.sun.jna.Pointer;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the kernel what its interfaces can carry, and waits for it to tell of a change. It needs no privilege. One thread uses it. */
@@ -22,32 +22,24 @@ public final class KernelLinks implements AutoCloseable {
     private static final int LINK_AND_TC_EVENTS = 1 | 8;
     private static final int ENOBUFS = 105;
     private static final int RTM_GETLINK = 18;
-    private static final int RTM_GETQDISC = 38;
-    private static final int RTM_GETTCLASS = 42;
     private static final int IFLA_IFNAME = 3;
+    private static final int IFLA_LINKINFO = 18;
+    private static final int IFLA_INFO_KIND = 1;
+    private static final int IFLA_STATS64 = 23;
+    private static final int LINK_HEADER_BYTES = 16;
     private static final int UP_WITH_CARRIER = 0x1 | 0x10000;
-    private static final int TC_ROOT = -1;
-    private static final int TC_HEADER_BYTES = 20;
-    private static final int TCA_KIND = 1;
-    private static final int TCA_OPTIONS = 2;
-    private static final int TCA_PARMS = 1;
     private static final long SIOCETHTOOL = 0x8946;
     private static final int ETHTOOL_GSET = 1;
+
+    /** What older kernels say of every tun or tap device, whatever it can carry. */
+    private static final long MADE_UP_TUNNEL_KBPS = 10_000;
 
     /**
      * An interface at one moment.
      *
      * @param speedKbps a bond's is that of the members that can send
-     * @param shaperKbps the rate of a root {@code tbf}, or the ceilings of a root {@code htb}'s top classes together
      */
-    public record State(boolean up, OptionalLong speedKbps, OptionalLong shaperKbps) {}
-
-    /** Where a shaper keeps its limit: at an offset in its parameters, or, if that overflows, in an attribute. */
-    private record Shaper(String kind, int request, int rateAt, int wideRateAttribute) {}
-
-    private static final Shaper[] SHAPERS = {
-        new Shaper("tbf", RTM_GETQDISC, 8, 4), new Shaper("htb", RTM_GETTCLASS, 20, 7)
-    };
+    public record State(int index, boolean up, OptionalLong speedKbps, long receivedBytes, long sentBytes) {}
 
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
     private final KernelSocket ioctls = new KernelSocket(AF_INET, SOCK_DGRAM, 0);
@@ -75,16 +67,28 @@ public final class KernelLinks implements AutoCloseable {
 
     /** Null if there is no such interface. */
     public @Nullable State read(String name) {
-        int[] indexAndFlags = new int[2];
-        netlink.request(RTM_GETLINK, 0).put(new byte[16]);
+        AtomicReference<@Nullable State> state = new AtomicReference<>();
+        netlink.request(RTM_GETLINK, 0).put(new byte[LINK_HEADER_BYTES]);
         netlink.put(IFLA_IFNAME, name);
-        int errno = netlink.send(link -> link.position(4).asIntBuffer().get(indexAndFlags));
-        return errno != 0
-                ? null
-                : new State(
-                        (indexAndFlags[1] & UP_WITH_CARRIER) == UP_WITH_CARRIER,
-                        speedKbps(name),
-                        shaperKbps(indexAndFlags[0]));
+        netlink.send(link -> {
+            NetlinkAttributes has = new NetlinkAttributes(link).after(LINK_HEADER_BYTES);
+            ByteBuffer counters = has.get(IFLA_STATS64).bytes();
+            OptionalLong speedKbps = speedKbps(name);
+            boolean madeUp = speedKbps.equals(OptionalLong.of(MADE_UP_TUNNEL_KBPS))
+                    && has.get(IFLA_LINKINFO).get(IFLA_INFO_KIND).text().equals("tun");
+            state.set(new State(
+                    link.getInt(4),
+                    (link.getInt(8) & UP_WITH_CARRIER) == UP_WITH_CARRIER,
+                    madeUp ? OptionalLong.empty() : speedKbps,
+                    counters.getLong(16),
+                    counters.getLong(24)));
+        });
+        return state.get();
+    }
+
+    /** The shapers and filters of every interface, which are read as they are asked for. */
+    public TrafficControl trafficControl() {
+        return new KernelTrafficControl(netlink);
     }
 
     @Override
@@ -106,32 +110,5 @@ public final class KernelLinks implements AutoCloseable {
         } catch (LastErrorException e) {
             return OptionalLong.empty(); // a tunnel, say, has no speed
         }
-    }
-
-    private OptionalLong shaperKbps(int index) {
-        AtomicLong bytesPerS = new AtomicLong();
-        for (Shaper shaper : SHAPERS) {
-            netlink.request(shaper.request, Netlink.DUMP)
-                    .putInt(0)
-                    .putInt(index)
-                    .put(new byte[12]);
-            netlink.send(answer -> {
-                NetlinkAttributes has = new NetlinkAttributes(answer).after(TC_HEADER_BYTES);
-                if (answer.getInt(4) == index
-                        && answer.getInt(12) == TC_ROOT
-                        && has.get(TCA_KIND).text().equals(shaper.kind)) {
-                    ByteBuffer wide =
-                            has.get(TCA_OPTIONS).get(shaper.wideRateAttribute).bytes();
-                    ByteBuffer parameters = has.get(TCA_OPTIONS).get(TCA_PARMS).bytes();
-                    if (parameters.limit() > shaper.rateAt) {
-                        bytesPerS.addAndGet(
-                                wide.limit() > 0
-                                        ? wide.getLong(0)
-                                        : Integer.toUnsignedLong(parameters.getInt(shaper.rateAt)));
-                    }
-                }
-            });
-        }
-        return bytesPerS.get() == 0 ? OptionalLong.empty() : OptionalLong.of(bytesPerS.get() / 125);
     }
 }

@@ -22,6 +22,12 @@ final class KernelSocket implements AutoCloseable {
 
     private static final class LibC {
         static {
+            // Otherwise JNA unpacks its library into a temporary folder, from which a hardened host runs nothing.
+            System.getProperties()
+                    .putIfAbsent(
+                            "jna.boot.library.path",
+                            System.getProperty("tiercast.home") + "/lib/native/com/sun/jna/"
+                                    + Platform.RESOURCE_PREFIX);
             Native.register(Platform.C_LIBRARY_NAME);
         }
 

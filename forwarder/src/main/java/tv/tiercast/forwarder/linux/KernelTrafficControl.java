@@ -1,0 +1,147 @@
+package tv.tiercast.forwarder.linux;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads qdiscs, classes and filters by netlink. The layouts are those of linux/pkt_sched.h and linux/pkt_cls.h. */
+final class KernelTrafficControl implements TrafficControl {
+    private static final int RTM_GETQDISC = 38;
+    private static final int RTM_GETTCLASS = 42;
+    private static final int RTM_GETTFILTER = 46;
+    private static final int HEADER_BYTES = 20;
+    private static final int KIND = 1;
+    private static final int OPTIONS = 2;
+    private static final int NETEM_FIXED_BYTES = 24;
+    private static final int U32_SELECTOR = 5;
+    private static final int MAX_ACTIONS = 32;
+    private static final int EGRESS_REDIRECT = 1;
+    private static final int ETH_P_ALL = 0x0003;
+    private static final int ETH_P_IP = 0x0800;
+
+    /** The attribute in which each kind of filter keeps its actions. */
+    private static final Map<String, Integer> ACTIONS =
+            Map.of("u32", 7, "matchall", 2, "flower", 3, "basic", 3, "fw", 4, "bpf", 1);
+
+    /** The attribute in which it keeps a policer that was given without the word "action". */
+    private static final Map<String, Integer> POLICER = Map.of("u32", 6, "basic", 4, "fw", 2, "bpf", 2);
+
+    private record Entry(String kind, int handle, int parent, int info, NetlinkAttributes options) {}
+
+    private final Netlink netlink;
+
+    KernelTrafficControl(Netlink netlink) {
+        this.netlink = netlink;
+    }
+
+    @Override
+    public List<Qdisc> qdiscs(int index) {
+        return dump(RTM_GETQDISC, index, 0, entry -> {
+            NetlinkAttributes options = entry.options;
+            long kbps = switch (entry.kind) {
+                case "tbf" -> kbps(options, 1, 8, 4);
+                case "cake" -> kbps(options, 2, 0, 2);
+                case "netem" -> kbps(options.after(NETEM_FIXED_BYTES), 6, 0, 8);
+                default -> NO_RATE;
+            };
+            int minor = entry.kind.equals("htb") ? options.get(2).bytes().getInt(8) : 0;
+            return new Qdisc(entry.kind, entry.handle, entry.parent, kbps, entry.handle | minor);
+        });
+    }
+
+    @Override
+    public List<HtbClass> htbClasses(int index) {
+        return dump(
+                RTM_GETTCLASS,
+                index,
+                0,
+                entry -> entry.kind.equals("htb")
+                        ? new HtbClass(
+                                entry.handle, entry.parent, kbps(entry.options, 1, 8, 6), kbps(entry.options, 1, 20, 7))
+                        : null);
+    }
+
+    @Override
+    public List<Filter> filters(int index, int parent) {
+        return dump(RTM_GETTFILTER, index, parent, KernelTrafficControl::filter);
+    }
+
+    private static @Nullable Filter filter(Entry entry) {
+        int protocol = Short.toUnsignedInt(KernelSocket.struct(2)
+                .putShort(0, (short) entry.info)
+                .order(ByteOrder.BIG_ENDIAN)
+                .getShort(0));
+        if (protocol != ETH_P_ALL && protocol != ETH_P_IP) {
+            return null;
+        }
+        NetlinkAttributes actions = entry.options.get(ACTIONS.getOrDefault(entry.kind, -1));
+        long policeKbps = policeKbps(entry.options.get(POLICER.getOrDefault(entry.kind, -1)));
+        int redirectsTo = 0;
+        for (int order = 0; order <= MAX_ACTIONS; order++) {
+            String kind = actions.get(order).get(KIND).text();
+            NetlinkAttributes options = actions.get(order).get(OPTIONS);
+            if (kind.equals("police")) {
+                policeKbps = Math.min(policeKbps, policeKbps(options));
+            } else if (kind.equals("mirred") && options.get(2).bytes().getInt(20) == EGRESS_REDIRECT) {
+                redirectsTo = options.get(2).bytes().getInt(24);
+            }
+        }
+        boolean acts = actions.bytes().limit() > 0 || policeKbps != NO_RATE;
+        return new Filter(matchesAll(entry), acts, policeKbps, redirectsTo);
+    }
+
+    private static boolean matchesAll(Entry filter) {
+        if (!filter.kind.equals("u32")) {
+            return filter.kind.equals("matchall");
+        }
+        ByteBuffer selector = filter.options.get(U32_SELECTOR).bytes();
+        boolean all = selector.limit() > 0;
+        for (int key = 16; key < selector.limit(); key += 16) {
+            all &= selector.getInt(key) == 0;
+        }
+        return all;
+    }
+
+    private static long policeKbps(NetlinkAttributes policer) {
+        return kbps(policer, 1, 28, 8);
+    }
+
+    /** A rate is at an offset in one attribute or, if it overflows there, in another. Both are in bytes a second. */
+    private static long kbps(NetlinkAttributes options, int attribute, int at, int wideAttribute) {
+        ByteBuffer wide = options.get(wideAttribute).bytes();
+        ByteBuffer narrow = options.get(attribute).bytes();
+        long bytesPerS = wide.limit() > 0
+                ? wide.getLong(0)
+                : narrow.limit() > at ? Integer.toUnsignedLong(narrow.getInt(at)) : 0;
+        return bytesPerS == 0 ? NO_RATE : bytesPerS / 125;
+    }
+
+    private <T> List<T> dump(int type, int index, int parent, Function<Entry, @Nullable T> reader) {
+        List<T> found = new ArrayList<>();
+        netlink.request(type, Netlink.DUMP)
+                .putInt(0)
+                .putInt(index)
+                .putInt(0)
+                .putInt(parent)
+                .putInt(0);
+        netlink.send(answer -> {
+            NetlinkAttributes has = new NetlinkAttributes(answer).after(HEADER_BYTES);
+            T read = answer.getInt(4) != index
+                    ? null
+                    : reader.apply(new Entry(
+                            has.get(KIND).text(),
+                            answer.getInt(8),
+                            answer.getInt(12),
+                            answer.getInt(16),
+                            has.get(OPTIONS)));
+            if (read != null) {
+                found.add(read);
+            }
+        });
+        return found;
+    }
+}
