@@ -46,6 +46,7 @@ final class TestAgent implements LinkHandler {
     long installedVersion;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean datesFrames = true;
+    boolean offersLedger = true;
     boolean relays;
     boolean standby;
     boolean tableUnread;
@@ -187,7 +188,7 @@ final class TestAgent implements LinkHandler {
         received.add(message);
         boolean owned = owns();
         fenced |= owned && message.getFencedBy().getEpoch() > ledger.owner().getEpoch();
-        if (message.getWantSnapshot()) {
+        if (message.getWantSnapshot() && offersLedger) {
             send(header().setAdopt(ledger.snapshot()));
         }
         long before = ledger.version();
