@@ -17,6 +17,7 @@ import tv.tiercast.cli.monitor.MonitorCommand;
 import tv.tiercast.cli.node.AgentCommand;
 import tv.tiercast.cli.node.ControllerCommand;
 import tv.tiercast.cli.node.ForwarderCommand;
+import tv.tiercast.cli.node.UnbridgeCommand;
 import tv.tiercast.cli.offline.PlanCommand;
 import tv.tiercast.cli.offline.ScoreCommand;
 import tv.tiercast.cli.operate.AccessCommand;
@@ -59,6 +60,7 @@ final class CommandGroups {
                             ControllerCommand.class,
                             AgentCommand.class,
                             ForwarderCommand.class,
+                            UnbridgeCommand.class,
                             MonitorCommand.class,
                             ConfigCommand.class,
                             ClusterCommand.class,

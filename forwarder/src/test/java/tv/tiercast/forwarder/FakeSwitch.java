@@ -15,7 +15,7 @@ import tv.tiercast.simulator.World;
 
 /** A switch and its upstream, millisecond by millisecond. A group's address holds its channel and rate. */
 final class FakeSwitch implements MulticastSwitch {
-    private static final int SOURCE = 0xC0000201;
+    static final int SOURCE = 0xC0000201;
 
     /** What a port got in one millisecond. */
     record Moment(long atMs, Set<Integer> kbps) {}
@@ -25,6 +25,10 @@ final class FakeSwitch implements MulticastSwitch {
     long keyFrameMs = 1_000;
     long leaveMs = 2;
     boolean losesReports;
+    /** Each flow that was left, and the flows that were to be spared. */
+    final Map<Flow, Set<Flow>> spared = new HashMap<>();
+    /** One that sends whatever the site says. */
+    Flow intruder;
 
     private final World world;
     private final Map<Flow, Long> flowsUntilMs = new HashMap<>();
@@ -77,6 +81,9 @@ final class FakeSwitch implements MulticastSwitch {
                 listener.onKeyFrame(real, 0);
             }
         }
+        if (intruder != null) {
+            bytes.merge(intruder, 100L, Long::sum);
+        }
         peakKbps = Math.max(peakKbps, loadKbps());
         seen.forEach((port, moments) -> moments.add(new Moment(world.nowMs(), gets(port))));
         world.after(ofMillis(1), this::tick);
@@ -106,7 +113,8 @@ final class FakeSwitch implements MulticastSwitch {
     }
 
     @Override
-    public void leave(Collection<Flow> flows) {
+    public void leave(Collection<Flow> flows, Set<Flow> kept) {
+        flows.forEach(flow -> spared.put(flow, kept));
         if (!losesReports) {
             flows.forEach(flow ->
                     flowsUntilMs.computeIfPresent(flow, (same, ms) -> Math.min(ms, world.nowMs() + leaveMs)));

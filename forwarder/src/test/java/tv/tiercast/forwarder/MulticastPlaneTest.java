@@ -205,6 +205,22 @@ class MulticastPlaneTest {
     }
 
     @Test
+    void aSecondSenderIsNamedAndLeftWithoutItsGroup() {
+        Flow tier = new Flow((int) (FakeSwitch.address(7, 2_500) >>> 16), FakeSwitch.SOURCE);
+        device.intruder = new Flow(tier.group(), FakeSwitch.SOURCE + 1);
+        settle(
+                0,
+                place(1, 7, 2_500, REQUESTED).toBuilder()
+                        .setSource(tier.source())
+                        .build());
+        agent.open(0);
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(device.spared).containsOnly(Map.entry(device.intruder, Set.of(tier)));
+        assertThat(concerns()).matches("other senders .*: 192.0.2.2@239.7.9.196");
+    }
+
+    @Test
     void aViewerWithoutAPortIsNamedAndServedOnceItHasOne() {
         settle(0, place(9, 7, 2_500, REQUESTED));
         agent.open(0);

@@ -1,16 +1,22 @@
 package tv.tiercast.cli.node;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tv.tiercast.forwarder.linux.LinuxBridge;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastDrill;
 import tv.tiercast.forwarder.plane.MulticastPlane;
+import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteSet;
@@ -33,28 +39,54 @@ final class BridgeOptions {
     @Option(names = "--ports", paramLabel = "FILE", description = "A table with the columns viewer and port.")
     private @Nullable Path ports;
 
+    @Option(
+            names = "--pass",
+            split = ",",
+            paramLabel = "[SOURCE@]GROUP",
+            description = "Groups that are not television, such as a firmware carousel. Every line gets them.")
+    private List<String> passed = List.of();
+
     DataPlane.Factory open(Platform platform, SiteSet sites) {
-        if (bridge == null && uplink == null && ports == null) {
+        if (bridge == null && uplink == null && ports == null && passed.isEmpty()) {
             return ByteCounters.FACTORY;
         }
         if (bridge == null || uplink == null || ports == null) {
-            throw new BadInputException("--bridge, --uplink and --ports go together");
+            throw new BadInputException("--bridge, --uplink and --ports go together, and --pass needs them");
         }
         if (sites.size() > MOST_SITES || (sites.size() > 1 && !(bridge.contains(SITE) && uplink.contains(SITE)))) {
             throw new BadInputException("each site needs a bridge of its own: name one site with --sites, or up to "
                     + MOST_SITES + " and put " + SITE + " in --bridge and --uplink");
         }
+        Set<Flow> others = passed.stream().map(BridgeOptions::flowOf).collect(toSet());
         PortTable table = new PortTable(ports);
         table.followOn(platform.newLoop("ports"));
         Map<Integer, LinuxBridge> bridges = new HashMap<>();
         for (int site : sites.stream().toArray()) {
             String number = Integer.toString(site);
-            bridges.put(site, new LinuxBridge(bridge.replace(SITE, number), uplink.replace(SITE, number)));
+            bridges.put(site, new LinuxBridge(bridge.replace(SITE, number), uplink.replace(SITE, number), others));
         }
         MulticastDrill.rehearse();
         // A saved table may be that of a site which is no longer hosted here.
         return (site, loop, clockUs) -> sites.contains(site)
                 ? new MulticastPlane(Objects.requireNonNull(bridges.get(site)), table, loop, clockUs)
                 : new ByteCounters();
+    }
+
+    static Flow flowOf(String text) {
+        int at = text.indexOf('@');
+        try {
+            int group = GroupAddress.parseSource(text.substring(at + 1));
+            if (group >>> 28 == 0xE && group >>> 8 != 0xE00000) {
+                return new Flow(group, GroupAddress.parseSource(text.substring(0, Math.max(0, at))));
+            }
+        } catch (IllegalArgumentException e) {
+            throw notAGroup(text);
+        }
+        throw notAGroup(text);
+    }
+
+    private static BadInputException notAGroup(String text) {
+        return new BadInputException("--pass takes groups from 224.0.1.0 to 239.255.255.255, such as 239.9.9.9 or"
+                + " 192.0.2.1@232.9.9.9, not '" + text + "'; IPv6 and 224.0.0.x always pass");
     }
 }

@@ -34,7 +34,8 @@ class MulticastGuideIT {
                     .ends(0)
                     .all();
 
-            assertThat(said).contains("port line1 grp 232.1.1.1 src 192.0.2.1 permanent");
+            assertThat(said)
+                    .contains("port line1 grp 232.1.1.1 src 192.0.2.1 permanent", "br0 is a plain bridge again");
         }
         assertThat(Files.readAllLines(home.resolve("ffplay.log")))
                 .anyMatch(line -> line.matches("Video frame changed from size:640x360 .* to size:320x180 .*"));

@@ -1,10 +1,13 @@
 package tv.tiercast.forwarder.linux;
 
-import com.google.common.collect.Iterables;
+import static java.util.stream.Collectors.toSet;
+
 import com.sun.jna.LastErrorException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.Flow;
@@ -26,12 +29,14 @@ final class IgmpReporter {
     private static final int TO_EXCLUDE = 4;
     private static final int ALLOW = 5;
     private static final int BLOCK = 6;
-    private static final int RECORDS_PER_REPORT = 100;
+    private static final int FULL_REPORT_BYTES = 1_200;
+
+    private record GroupRecord(int type, int group, List<Integer> sources) {}
 
     private final PacketSocket socket;
-    private final ByteBuffer packet = ByteBuffer.allocateDirect(1_500);
+    private final ByteBuffer packet = ByteBuffer.allocateDirect(1 << 16);
     private volatile int ownAddress;
-    private volatile boolean version2;
+    private volatile IgmpVersion version = IgmpVersion.UNKNOWN;
 
     IgmpReporter(PacketSocket socket) {
         this.socket = socket;
@@ -42,31 +47,74 @@ final class IgmpReporter {
         ownAddress = address;
     }
 
-    /** A host speaks the version of the querier, whose queries have 8 bytes before version 3. */
-    void onQuery(int igmpBytes) {
-        version2 = igmpBytes == 8;
+    void setVersion(IgmpVersion heard) {
+        version = heard;
     }
 
-    void report(Collection<Flow> flows, boolean joins) {
-        if (version2) {
-            for (Flow flow : flows) {
-                begin(joins ? V2_REPORT : V2_LEAVE).putInt(flow.group());
-                send(joins ? flow.group() : ALL_ROUTERS);
-            }
-            return;
+    /**
+     * Until a query has been heard, it speaks both versions. But version 2 asks for all of a group's senders, so a flow
+     * with a source gets it only once version 3 has brought nothing.
+     */
+    synchronized void join(Collection<Flow> flows, boolean areSilent) {
+        IgmpVersion speaks = version;
+        if (speaks != IgmpVersion.V2) {
+            sendVersion3(flows.stream()
+                    .map(flow -> flow.source() == 0
+                            ? new GroupRecord(TO_EXCLUDE, flow.group(), List.of())
+                            : new GroupRecord(ALLOW, flow.group(), List.of(flow.source())))
+                    .toList());
         }
-        for (List<Flow> some : Iterables.partition(flows, RECORDS_PER_REPORT)) {
-            begin(V3_REPORT).putInt(some.size());
-            for (Flow flow : some) {
+        for (Flow flow : flows) {
+            if (speaks == IgmpVersion.V2 || (speaks == IgmpVersion.UNKNOWN && (areSilent || flow.source() == 0))) {
+                begin(V2_REPORT).putInt(flow.group());
+                send(flow.group());
+            }
+        }
+    }
+
+    /** Says nothing that would also stop one of the kept flows, even if that leaves an unwanted sender flowing. */
+    synchronized void leave(Collection<Flow> flows, Set<Flow> kept) {
+        IgmpVersion speaks = version;
+        if (speaks != IgmpVersion.V2) {
+            List<GroupRecord> records = new ArrayList<>();
+            for (Flow flow : flows) {
                 if (flow.source() == 0) {
-                    packet.putInt((joins ? TO_EXCLUDE : TO_INCLUDE) << 24).putInt(flow.group());
-                } else {
-                    packet.putInt((joins ? ALLOW : BLOCK) << 24 | 1)
-                            .putInt(flow.group())
-                            .putInt(flow.source());
+                    List<Integer> sources = kept.stream()
+                            .filter(other -> other.group() == flow.group())
+                            .map(Flow::source)
+                            .toList();
+                    records.add(new GroupRecord(TO_INCLUDE, flow.group(), sources));
+                } else if (!kept.contains(flow.fromAnySource())) {
+                    records.add(new GroupRecord(BLOCK, flow.group(), List.of(flow.source())));
                 }
             }
-            send(ALL_V3_ROUTERS);
+            sendVersion3(records);
+        }
+        if (speaks != IgmpVersion.V3) {
+            Set<Integer> keptGroups = kept.stream().map(Flow::group).collect(toSet());
+            flows.stream().map(Flow::group).distinct().forEach(group -> {
+                if (!keptGroups.contains(group)) {
+                    begin(V2_LEAVE).putInt(group);
+                    send(ALL_ROUTERS);
+                }
+            });
+        }
+    }
+
+    private void sendVersion3(List<GroupRecord> records) {
+        int inReport = 0;
+        for (int next = 0; next < records.size(); next++) {
+            if (inReport == 0) {
+                begin(V3_REPORT).putInt(0);
+            }
+            GroupRecord record = records.get(next);
+            packet.putInt(record.type << 24 | record.sources.size()).putInt(record.group);
+            record.sources.forEach(packet::putInt);
+            packet.putInt(IP_HEADER_BYTES + 4, ++inReport);
+            if (packet.position() >= FULL_REPORT_BYTES || next == records.size() - 1) {
+                send(ALL_V3_ROUTERS);
+                inReport = 0;
+            }
         }
     }
 

@@ -1,7 +1,9 @@
 package tv.tiercast.forwarder.linux;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.jna.Platform;
@@ -12,9 +14,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.runtime.BadInputException;
@@ -22,13 +26,17 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** A Linux bridge with IGMP snooping. The forwarder owns all IPv4 entries of its ports. */
 public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
-    private static final long SURVEY_EVERY_S = 2;
+    private static final Logger LOG = LoggerFactory.getLogger(LinuxBridge.class);
+    private static final long SURVEY_EVERY_S = 1;
+    private static final int SURVEYS_PER_PASS_REPORT = 10;
 
     private final String bridge;
-    private final String uplink;
-    private final Netlink links;
+    private final Set<Flow> passed;
+    private final Set<Integer> passedGroups;
+    private final BridgeKeeper keeper;
     private final MdbTable table;
-    private final NftTable nft;
+    private final NftSets sets;
+    private final UplinkTap tap;
     /** A survey of a thousand ports takes milliseconds, which a cut must not wait for. */
     private final ScheduledExecutorService surveyor =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
@@ -38,28 +46,57 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
 
     private volatile BridgeSurvey survey;
     private volatile List<String> faults = List.of();
-    private volatile UplinkTap tap;
-    private volatile @Nullable Listener listener;
+    /** Tiers' addresses that are also passed to all lines. */
+    private final Set<Flow> clashes = ConcurrentHashMap.newKeySet();
 
-    /** Refuses a bridge that is not set up for this, and says how to mend it. */
-    @SuppressWarnings("FutureReturnValueIgnored") // a survey keeps its own failure, as a fault
+    private Set<Entry> lastEntries = Set.of();
+    private long surveys;
+
     public LinuxBridge(String bridge, String uplink) {
-        if (!Platform.isLinux() || !Platform.is64Bit()) {
-            throw new BadInputException("a bridge can be steered only on 64-bit Linux");
-        }
-        this.bridge = requireName(bridge);
-        this.uplink = requireName(uplink);
-        links = new Netlink(Netlink.ROUTE);
-        survey = BridgeSurvey.take(links, bridge, uplink);
+        this(bridge, uplink, Set.of());
+    }
+
+    /**
+     * Refuses a bridge that is not set up for this, and says how to mend it.
+     *
+     * @param passed what is not television: every line gets it, and it is not counted
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // a survey keeps its own failure, as a fault
+    public LinuxBridge(String bridge, String uplink, Set<Flow> passed) {
+        this.bridge = bridge;
+        this.passed = passed;
+        passedGroups = passed.stream().map(Flow::group).collect(toSet());
+        keeper = keeperOf(bridge, uplink, passed);
+        survey = keeper.survey();
         if (!survey.faults().isEmpty()) {
+            keeper.close();
             throw new OperationFailedException("the bridge is not ready: " + String.join("; ", survey.faults()));
         }
         tap = new UplinkTap(survey.uplinkIndex());
-        tap.reporter.setOwnAddress(addressOf(bridge));
         table = new MdbTable();
-        nft = new NftTable(bridge, uplink);
-        nft.follow(survey);
+        sets = new NftSets(bridge);
+        keeper.takeOver(survey);
+        tendUplink();
         surveyor.scheduleWithFixedDelay(this::surveyAgain, SURVEY_EVERY_S, SURVEY_EVERY_S, SECONDS);
+    }
+
+    /** Makes a plain snooping bridge again of one that a forwarder has steered, and leaves its groups upstream. */
+    public static void release(String bridge, String uplink) {
+        try (BridgeKeeper keeper = keeperOf(bridge, uplink, Set.of())) {
+            BridgeSurvey survey = keeper.survey();
+            if (survey.bridgeIndex() != 0 && survey.uplinkIndex() == 0) {
+                throw new BadInputException(uplink + " is not a port of " + bridge);
+            }
+            IgmpVersion version = keeper.upstreamVersion();
+            Set<Flow> drawn = keeper.release(survey);
+            if (!drawn.isEmpty()) {
+                try (UplinkTap tap = new UplinkTap(survey.uplinkIndex())) {
+                    tap.reporter.setOwnAddress(addressOf(bridge));
+                    tap.reporter.setVersion(version);
+                    tap.reporter.leave(drawn, Set.of());
+                }
+            }
+        }
     }
 
     /** Refuses what is no interface's name, or would need quoting in a rule. */
@@ -72,14 +109,20 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     }
 
     @Override
-    public synchronized void listen(Listener next) {
-        listener = next;
-        tap.listen(next);
+    public void listen(Listener listener) {
+        tap.listen(listener);
     }
 
+    /** The last whole reading, if this one fails. The survey reads the same table, and names a lasting failure. */
     @Override
     public Set<Entry> entries() {
-        return table.read(survey);
+        try {
+            lastEntries = table.read(survey);
+            lastEntries.removeIf(entry -> passed.contains(entry.flow()));
+        } catch (OperationFailedException e) {
+            LOG.debug("cannot read the table of {}", bridge, e);
+        }
+        return lastEntries;
     }
 
     @Override
@@ -89,17 +132,24 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
 
     @Override
     public void join(Collection<Flow> flows) {
-        tap.reporter.report(flows, true);
+        keeper.cure.onAskedFor(flows);
+        tap.reporter.join(flows, false);
+        flows.stream().filter(flow -> passedGroups.contains(flow.group())).forEach(clashes::add);
     }
 
     @Override
-    public void leave(Collection<Flow> flows) {
-        tap.reporter.report(flows, false);
+    public void joinSilent(Collection<Flow> flows) {
+        tap.reporter.join(flows, true);
+    }
+
+    @Override
+    public void leave(Collection<Flow> flows, Set<Flow> kept) {
+        tap.reporter.leave(flows, Sets.union(kept, passed));
     }
 
     @Override
     public Map<Flow, Long> receivedBytes() {
-        return nft.receivedBytes();
+        return sets.receivedBytes();
     }
 
     @Override
@@ -112,9 +162,9 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     public synchronized void close() {
         surveyor.shutdownNow();
         tap.close();
-        nft.close();
+        sets.close();
         table.close();
-        links.close();
+        keeper.close();
     }
 
     private synchronized void surveyAgain() {
@@ -122,19 +172,32 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
             if (surveyor.isShutdown()) {
                 return;
             }
-            BridgeSurvey next = BridgeSurvey.take(links, bridge, uplink);
-            if (next.uplinkIndex() != 0 && next.uplinkIndex() != survey.uplinkIndex()) {
-                tap.close();
-                tap = new UplinkTap(next.uplinkIndex());
-                tap.listen(listener);
-            }
-            survey = next;
-            tap.reporter.setOwnAddress(addressOf(bridge));
-            nft.follow(next);
-            faults = next.faults();
+            survey = keeper.survey();
+            List<String> found = keeper.tend(survey);
+            tendUplink();
+            MulticastSwitch.name(found, "tiers' groups must not be given to --pass", List.copyOf(clashes));
+            faults = found;
         } catch (RuntimeException e) {
             faults = List.of("cannot tend " + bridge + ": " + e.getMessage());
         }
+    }
+
+    private void tendUplink() {
+        if (survey.uplinkIndex() != 0) {
+            tap.bindTo(survey.uplinkIndex());
+        }
+        tap.reporter.setOwnAddress(addressOf(bridge));
+        tap.reporter.setVersion(keeper.upstreamVersion());
+        if (surveys++ % SURVEYS_PER_PASS_REPORT == 0) {
+            tap.reporter.join(passed, false);
+        }
+    }
+
+    private static BridgeKeeper keeperOf(String bridge, String uplink, Set<Flow> passed) {
+        if (!Platform.isLinux() || !Platform.is64Bit()) {
+            throw new BadInputException("a bridge can be steered only on 64-bit Linux");
+        }
+        return new BridgeKeeper(requireName(bridge), requireName(uplink), passed);
     }
 
     private static int addressOf(String name) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.runtime.OperationFailedException;
 
 /** The IPv4 entries in a bridge's multicast table, which {@code bridge mdb} shows. One thread uses it. */
 final class MdbTable implements AutoCloseable {
@@ -31,10 +32,11 @@ final class MdbTable implements AutoCloseable {
 
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
 
+    /** @throws OperationFailedException if the kernel does not give the whole table */
     Set<Entry> read(BridgeSurvey bridge) {
         Set<Entry> entries = new HashSet<>();
         request(RTM_GETMDB, Netlink.DUMP, 0);
-        netlink.send(answer -> {
+        int errno = netlink.send(answer -> {
             if (answer.getInt(4) == bridge.bridgeIndex()) {
                 new NetlinkAttributes(answer)
                         .after(PORT_MESSAGE_BYTES).get(MDB).all(MDB_ENTRY).stream()
@@ -42,6 +44,9 @@ final class MdbTable implements AutoCloseable {
                                 .forEach(info -> addTo(entries, info, bridge));
             }
         });
+        if (errno != 0) {
+            throw new OperationFailedException("the kernel did not list all entries (errno " + errno + ")");
+        }
         return entries;
     }
 

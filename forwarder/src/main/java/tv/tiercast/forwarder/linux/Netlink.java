@@ -15,7 +15,6 @@ final class Netlink implements AutoCloseable {
     static final int AF_BRIDGE = 7;
     static final int DUMP = 0x300;
     static final int CREATE_ONLY = 0x600;
-    static final int ENOENT = 2;
     static final int EINTR = 4;
 
     /** The kernel's end of the conversation. */

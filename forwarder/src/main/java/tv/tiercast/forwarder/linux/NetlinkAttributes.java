@@ -10,7 +10,7 @@ import java.util.List;
 /** The attributes in a part of a netlink answer. One that is absent reads as empty, or as 0. */
 record NetlinkAttributes(ByteBuffer bytes) {
     private static final int TYPE_BITS = 0x3FFF;
-    private static final NetlinkAttributes NONE = new NetlinkAttributes(ByteBuffer.allocate(0));
+    static final NetlinkAttributes NONE = new NetlinkAttributes(ByteBuffer.allocate(0));
 
     static int align(int length) {
         return (length + 3) & ~3;

@@ -23,10 +23,9 @@ public final class PacketSocket implements AutoCloseable {
     private static final long WAIT_US = 200_000;
 
     private final KernelSocket socket = new KernelSocket(AF_PACKET, SOCK_DGRAM, 0);
-    private final int interfaceIndex;
+    private volatile int interfaceIndex;
 
     public PacketSocket(int interfaceIndex, PacketFilter filter) {
-        this.interfaceIndex = interfaceIndex;
         byte[] program = filter.code();
         try (Memory code = new Memory(program.length)) {
             code.write(0, program, 0, program.length);
@@ -39,6 +38,12 @@ public final class PacketSocket implements AutoCloseable {
                 KernelSocket.SOL_SOCKET, SO_RCVBUF, KernelSocket.struct(4).putInt(BUFFER_BYTES));
         socket.setOption(
                 KernelSocket.SOL_SOCKET, SO_RCVTIMEO, KernelSocket.struct(16).putLong(8, WAIT_US));
+        bindTo(interfaceIndex);
+    }
+
+    /** A socket is deaf for good once its interface has vanished, even if that returns. Binding again costs nothing. */
+    void bindTo(int index) {
+        interfaceIndex = index;
         socket.bind(address(ETH_P_ALL));
     }
 

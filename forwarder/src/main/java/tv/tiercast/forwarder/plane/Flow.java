@@ -9,7 +9,7 @@ import tv.tiercast.protocol.GroupAddress;
  * @param source the sender's address, or 0 for any
  */
 public record Flow(int group, int source) {
-    Flow fromAnySource() {
+    public Flow fromAnySource() {
         return new Flow(group, 0);
     }
 

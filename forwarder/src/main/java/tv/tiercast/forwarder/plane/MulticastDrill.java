@@ -89,7 +89,7 @@ public final class MulticastDrill implements Holdings {
         public void join(Collection<Flow> flows) {}
 
         @Override
-        public void leave(Collection<Flow> flows) {}
+        public void leave(Collection<Flow> flows, Set<Flow> kept) {}
 
         @Override
         public Map<Flow, Long> receivedBytes() {

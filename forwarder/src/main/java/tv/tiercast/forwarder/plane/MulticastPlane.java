@@ -2,7 +2,7 @@ package tv.tiercast.forwarder.plane;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.joining;
+import static tv.tiercast.forwarder.plane.MulticastSwitch.name;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -24,7 +24,6 @@ import tv.tiercast.runtime.Loop;
 public final class MulticastPlane implements DataPlane {
     private static final Logger LOG = LoggerFactory.getLogger(MulticastPlane.class);
     private static final long DRAIN_POLL_US = 3_000;
-    private static final int NAMED = 3;
 
     private final MulticastSwitch device;
     private final Supplier<Map<Long, String>> ports;
@@ -158,6 +157,7 @@ public final class MulticastPlane implements DataPlane {
                         .toList());
         name(faults, "groups are joined but silent", audit.silent());
         name(faults, "groups arrive though they were left", audit.unasked());
+        name(faults, "other senders use the site's groups, and take room on the uplink", audit.intruders());
         List<Concern> next = faults.isEmpty()
                 ? List.of()
                 : List.of(Concern.newBuilder()
@@ -168,14 +168,6 @@ public final class MulticastPlane implements DataPlane {
             LOG.warn("{}", next.get(0).getDetail());
         }
         concerns = next;
-    }
-
-    private static void name(List<String> faults, String what, List<?> culprits) {
-        if (!culprits.isEmpty()) {
-            faults.add(what + ": "
-                    + culprits.stream().limit(NAMED).map(String::valueOf).collect(joining(", "))
-                    + (culprits.size() > NAMED ? " and " + (culprits.size() - NAMED) + " more" : ""));
-        }
     }
 
     private final class UplinkListener implements MulticastSwitch.Listener {

@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.plane;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,27 @@ public interface MulticastSwitch {
     /** Asks the upstream switch for these flows. The message may be lost. */
     void join(Collection<Flow> flows);
 
-    void leave(Collection<Flow> flows);
+    /** Asks again for flows that have brought nothing, in every way that the upstream switch might understand. */
+    default void joinSilent(Collection<Flow> flows) {
+        join(flows);
+    }
+
+    /** Spares the kept flows, which share these groups, even if one that is left then goes on too. */
+    void leave(Collection<Flow> flows, Set<Flow> kept);
 
     /** What the uplink has brought, by group and real source. A count may start again from 0. */
     Map<Flow, Long> receivedBytes();
 
     /** What is wrong with the switch's set-up at present. */
     List<String> faults();
+
+    /** Adds a fault that names the first few of its culprits, if there are any. */
+    static void name(List<String> faults, String what, List<?> culprits) {
+        int named = 3;
+        if (!culprits.isEmpty()) {
+            faults.add(what + ": "
+                    + culprits.stream().limit(named).map(String::valueOf).collect(joining(", "))
+                    + (culprits.size() > named ? " and " + (culprits.size() - named) + " more" : ""));
+        }
+    }
 }

@@ -1,8 +1,11 @@
 package tv.tiercast.forwarder.plane;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -121,7 +124,17 @@ final class Upstream {
                 }
             }
         }
-        device.leave(left);
+        leave(left);
+    }
+
+    /** Tells the upstream switch, sparing the joined flows that share these groups. */
+    void leave(List<Flow> flows) {
+        if (!flows.isEmpty()) {
+            Set<Integer> groups = flows.stream().map(Flow::group).collect(toSet());
+            Set<Flow> kept = new HashSet<>(joined(Long.MAX_VALUE));
+            kept.removeIf(flow -> !groups.contains(flow.group()));
+            device.leave(flows, kept);
+        }
     }
 
     /** Counts as joined the waiting flows that fit, highest priority first. The caller must join them. */

@@ -1,7 +1,10 @@
 package tv.tiercast.forwarder.plane;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Compares what the uplink brings with what the site has joined, and repeats the messages that seem to be lost. */
 final class UpstreamAudit {
@@ -18,6 +21,7 @@ final class UpstreamAudit {
     private long reportedAllUs;
     private List<Flow> silent = List.of();
     private List<Flow> unasked = List.of();
+    private List<Flow> intruders = List.of();
 
     UpstreamAudit(MulticastSwitch device, Upstream upstream, UplinkMeter meter, long nowUs) {
         this.device = device;
@@ -38,13 +42,12 @@ final class UpstreamAudit {
         if (nowUs - reportedAllUs >= REPORT_ALL_EVERY_US) {
             reportedAllUs = nowUs;
             device.join(upstream.joined(nowUs));
-        } else {
-            device.join(silent);
         }
-        unasked = meter.movedSince(sinceUs).stream()
+        device.joinSilent(silent);
+        List<Flow> unwanted = meter.movedSince(sinceUs).stream()
                 .filter(flow -> !isAskedFor(flow, sinceUs) && !isAskedFor(flow.fromAnySource(), sinceUs))
                 .toList();
-        leave(unasked, nowUs);
+        leave(unwanted, nowUs);
         upstream.forgetDrained(nowUs);
         meter.forgetIdle(nowUs);
     }
@@ -63,19 +66,22 @@ final class UpstreamAudit {
         return unasked;
     }
 
+    /** Further senders to groups that the site has joined. An upstream switch that speaks IGMPv2 cannot stop them. */
+    List<Flow> intruders() {
+        return intruders;
+    }
+
     private boolean isAskedFor(Flow flow, long sinceUs) {
         return upstream.viewers(flow) > 0 || upstream.leftUs(flow) > sinceUs - SLOW_LEAVE_US;
     }
 
     /** An earlier forwarder may have joined a flow by its source, or from any. */
     private void leave(List<Flow> flows, long nowUs) {
+        Set<Integer> joined = upstream.joined(nowUs).stream().map(Flow::group).collect(toSet());
+        intruders = flows.stream().filter(flow -> joined.contains(flow.group())).toList();
+        unasked = flows.stream().filter(flow -> !joined.contains(flow.group())).toList();
         List<Flow> left = new ArrayList<>(flows);
-        List<Flow> joined = flows.isEmpty() ? List.of() : upstream.joined(nowUs);
-        for (Flow flow : flows) {
-            if (joined.stream().noneMatch(other -> other.group() == flow.group())) {
-                left.add(flow.fromAnySource());
-            }
-        }
-        device.leave(left);
+        unasked.forEach(flow -> left.add(flow.fromAnySource()));
+        upstream.leave(left);
     }
 }

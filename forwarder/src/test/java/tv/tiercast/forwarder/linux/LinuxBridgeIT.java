@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -31,7 +32,7 @@ class LinuxBridgeIT {
 
     @Test
     void steersCountsAndGuardsARealBridge() throws Exception {
-        assertThat(TestBridge.runInside(Inside.class)).contains("all checked");
+        assertThat(TestBridge.runInside(Inside.class, "")).contains("all checked");
     }
 
     static final class Inside implements MulticastSwitch.Listener {
@@ -44,6 +45,7 @@ class LinuxBridgeIT {
                 Inside checks = new Inside();
                 try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
                     bridge.listen(checks);
+                    Thread.sleep(200); // the new querier's response interval
                     keepsEntriesBeyondItsOwnLife(bridge);
                     checks.findsKeyFramesAndCounts(bridge);
                     carriesNoViewersMulticast(bridge);
@@ -61,11 +63,7 @@ class LinuxBridgeIT {
             run("ip", "link", "add", "plain", "type", "bridge");
             assertThatThrownBy(() -> new LinuxBridge("plain", "up0"))
                     .hasMessageContainingAll(
-                            "plain is down",
-                            "mcast_querier 1",
-                            "mcast_igmp_version 3",
-                            "mcast_hash_max",
-                            "up0 is not a port");
+                            "plain is down", "mcast_igmp_version 3", "mcast_hash_max", "up0 is not a port");
         }
 
         private static void keepsEntriesBeyondItsOwnLife(LinuxBridge bridge) throws Exception {
@@ -122,7 +120,7 @@ class LinuxBridgeIT {
             run("ip", "addr", "add", "239.1.1.1/32", "dev", "v0", "autojoin");
             Thread.sleep(300);
             assertThat(bridge.entries()).isEmpty();
-            assertThat(run("bridge", "-d", "link", "show", "dev", "p0")).contains("mcast_flood off", "mcast_router 0");
+            assertThat(run("bridge", "-d", "link", "show", "dev", "p0")).contains("mcast_router 0");
 
             // Without the rule the same join gets through, and the rule comes back by itself.
             await(() -> {
@@ -145,11 +143,13 @@ class LinuxBridgeIT {
                 heard.clear();
                 run("ip", "link", "set", "core", "up", "type", "bridge", "mcast_querier", "1");
                 assertThat(heard.poll(1, MINUTES)).isEqualTo(0);
-                bridge.join(List.of(ANY_SOURCE, ONE_SOURCE));
                 String source = version.equals("3") ? " src 192.0.2.1" : " temp";
-                await(() -> upstream().contains("port feed grp 239.1.1.1")
-                        && upstream().contains("232.1.1.1" + source));
-                bridge.leave(List.of(ANY_SOURCE, ONE_SOURCE));
+                await(() -> {
+                    bridge.join(List.of(ANY_SOURCE, ONE_SOURCE));
+                    return upstream().contains("port feed grp 239.1.1.1")
+                            && upstream().contains("232.1.1.1" + source);
+                });
+                bridge.leave(List.of(ANY_SOURCE, ONE_SOURCE), Set.of());
                 await(() -> !upstream().contains(".1.1.1"));
             }
         }

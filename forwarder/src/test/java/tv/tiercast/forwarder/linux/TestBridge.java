@@ -16,14 +16,15 @@ final class TestBridge {
 
     /** Runs this main class again in a new namespace, unless this is that run. Returns whether it is. */
     static boolean isInside(Class<?> main, String[] args) throws Exception {
-        if (args.length == 1 && args[0].equals(INSIDE)) {
+        if (args.length > 0 && args[0].equals(INSIDE)) {
             return true;
         }
-        System.out.print(runInside(main));
+        System.out.print(runInside(main, ""));
         return false;
     }
 
-    static String runInside(Class<?> main) throws Exception {
+    /** The main method gets the argument as its second. */
+    static String runInside(Class<?> main, String argument) throws Exception {
         return run(
                 "timeout",
                 "240",
@@ -34,14 +35,15 @@ final class TestBridge {
                 "-cp",
                 System.getProperty("java.class.path"),
                 main.getName(),
-                INSIDE);
+                INSIDE,
+                argument);
     }
 
     static void build(int ports) throws Exception {
         List<String> lines = new ArrayList<>(List.of(
                 "link set lo up",
-                "link add br0 type bridge mcast_igmp_version 3 mcast_hash_max 65536 mcast_query_response_interval 1",
-                "link set br0 up type bridge mcast_querier 1",
+                "link add br0 type bridge mcast_igmp_version 3 mcast_hash_max 65536",
+                "link set br0 up",
                 "link add up0 master br0 up type veth peer name feed",
                 "link set feed up",
                 "addr add 192.0.2.1 dev feed"));

@@ -69,6 +69,7 @@ public final class VideoNetwork {
         List<String> commands = new ArrayList<>(List.of("link set lo up"));
         List<String> ports = new ArrayList<>(List.of("viewer,port"));
         addSwitch(commands, "core");
+        commands.add("link set core type bridge mcast_querier 1");
         addCable(commands, "core", "feed-in", FEED);
         sources().forEach(source -> commands.add("addr add " + GroupAddress.formatSource(source) + " dev " + FEED));
         population.scenario().allSites().stream().forEach(site -> addSite(commands, ports, site));
@@ -140,7 +141,7 @@ public final class VideoNetwork {
         String bridge = "br" + site;
         addSwitch(commands, bridge);
         addCable(commands, "core", downlinkOf(site), uplinkOf(site));
-        commands.add("link set " + downlinkOf(site) + " type bridge_slave mcast_flood off mcast_router 0 fastleave on");
+        commands.add("link set " + downlinkOf(site) + " type bridge_slave mcast_flood off fastleave on");
         commands.add("link set " + uplinkOf(site) + " master " + bridge);
         commands.add("addr add 10.200.1." + (site + 1) + " dev " + uplinkOf(site));
         int count = population.viewerCount(site);
@@ -168,7 +169,7 @@ public final class VideoNetwork {
 
     private static void addSwitch(List<String> commands, String name) {
         commands.add("link add " + name + SWITCH);
-        commands.add("link set " + name + " up type bridge mcast_querier 1");
+        commands.add("link set " + name + " up");
     }
 
     private static void addCable(List<String> commands, String bridge, String port, String farEnd) {

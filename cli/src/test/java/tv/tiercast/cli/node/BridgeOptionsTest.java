@@ -1,0 +1,24 @@
+package tv.tiercast.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.runtime.BadInputException;
+
+class BridgeOptionsTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"239.9.9.9", "224.0.1.1", "192.0.2.1@232.9.9.9"})
+    void readsAGroupToPass(String text) {
+        assertThat(BridgeOptions.flowOf(text)).hasToString(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "10.0.0.1", "224.0.0.251", "ff02::1", "239.9.9.9:5000", "239.0.0.0/8", "x@239.9.9.9"})
+    void refusesWhatIsNoRoutableGroup(String text) {
+        assertThatThrownBy(() -> BridgeOptions.flowOf(text))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("not '" + text + "'");
+    }
+}

@@ -1,0 +1,113 @@
+package tv.tiercast.forwarder.linux;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.runtime.OperationFailedException;
+
+/** Puts a bridge's rules and settings in place, keeps them there, and finds what is wrong. One thread uses it. */
+final class BridgeKeeper implements AutoCloseable {
+    final RouterPortCure cure;
+
+    private final String bridge;
+    private final String uplink;
+    private final Set<Flow> passed;
+    private final Netlink links = new Netlink(Netlink.ROUTE);
+    private final MdbTable table = new MdbTable();
+    private final NftSets sets;
+    private final NftTable rules;
+    private final DeliveryCheck delivery = new DeliveryCheck();
+    private Map<Flow, Long> received = Map.of();
+
+    BridgeKeeper(String bridge, String uplink, Set<Flow> passed) {
+        this.bridge = bridge;
+        this.uplink = uplink;
+        this.passed = passed;
+        sets = new NftSets(bridge);
+        rules = new NftTable(bridge, uplink, passed);
+        cure = new RouterPortCure(uplink, survey().queries() && sets.isMissing());
+    }
+
+    BridgeSurvey survey() {
+        return BridgeSurvey.take(links, bridge, uplink);
+    }
+
+    IgmpVersion upstreamVersion() {
+        return sets.upstreamVersion();
+    }
+
+    /** The rules come first, so that no query ever leaves by the uplink. */
+    void takeOver(BridgeSurvey now) {
+        rules.install(now, sets.upstreamVersion());
+        new BridgeSettings(links, now).steer();
+        cure.onAskedFor(flowsOf(table.read(now)));
+    }
+
+    /** Call it every second. Returns the faults, each with its remedy. */
+    List<String> tend(BridgeSurvey now) {
+        if (sets.isMissing()) {
+            rules.install(now, IgmpVersion.UNKNOWN);
+        } else {
+            rules.follow(now);
+        }
+        new BridgeSettings(links, now).steer();
+        Set<Entry> entries = table.read(now);
+        table.change(now, missingPasses(now, entries), List.of());
+        Map<Flow, Long> arrived = arrivedBytes();
+        List<String> faults = new ArrayList<>(now.faults());
+        MulticastSwitch.name(
+                faults,
+                "a firewall on this host drops video inside " + bridge + " (let multicast from " + uplink
+                        + " through its forward chains), on the way to",
+                delivery.starvedPorts(now, entries, arrived.keySet(), sets.served()));
+        cure.check(arrived);
+        return faults;
+    }
+
+    /** Undoes it all, the rules last. Returns the flows that the site was drawing. */
+    Set<Flow> release(BridgeSurvey now) {
+        if (sets.isMissing()) {
+            throw new OperationFailedException("no forwarder has steered " + bridge + ": there is no nftables table "
+                    + NftTable.nameFor(bridge) + ", or no right to see it");
+        }
+        Set<Entry> entries = table.read(now);
+        table.change(now, List.of(), List.copyOf(entries));
+        new BridgeSettings(links, now).release();
+        rules.remove();
+        return flowsOf(entries);
+    }
+
+    @Override
+    public void close() {
+        sets.close();
+        table.close();
+        links.close();
+    }
+
+    private static Set<Flow> flowsOf(Set<Entry> entries) {
+        return entries.stream().map(Entry::flow).collect(toSet());
+    }
+
+    private List<Entry> missingPasses(BridgeSurvey now, Set<Entry> entries) {
+        return passed.stream()
+                .flatMap(flow -> now.ports().keySet().stream().map(port -> new Entry(port, flow)))
+                .filter(entry -> !entries.contains(entry))
+                .toList();
+    }
+
+    private Map<Flow, Long> arrivedBytes() {
+        Map<Flow, Long> before = received;
+        received = sets.receivedBytes();
+        Map<Flow, Long> arrived = new HashMap<>(received);
+        arrived.replaceAll((flow, bytes) -> bytes - before.getOrDefault(flow, 0L));
+        arrived.values().removeIf(bytes -> bytes <= 0);
+        return arrived;
+    }
+}

@@ -1,0 +1,102 @@
+package tv.tiercast.forwarder.linux;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tv.tiercast.forwarder.plane.Flow;
+
+/** Reads what the rules of an {@link NftTable} have seen. A table that is missing has seen nothing. One thread uses it. */
+final class NftSets implements AutoCloseable {
+    /** A group that has left the bridge by this port in the last 3 s. */
+    record Served(int group, int portIndex) {}
+
+    private static final int GET_TABLE = 10 << 8 | 1;
+    private static final int GET_SET_ELEMENTS = 10 << 8 | 13;
+    private static final int NFGEN_BYTES = 4;
+    private static final int TABLE_NAME = 1;
+    private static final int LIST_SET = 2;
+    private static final int LIST_ELEMENTS = 3;
+    private static final int LIST_ELEMENT = 1;
+    private static final int ELEMENT_KEY = 1;
+    private static final int ELEMENT_EXPR = 7;
+    private static final int DATA_VALUE = 1;
+    private static final int EXPR_DATA = 2;
+    private static final int COUNTER_BYTES = 1;
+    private static final int COUNTER_PACKETS = 2;
+    private static final int ETHERNET_HEADER_BYTES = 14;
+
+    private final Netlink netlink = new Netlink(Netlink.NETFILTER);
+    private final String table;
+
+    NftSets(String bridge) {
+        table = NftTable.nameFor(bridge);
+    }
+
+    /** As at a boot, or after {@code nft flush ruleset}. */
+    boolean isMissing() {
+        request(GET_TABLE, 0);
+        return netlink.send() != 0;
+    }
+
+    Map<Flow, Long> receivedBytes() {
+        Map<Flow, Long> bytes = new HashMap<>();
+        for (NetlinkAttributes element : elements("flows")) {
+            NetlinkAttributes key = keyOf(element);
+            NetlinkAttributes counter = element.get(ELEMENT_EXPR).get(EXPR_DATA);
+            bytes.put(
+                    new Flow((int) key.bigEndian(0, 4), (int) key.bigEndian(4, 4)),
+                    counter.get(COUNTER_BYTES).bigEndian(0, 8)
+                            + ETHERNET_HEADER_BYTES
+                                    * counter.get(COUNTER_PACKETS).bigEndian(0, 8));
+        }
+        return bytes;
+    }
+
+    Set<Served> served() {
+        Set<Served> served = new HashSet<>();
+        for (NetlinkAttributes element : elements("served")) {
+            NetlinkAttributes key = keyOf(element);
+            served.add(new Served((int) key.bigEndian(0, 4), key.after(4).number()));
+        }
+        return served;
+    }
+
+    /** The kernel remembers it, and goes on listening while no forwarder runs. */
+    IgmpVersion upstreamVersion() {
+        for (IgmpVersion version : List.of(IgmpVersion.V2, IgmpVersion.V3)) {
+            if (!elements("queried_" + version).isEmpty()) {
+                return version;
+            }
+        }
+        return IgmpVersion.UNKNOWN;
+    }
+
+    @Override
+    public void close() {
+        netlink.close();
+    }
+
+    private static NetlinkAttributes keyOf(NetlinkAttributes element) {
+        return element.get(ELEMENT_KEY).get(DATA_VALUE);
+    }
+
+    /** Every caller bears a reading that misses some, which a set that is growing can give without any error. */
+    private List<NetlinkAttributes> elements(String set) {
+        List<NetlinkAttributes> elements = new ArrayList<>();
+        request(GET_SET_ELEMENTS, Netlink.DUMP);
+        netlink.put(LIST_SET, set);
+        netlink.send(answer -> elements.addAll(new NetlinkAttributes(answer)
+                .after(NFGEN_BYTES)
+                .get(LIST_ELEMENTS)
+                .all(LIST_ELEMENT)));
+        return elements;
+    }
+
+    private void request(int type, int flags) {
+        netlink.request(type, flags).put(new byte[] {Netlink.AF_BRIDGE, 0, 0, 0});
+        netlink.put(TABLE_NAME, table);
+    }
+}
