@@ -23,6 +23,9 @@ final class FakeSwitch implements MulticastSwitch {
     final Set<Entry> table = new HashSet<>();
     long peakKbps;
     long keyFrameMs = 1_000;
+    /** How much sooner than the others the tiers of 4,500 kbit/s bring their key frames. */
+    long topTierEarlyMs;
+
     long leaveMs = 2;
     boolean losesReports;
     /** Each flow that was left, and the flows that were to be spared. */
@@ -64,8 +67,8 @@ final class FakeSwitch implements MulticastSwitch {
     }
 
     /** Channel 8 has its key frames half a second after the others. */
-    private static long lateMs(Flow flow) {
-        return (flow.group() >> 16 & 0xFF) == 8 ? 500 : 0;
+    private long lateMs(Flow flow) {
+        return ((flow.group() >> 16 & 0xFF) == 8 ? 500 : 0) - (kbps(flow) == 4_500 ? topTierEarlyMs : 0);
     }
 
     private static int kbps(Flow flow) {

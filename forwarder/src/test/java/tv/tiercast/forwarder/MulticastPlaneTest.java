@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.FakeSwitch.Moment;
 import tv.tiercast.forwarder.plane.Flow;
@@ -65,6 +66,38 @@ class MulticastPlaneTest {
         assertThat(device.peakKbps).isLessThanOrEqualTo(budgetKbps);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 50, 100})
+    void aSitesFirstSwapAllowsForATierThatComesEarly(long earlyMs) {
+        device.topTierEarlyMs = earlyMs;
+        List<Moment> moments = play(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 150)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - earlyMs - 5)).containsExactly(4_500);
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 220", "7, -220", "9, 220", "9, 0"})
+    void oneSwapTeachesHowEarlyATierComesOnThatChannelAndOthers(int channel, long earlyMs) {
+        device.topTierEarlyMs = earlyMs;
+        play(300, place(2, 7, 2_500, REQUESTED));
+        commit(5_000, place(2, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+        commit(5_000, gone(2));
+        rig.world.runFor(ofSeconds(10));
+        List<Moment> moments = play(300, place(1, channel, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700 - Math.max(0, earlyMs);
+        commit(5_000, place(1, channel, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 40)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
+    }
+
     @Test
     void aRaiseThatNeedsTheRoomOfALaterSwapTakesTheNextKeyFrame() {
         List<Moment> raised = settle(700, place(1, 7, 2_500, REQUESTED), place(2, 8, 4_500, REQUESTED));
@@ -105,7 +138,8 @@ class MulticastPlaneTest {
         commit(10_000, place(1, 7, 4_500, OWN_LINK));
         rig.world.runFor(ofSeconds(3));
 
-        assertThat(at(moments, keyMs - 40)).containsExactly(2_500);
+        // The restart has also forgotten how early a tier may come.
+        assertThat(at(moments, keyMs - 150)).containsExactly(2_500);
         assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
     }
 
@@ -208,7 +242,7 @@ class MulticastPlaneTest {
     void aSecondSenderIsNamedAndLeftWithoutItsGroup() {
         Flow tier = new Flow((int) (FakeSwitch.address(7, 2_500) >>> 16), FakeSwitch.SOURCE);
         device.intruder = new Flow(tier.group(), FakeSwitch.SOURCE + 1);
-        settle(
+        play(
                 0,
                 place(1, 7, 2_500, REQUESTED).toBuilder()
                         .setSource(tier.source())
@@ -266,8 +300,16 @@ class MulticastPlaneTest {
                 .sum();
     }
 
-    /** Plays until the key frames are known, and the last was {@code phaseMs} ago. Then records viewer 1's port. */
+    /** Plays as at a site that has seen, on another channel, that the head-end's tiers come together. */
     private List<Moment> settle(long phaseMs, Change... changes) {
+        play(0, place(2, 6, 100, REQUESTED), place(4, 6, 200, REQUESTED));
+        commit(10_000, gone(2), gone(4));
+        rig.world.runFor(ofMillis(device.leaveMs + 100));
+        return play(phaseMs, changes);
+    }
+
+    /** Plays until the key frames are known, and the last was {@code phaseMs} ago. Then records viewer 1's port. */
+    private List<Moment> play(long phaseMs, Change... changes) {
         commit(10_000, changes);
         rig.world.runFor(ofMillis(4 * device.keyFrameMs + phaseMs - rig.world.nowMs() % device.keyFrameMs));
         return device.record("p1");

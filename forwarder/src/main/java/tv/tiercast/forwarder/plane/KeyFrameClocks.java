@@ -54,6 +54,16 @@ final class KeyFrameClocks {
         return ahead > MISSED_UNTIL_STALE + 1 ? UNKNOWN : clock.lastUs + ahead * intervalUs;
     }
 
+    /** How long after the flow's nearest key frame this time is, which may be negative, or {@link #UNKNOWN}. */
+    long pastNearestUs(Flow flow, long atUs) {
+        Clock clock = clocks.get(flow);
+        if (clock == null || clock.gaps == 0 || nextUs(flow, atUs) == UNKNOWN) {
+            return UNKNOWN;
+        }
+        long intervalUs = clock.intervalUs();
+        return Math.floorMod(atUs - clock.lastUs + intervalUs / 2, intervalUs) - intervalUs / 2;
+    }
+
     void forgetIdle(long nowUs) {
         clocks.values().removeIf(clock -> nowUs - clock.lastUs > (MISSED_UNTIL_STALE + 1) * LONGEST_US);
     }

@@ -33,6 +33,7 @@ final class KeyFrameSwitcher {
     private final Tuners tuners;
     private final Upstream upstream;
     private final KeyFrameClocks clocks = new KeyFrameClocks();
+    private final TierSkews skews = new TierSkews(clocks);
     private final LongSet finished = new LongOpenHashSet();
     private long learningUntilUs = Long.MIN_VALUE;
 
@@ -53,8 +54,10 @@ final class KeyFrameSwitcher {
                 tuners.remove(tuner);
             }
         } else if (tuner == null) {
+            skews.onSeated(seat.feed());
             tuners.add(viewer, seat.feed(), seat.rank());
         } else if (!seat.feed().equals(tuner.feed) || (tuner.stage == Stage.BOTH && !seat.handoff())) {
+            skews.onSeated(seat.feed());
             tuner.rank = seat.rank();
             move(tuner, seat, isCut, nowUs);
         }
@@ -63,6 +66,7 @@ final class KeyFrameSwitcher {
     /** Returns whether some viewer was waiting for it. */
     boolean onKeyFrame(Flow flow, long atUs) {
         clocks.onKeyFrame(flow, atUs);
+        skews.onKeyFrame(flow, atUs);
         boolean awaited = false;
         for (Tuner tuner : tuners.moving()) {
             if (tuner.stage == Stage.BOTH
@@ -76,7 +80,7 @@ final class KeyFrameSwitcher {
                     && tuner.untimed
                     && tuner.old.flow().equals(flow)) {
                 tuner.untimed = false;
-                tuner.dueUs = clocks.nextUs(flow, atUs) - LEAD_US;
+                tuner.dueUs = clocks.nextUs(flow, atUs) - skews.allowanceUs(tuner.old, tuner.feed) - LEAD_US;
                 awaited = true;
             }
         }
@@ -132,14 +136,15 @@ final class KeyFrameSwitcher {
         return viewers;
     }
 
-    void forgetIdle(long nowUs) {
+    void tend(long nowUs) {
         clocks.forgetIdle(nowUs);
+        skews.summarize();
     }
 
     /** Takes the key frame after its own, once: when the timer was late, or another channel has yet to free its room. */
     private boolean putOff(Tuner tuner) {
         long afterUs = tuner.dueUs + TELLING_US;
-        long keyUs = keyFrameUs(tuner.old, tuner.feed, afterUs);
+        long keyUs = keyFrameUs(tuner.old, tuner.feed, afterUs, skews.allowanceUs(tuner.old, tuner.feed));
         if (tuner.putOff || keyUs == KeyFrameClocks.UNKNOWN) {
             return false;
         }
@@ -207,14 +212,16 @@ final class KeyFrameSwitcher {
             tuner.toldUs = nowUs + TELLING_US;
             tuner.putOff = true;
         }
-        long keyUs = keyFrameUs(from, to, Math.max(tuner.toldUs, nowUs));
+        long readyUs = Math.max(tuner.toldUs, nowUs);
+        long likelyUs = keyFrameUs(from, to, readyUs, skews.measuredUs(from, to));
         boolean hasOld = tuner.stage != Stage.OPENING && nowUs >= tuner.showsUs && from.channel() == to.channel();
         // A handoff pays for the group of its last place, which one that was still waiting has never had.
-        if (hasOld && seat.handoff() && from.equals(tuner.feed) && keyUs + TAIL_US < nowUs + HANDOFF_US) {
+        if (hasOld && seat.handoff() && from.equals(tuner.feed) && likelyUs + TAIL_US < nowUs + HANDOFF_US) {
             tuner.dueUs = Long.MAX_VALUE;
             tuners.set(tuner, Stage.BOTH, from, to);
             return;
         }
+        long keyUs = keyFrameUs(from, to, readyUs, skews.allowanceUs(from, to));
         tuner.untimed = keyUs == KeyFrameClocks.UNKNOWN;
         tuner.dueUs = tuner.untimed ? learningUntilUs : keyUs - LEAD_US;
         boolean waits = hasOld && !isCut && seat.mayWait() && tuner.dueUs > nowUs - LEAD_US;
@@ -229,10 +236,14 @@ final class KeyFrameSwitcher {
         }
     }
 
-    /** A group that the site does not carry yet is taken to be in step with the other tiers of its channel. */
-    private long keyFrameUs(Feed from, Feed to, long notBeforeUs) {
+    /** A group that the site does not carry yet is taken to come {@code earlyUs} before the one that the viewer has. */
+    private long keyFrameUs(Feed from, Feed to, long notBeforeUs, long earlyUs) {
         long keyUs = upstream.isJoined(to.flow()) ? clocks.nextUs(to.flow(), notBeforeUs) : KeyFrameClocks.UNKNOWN;
-        return keyUs != KeyFrameClocks.UNKNOWN ? keyUs : clocks.nextUs(from.flow(), notBeforeUs);
+        if (keyUs != KeyFrameClocks.UNKNOWN) {
+            return keyUs;
+        }
+        long oldUs = clocks.nextUs(from.flow(), notBeforeUs + earlyUs);
+        return oldUs == KeyFrameClocks.UNKNOWN ? oldUs : oldUs - earlyUs;
     }
 
     /** Earlier for a swap whose new group can be joined only once the old one has stopped. */

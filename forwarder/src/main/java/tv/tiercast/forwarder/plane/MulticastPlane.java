@@ -144,7 +144,7 @@ public final class MulticastPlane implements DataPlane {
         long nowUs = clockUs.getAsLong();
         tuners.setPorts(ports.get());
         step();
-        switcher.forgetIdle(nowUs);
+        switcher.tend(nowUs);
         audit.run(nowUs);
         List<String> faults = new ArrayList<>(device.faults());
         name(faults, "viewers have no port", tuners.withoutPort());
