@@ -15,7 +15,7 @@ decoding time an aligned splice looks like time running backwards. Whichever tie
 **A frame ends when the next begins.** Stuffing in a packet would tell that a frame sooner, and the first draft used it. But a multiplexer may stuff
 anywhere, and then every frame would be cut short. Stuffing is now trusted only for the last frame of a group that has stopped.
 
-**Key frames are found by the random access indicator alone**, which needs no codec and no state. A stream without it is not played, and `watch` says so.
+What real streams add to this is in [real-streams.md](real-streams.md).
 
 ## Measured
 
@@ -25,5 +25,4 @@ ffplay played it without an error. VLC was not tried, since it refuses to run as
 
 ## What fails
 
-From H.264 to HEVC the output has a new version of its program map, which is correct, but mpv stopped after the first tier's 75 pictures and ffplay
-printed decoding errors. Starting the player anew at such a splice would mend it; that is not built. Sound is spliced by whole PES packets, so up to one may be lost.
+A player does not follow a change of codec, so [a viewer keeps to one](one-codec.md). Sound is spliced by whole PES packets, so up to one may be lost.

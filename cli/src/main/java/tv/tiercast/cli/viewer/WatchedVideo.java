@@ -80,7 +80,7 @@ final class WatchedVideo implements ViewerListener {
             log.say(
                     seen.receivedKbps() == 0
                             ? "Nothing of the group arrives on " + via.getName() + "."
-                            : "The group arrives, but holds no MPEG-TS with marked key frames.");
+                            : "The group arrives, but " + receiver.obstacle() + ".");
         }
         log.onMeasurement(seen);
         return new Measurement(bandwidthKbps, seen.receivedKbps(), seen.lossPpm(), seen.burstPackets());

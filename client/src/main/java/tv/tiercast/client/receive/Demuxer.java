@@ -1,167 +1,177 @@
 package tv.tiercast.client.receive;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.ts.KeyFrames;
-import tv.tiercast.protocol.ts.TsDatagrams;
+import tv.tiercast.client.receive.StreamPiece.ClockReading;
+import tv.tiercast.client.receive.StreamPiece.Cue;
+import tv.tiercast.client.receive.StreamPiece.Opaque;
 import tv.tiercast.protocol.ts.TsPackets;
 
-/** Turns one group's datagrams into whole frames of its first program. A frame that never ends is never given out. */
+/** Takes one group's datagrams apart into the pieces of one program, and of the tables that belong to no program. */
 final class Demuxer {
-    private static final int MAX_FRAME_BYTES = 8 << 20;
+    /** A second and a half of 16 Mbit/s. */
+    private static final int MAX_EARLY_PACKETS = 16_000;
 
-    /** Until the tables come, any PID may turn out to be a track. */
-    private static final int MAX_PIDS = 64;
+    private static final int MAX_FRAMED_TRACKS = 64;
 
-    private static final int MAX_EARLY_FRAMES = 64;
-    private static final int TABLE_PREFIX_BYTES = 3;
+    /** A still picture may be unfinished for seconds, and the clock does not wait for that. */
+    private static final long HOLD_CLOCK_MS = 100;
 
-    /** A frame or table that is still arriving. */
-    private static final class Unit {
-        byte[] bytes = new byte[4 * TsPackets.BYTES];
-        int length;
-        boolean key;
-        boolean stuffed;
-        long clock;
+    /** In the order that they ended. The caller takes them. */
+    final Deque<StreamPiece> pieces = new ArrayDeque<>();
 
-        void append(byte[] data, int from, int until) {
-            if (length + until - from > bytes.length) {
-                bytes = Arrays.copyOf(bytes, 2 * bytes.length);
-            }
-            System.arraycopy(data, from, bytes, length, until - from);
-            length += until - from;
-        }
+    final LossMeter meter;
 
-        /** Its whole length, by the field that ends its prefix; 0 if it does not say, or not yet. */
-        int statedLength(int prefixBytes, int mask) {
-            int rest =
-                    length < prefixBytes ? 0 : (bytes[prefixBytes - 2] << 8 | (bytes[prefixBytes - 1] & 0xFF)) & mask;
-            return rest == 0 ? 0 : prefixBytes + rest;
-        }
-    }
+    private final PacketReader reader;
+    private final ProgramFinder finder = new ProgramFinder();
+    private final Map<Integer, FrameAssembler> framesByPid = new TreeMap<>();
+    private final Map<Integer, Sections> cuesByPid = new HashMap<>();
 
-    /** Whole frames, in the order that they ended. The caller takes them. */
-    final Deque<MediaFrame> frames = new ArrayDeque<>();
+    /** PIDs of no program that carry tables. Frames on such a PID are of no use to a player. */
+    private final BitSet looseTables = new BitSet();
 
-    private final Map<Integer, Unit> units = new HashMap<>();
+    /** What came before the program was known. A key frame may be in it. */
+    private final Queue<byte[]> early = EvictingQueue.create(MAX_EARLY_PACKETS);
 
-    /** Frames that ended before the tables came, which may be half a second. A key frame may be among them. */
-    private final Deque<Map.Entry<Integer, Unit>> early = new ArrayDeque<>();
+    /** Readings that came inside the lead's unfinished frame. Ahead of it, they would make it look late. */
+    private final Deque<ClockReading> heldClocks = new ArrayDeque<>();
 
     private @Nullable Program program;
+    private boolean scrambled;
     private long heardMs;
-    private int mapPid = -1;
-    private long clock = TsPackets.NO_TIME;
+
+    Demuxer(long nowMs) {
+        this.meter = new LossMeter(nowMs);
+        this.reader = new PacketReader(meter, this::onPacket);
+    }
 
     void onDatagram(byte[] data, int length, long nowMs) {
         heardMs = nowMs;
-        for (int at = TsDatagrams.firstPacketAt(data, length);
-                TsDatagrams.hasPacketAt(data, length, at);
-                at += TsPackets.BYTES) {
-            int pid = TsPackets.pid(data, at);
-            if (TsPackets.clock(data, at) != TsPackets.NO_TIME && (program == null || pid == program.clockPid())) {
-                clock = TsPackets.clock(data, at);
-            }
-            if (pid == TsPackets.NULL_PID || TsPackets.payloadAt(data, at) == at + TsPackets.BYTES) {
-                continue;
-            }
-            if (pid == 0 || pid == mapPid) {
-                onTablePacket(pid, data, at);
-            } else if (program == null || program.trackOf(pid) >= 0) {
-                onFramePacket(pid, data, at);
-            }
-        }
+        reader.onDatagram(data, length);
     }
 
     long heardMs() {
         return heardMs;
     }
 
-    /** A picture often states no length, and ends when the next begins. If none will, stuffing shows that it is whole. */
+    /** Call when nothing more will come. */
     void flush() {
-        new TreeMap<>(units).forEach((pid, unit) -> {
-            if (unit.stuffed) {
-                finish(pid);
+        framesByPid.values().forEach(FrameAssembler::flush);
+    }
+
+    /** Why there is no picture, supposing that datagrams come and there is none. */
+    String obstacle() {
+        if (program == null) {
+            return early.isEmpty() ? "it is not MPEG-TS" : "its tables list no program that it carries";
+        }
+        return scrambled ? "it is scrambled" : "it has no key frames";
+    }
+
+    private void onPacket(byte[] data, int at) {
+        if (TsPackets.pid(data, at) == TsPackets.NULL_PID) {
+            return;
+        }
+        finder.onPacket(data, at, heardMs);
+        Program stated = finder.program();
+        if (stated == null) {
+            early.add(Arrays.copyOfRange(data, at, at + TsPackets.BYTES));
+            return;
+        }
+        if (!stated.equals(program)) {
+            changeTo(stated);
+        }
+        while (!early.isEmpty()) {
+            route(stated, early.remove(), 0);
+        }
+        route(stated, data, at);
+    }
+
+    private void changeTo(Program next) {
+        Program last = program;
+        if (last != null) {
+            for (ProgramTrack track : last.tracks()) {
+                ProgramTrack successor = next.trackOn(track.pid());
+                if (successor == null || !successor.codec().equals(track.codec())) {
+                    FrameAssembler ended = framesByPid.remove(track.pid());
+                    if (ended != null) {
+                        ended.flush();
+                    }
+                    cuesByPid.remove(track.pid());
+                }
             }
-        });
+            releaseClocks(0);
+        }
+        program = next;
     }
 
-    private void onTablePacket(int pid, byte[] data, int at) {
-        int from = TsPackets.payloadAt(data, at);
-        if (TsPackets.startsUnit(data, at)) {
-            units.put(pid, new Unit());
-            from += 1 + (data[from] & 0xFF);
+    private void route(Program known, byte[] data, int at) {
+        int pid = TsPackets.pid(data, at);
+        boolean leads = pid == known.lead().pid();
+        scrambled = leads && TsPackets.hasContent(data, at) ? TsPackets.isScrambled(data, at) : scrambled;
+        FrameAssembler lead = framesByPid.get(known.lead().pid());
+        if (lead != null && leads && TsPackets.startsUnit(data, at) && TsPackets.hasContent(data, at)) {
+            lead.finish();
         }
-        Unit unit = units.get(pid);
-        if (unit == null || from >= at + TsPackets.BYTES) {
+        if (pid == known.clockPid() && TsPackets.clock(data, at) != TsPackets.NO_TIME) {
+            heldClocks.add(new ClockReading(known, TsPackets.clock(data, at), heardMs));
+        }
+        releaseClocks(lead != null && lead.isInsideFrame() ? HOLD_CLOCK_MS : 0);
+        if (!TsPackets.hasContent(data, at) || TsPackets.isScrambled(data, at)) {
             return;
         }
-        unit.append(data, from, at + TsPackets.BYTES);
-        int length = unit.statedLength(TABLE_PREFIX_BYTES, 0xFFF);
-        if (unit.length >= Math.max(TABLE_PREFIX_BYTES, length)) {
-            units.remove(pid);
-            onTable(pid, Arrays.copyOf(unit.bytes, length));
-        }
-    }
-
-    private void onTable(int pid, byte[] table) {
-        if (pid == 0) {
-            int named = Program.mapPidIn(table);
-            mapPid = named < 0 ? mapPid : named;
-            return;
-        }
-        Program stated = Program.parse(table);
-        if (stated != null && !stated.equals(program)) {
-            program = stated;
-            units.keySet().removeIf(other -> stated.trackOf(other) < 0);
-            early.forEach(each -> give(stated, each.getKey(), each.getValue()));
-            early.clear();
-        }
-    }
-
-    private void onFramePacket(int pid, byte[] data, int at) {
-        if (TsPackets.startsUnit(data, at)) {
-            finish(pid);
-            if (units.size() < MAX_PIDS) {
-                Unit begun = new Unit();
-                begun.key = TsPackets.isRandomAccess(data, at) || !KeyFrames.startsPicture(data, at);
-                begun.clock = clock;
-                units.put(pid, begun);
+        ProgramTrack track = known.trackOn(pid);
+        if (track != null) {
+            onTrackPacket(known, track, data, at);
+        } else if (!finder.hasTablesOn(pid) && !finder.hasTrackOn(pid)) {
+            if (TsPackets.startsUnit(data, at)) {
+                looseTables.set(pid, !TsPackets.startsFrame(data, at));
+            }
+            if (looseTables.get(pid)) {
+                passOn(known, data, at);
             }
         }
-        Unit unit = units.get(pid);
-        if (unit == null) {
-            return;
-        }
-        unit.append(data, TsPackets.payloadAt(data, at), at + TsPackets.BYTES);
-        unit.stuffed = TsPackets.isStuffed(data, at);
-        int length = unit.statedLength(MediaFrame.PREFIX_BYTES, 0xFFFF);
-        if (length > 0 && unit.length >= length) {
-            finish(pid);
-        } else if (unit.length > MAX_FRAME_BYTES) {
-            units.remove(pid);
+    }
+
+    private void onTrackPacket(Program known, ProgramTrack track, byte[] data, int at) {
+        int pid = track.pid();
+        if (framesByPid.containsKey(pid) || TsPackets.startsFrame(data, at) || track.isVideo() || track.isSound()) {
+            if (framesByPid.containsKey(pid) || framesByPid.size() < MAX_FRAMED_TRACKS) {
+                framesByPid
+                        .computeIfAbsent(pid, unused -> new FrameAssembler((bytes, marked) -> give(pid, bytes, marked)))
+                        .onPacket(data, at);
+            }
+        } else if (track.type() == ProgramTrack.CUES) {
+            for (byte[] section :
+                    cuesByPid.computeIfAbsent(pid, unused -> new Sections()).onPacket(data, at)) {
+                pieces.add(new Cue(known, pid, section, heardMs));
+            }
+        } else {
+            passOn(known, data, at);
         }
     }
 
-    private void finish(int pid) {
-        Unit unit = units.remove(pid);
-        if (unit != null && program != null) {
-            give(program, pid, unit);
-        } else if (unit != null && early.add(Map.entry(pid, unit)) && early.size() > MAX_EARLY_FRAMES) {
-            early.remove();
-        }
+    private void give(int pid, byte[] bytes, boolean marked) {
+        Program known = Objects.requireNonNull(program);
+        pieces.add(new MediaFrame(known, Objects.requireNonNull(known.trackOn(pid)), bytes, marked, heardMs));
     }
 
-    private void give(Program known, int pid, Unit unit) {
-        int track = known.trackOf(pid);
-        if (track >= 0 && unit.bytes[0] == 0 && unit.bytes[1] == 0 && unit.bytes[2] == 1) {
-            byte[] bytes = Arrays.copyOf(unit.bytes, unit.length);
-            frames.add(new MediaFrame(known, track, bytes, unit.key, unit.clock, heardMs));
+    private void passOn(Program known, byte[] data, int at) {
+        byte[] packet = Arrays.copyOfRange(data, at, at + TsPackets.BYTES);
+        pieces.add(new Opaque(known, TsPackets.pid(data, at), packet, heardMs));
+    }
+
+    private void releaseClocks(long leastAgeMs) {
+        while (!heldClocks.isEmpty() && heardMs - heldClocks.element().arrivedMs() >= leastAgeMs) {
+            pieces.add(heldClocks.remove());
         }
     }
 }

@@ -59,7 +59,7 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
         GroupAddress address = next.getKbps() == 0 ? null : new GroupAddress(next.getAddress(), next.getSource());
         try {
             if (!stopped.isDone() && (assigned == null || !assigned.address.equals(address))) {
-                follow(address, next.getChannel() == channel);
+                follow(address, next.getChannel());
             }
             channel = next.getChannel();
         } catch (IOException e) {
@@ -70,7 +70,12 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
     /** Of the assigned group. A paced stream cannot show what its link could carry, so that is left unknown. */
     @Override
     public synchronized Measurement measure() {
-        return assigned == null ? Measurement.NOTHING : assigned.meter.take(nowMs());
+        return assigned == null ? Measurement.NOTHING : assigned.demuxer.meter.take(nowMs());
+    }
+
+    /** Why what arrives of the assigned group gives no picture, if it gives none: such as "it is scrambled". */
+    public synchronized String obstacle() {
+        return assigned == null ? "no group is assigned" : assigned.demuxer.obstacle();
     }
 
     /** Leaves all groups. The sink is not called after it returns. */
@@ -79,7 +84,7 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
         stop(null);
     }
 
-    private void follow(@Nullable GroupAddress address, boolean sameChannel) throws IOException {
+    private void follow(@Nullable GroupAddress address, int nextChannel) throws IOException {
         if (splicer.isSwitching() && assigned != null) {
             assigned.leave(); // it was never shown
         } else {
@@ -90,13 +95,13 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
         if (former != null && former.address.equals(address)) {
             assigned = former;
             former = null;
-        } else if (address == null || !sameChannel) {
+        } else if (address == null || nextChannel != channel) {
             leaveFormer();
         }
         if (assigned == null && address != null) {
             assigned = new JoinedGroup(address, via, selector, nowMs());
         }
-        splicer.switchTo(assigned == null ? null : assigned.demuxer);
+        splicer.switchTo(assigned == null ? null : assigned.demuxer, nextChannel);
         selector.wakeup();
     }
 

@@ -22,13 +22,12 @@ final class JoinedGroup {
     private static final int MOST_IN_A_ROW = 256;
 
     final GroupAddress address;
-    final Demuxer demuxer = new Demuxer();
-    final LossMeter meter;
+    final Demuxer demuxer;
     private final DatagramChannel socket;
 
     JoinedGroup(GroupAddress address, NetworkInterface via, Selector selector, long nowMs) throws IOException {
         this.address = address;
-        this.meter = new LossMeter(nowMs);
+        this.demuxer = new Demuxer(nowMs);
         this.socket = DatagramChannel.open(StandardProtocolFamily.INET);
         try {
             socket.setOption(StandardSocketOptions.SO_REUSEADDR, true)
@@ -50,9 +49,7 @@ final class JoinedGroup {
     void read(byte[] scratch, long nowMs) throws IOException {
         ByteBuffer buffer = ByteBuffer.wrap(scratch);
         for (int i = 0; i < MOST_IN_A_ROW && socket.receive(buffer.clear()) != null; i++) {
-            if (meter.onDatagram(scratch, buffer.position())) {
-                demuxer.onDatagram(scratch, buffer.position(), nowMs);
-            }
+            demuxer.onDatagram(scratch, buffer.position(), nowMs);
         }
     }
 

@@ -1,9 +1,9 @@
 package tv.tiercast.client.receive;
 
-import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.protocol.ts.VideoSyntax;
 
 /** One whole PES packet: a picture, some sound, or subtitles. Timestamps are ticks of 90 kHz that wrap at 33 bits. */
-final class MediaFrame {
+final class MediaFrame implements StreamPiece {
     static final long TICKS_PER_MS = 90;
 
     /** The start code, stream id and length. */
@@ -14,29 +14,34 @@ final class MediaFrame {
     private static final int DTS_AT = 14;
     private static final int STAMP_BYTES = 5;
 
-    final Program program;
-
-    /** Its place among the program's tracks. */
-    final int track;
-
+    final ProgramTrack track;
     final byte[] bytes;
 
     /** Whether a decoder can start here. */
     final boolean key;
 
-    /** The sender's clock when it began, or {@link TsPackets#NO_TIME}. */
-    final long clock;
+    private final Program program;
+    private final long arrivedMs;
 
-    /** When its last packet came. */
-    final long arrivedMs;
-
-    MediaFrame(Program program, int track, byte[] bytes, boolean key, long clock, long arrivedMs) {
+    /** @param marked whether it came with the random access indicator */
+    MediaFrame(Program program, ProgramTrack track, byte[] bytes, boolean marked, long arrivedMs) {
         this.program = program;
         this.track = track;
         this.bytes = bytes;
-        this.key = key;
-        this.clock = clock;
         this.arrivedMs = arrivedMs;
+        VideoSyntax syntax = track.syntax();
+        boolean isPicture = (bytes[3] & 0xF0) == 0xE0;
+        this.key = syntax == null ? marked || !isPicture : syntax.isKeyFrame(bytes, 0, bytes.length, marked);
+    }
+
+    @Override
+    public Program program() {
+        return program;
+    }
+
+    @Override
+    public long arrivedMs() {
+        return arrivedMs;
     }
 
     /** How far one timestamp is after another, across a wrap too. */
@@ -50,7 +55,11 @@ final class MediaFrame {
 
     /** Whether it is of the track that decides where to splice, and says when it is shown. */
     boolean leads() {
-        return track == 0 && hasPts();
+        return isOfLead() && hasPts();
+    }
+
+    boolean isOfLead() {
+        return track.pid() == program.lead().pid();
     }
 
     boolean hasPts() {

@@ -3,72 +3,82 @@ package tv.tiercast.client.receive;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ts.TsPackets;
 
-/** Writes frames of any program as one transport stream, whose PIDs and continuity counters never jump. */
+/** Writes one transport stream, whose continuity counters never jump. */
 final class Muxer {
-    private static final int MAP_PID = 0x1000;
-    private static final int FIRST_TRACK_PID = 0x100;
     private static final int PAYLOAD_BYTES = TsPackets.BYTES - 4;
+    private static final int HAS_PAYLOAD = 0x10;
+    private static final int HAS_FIELD = 0x20;
 
-    /** An adaptation field's length, flags and clock. */
-    private static final int CLOCK_FIELD_BYTES = 8;
+    /** A table of the output's own, whose version rises whenever it says something else. */
+    private static final class OwnTable {
+        byte[] section = {};
+        int version = -1;
 
-    private static final byte[] ASSOCIATION = Program.table(
-            Program.ASSOCIATION_TABLE,
-            0,
-            ByteBuffer.allocate(4)
-                    .putShort((short) 1)
-                    .putShort((short) (0xE000 | MAP_PID))
-                    .array());
+        void state(int id, int subject, byte[] body) {
+            if (!Arrays.equals(section, Sections.table(id, subject, version, body))) {
+                section = Sections.table(id, subject, ++version, body);
+            }
+        }
+    }
 
     private final Consumer<byte[]> sink;
-    private final byte[] continuity = new byte[MAP_PID + 1];
-    private @Nullable Program program;
-    private byte[] mapBody = {};
-    private int mapVersion = -1;
+    private final byte[] continuity = new byte[TsPackets.NULL_PID];
+    private final OwnTable association = new OwnTable();
+    private final OwnTable map = new OwnTable();
 
     Muxer(Consumer<byte[]> sink) {
         this.sink = sink;
     }
 
-    /** {@code clock} is {@link TsPackets#NO_TIME} for any track but the first. */
-    void write(MediaFrame frame, long clock) {
-        if (!frame.program.equals(program) || (frame.key && frame.track == 0)) {
-            writeTables(frame.program);
-        }
-        sink.accept(packets(FIRST_TRACK_PID + frame.track, frame.bytes, frame.key, clock));
+    /** Sets what the tables say, and writes them. */
+    void describe(int streamId, int programNumber, byte[] mapBody) {
+        ByteBuffer listing = ByteBuffer.allocate(4).putShort((short) programNumber);
+        listing.putShort((short) (0xE000 | OutputPids.MAP_PID));
+        association.state(Program.ASSOCIATION_TABLE, streamId, listing.array());
+        map.state(Program.MAP_TABLE, programNumber, mapBody);
+        repeatTables();
     }
 
-    private void writeTables(Program next) {
-        byte[] body = next.mapBody(FIRST_TRACK_PID);
-        mapVersion += Arrays.equals(body, mapBody) ? 0 : 1;
-        mapBody = body;
-        program = next;
-        writeTable(0, ASSOCIATION);
-        writeTable(MAP_PID, Program.table(Program.MAP_TABLE, mapVersion, body));
+    void repeatTables() {
+        writeSection(0, association.section);
+        writeSection(OutputPids.MAP_PID, map.section);
     }
 
-    private void writeTable(int pid, byte[] table) {
-        byte[] unit = new byte[packetsFor(1 + table.length) * PAYLOAD_BYTES];
+    void writeSection(int pid, byte[] section) {
+        byte[] unit = new byte[packetsFor(1 + section.length) * PAYLOAD_BYTES];
         Arrays.fill(unit, 1, unit.length, (byte) 0xFF);
-        System.arraycopy(table, 0, unit, 1, table.length);
-        sink.accept(packets(pid, unit, false, TsPackets.NO_TIME));
+        System.arraycopy(section, 0, unit, 1, section.length);
+        writeUnit(pid, unit, false);
     }
 
-    private byte[] packets(int pid, byte[] unit, boolean key, long clock) {
-        boolean timed = clock != TsPackets.NO_TIME;
-        int flags = (key ? 0x40 : 0) | (timed ? 0x10 : 0);
-        int fieldBytes = timed ? CLOCK_FIELD_BYTES : key ? 2 : 0;
-        byte[] packets = new byte[packetsFor(fieldBytes + unit.length) * TsPackets.BYTES];
-        Arrays.fill(packets, (byte) 0xFF);
-        ByteBuffer out = ByteBuffer.wrap(packets);
+    /** In a packet without a payload, which does not count. */
+    void writeClock(int pid, long ticks) {
+        ByteBuffer out = stuffing(1).put(TsPackets.SYNC).putShort((short) pid);
+        out.put((byte) (HAS_FIELD | ((continuity[pid] - 1) & 0xF)));
+        out.put((byte) (PAYLOAD_BYTES - 1)).put((byte) 0x10);
+        out.putInt((int) (ticks >>> 1)).putShort((short) (ticks << 15 | 0x7E00));
+        sink.accept(out.array());
+    }
+
+    /** Changes only the PID and the counter of a packet that has a payload. */
+    void writePacket(int pid, byte[] packet) {
+        ByteBuffer out = ByteBuffer.wrap(packet);
+        out.putShort(1, (short) ((out.getShort(1) & 0xE000) | pid));
+        out.put(3, (byte) ((packet[3] & 0xF0) | (continuity[pid]++ & 0xF)));
+        sink.accept(packet);
+    }
+
+    void writeUnit(int pid, byte[] unit, boolean key) {
+        int flags = key ? 0x40 : 0;
+        int fieldBytes = key ? 2 : 0;
+        ByteBuffer out = stuffing(packetsFor(fieldBytes + unit.length));
         for (int done = 0; done < unit.length; flags = 0, fieldBytes = 0) {
             int taken = Math.min(unit.length - done, PAYLOAD_BYTES - fieldBytes);
             int field = PAYLOAD_BYTES - taken;
             out.put(TsPackets.SYNC).putShort((short) ((done == 0 ? 0x4000 : 0) | pid));
-            out.put((byte) ((field > 0 ? 0x30 : 0x10) | (continuity[pid]++ & 0xF)));
+            out.put((byte) ((field > 0 ? HAS_FIELD : 0) | HAS_PAYLOAD | (continuity[pid]++ & 0xF)));
             int payloadAt = out.position() + field;
             if (field > 0) {
                 out.put((byte) (field - 1));
@@ -76,13 +86,16 @@ final class Muxer {
             if (field > 1) {
                 out.put((byte) flags);
             }
-            if (timed && done == 0) {
-                out.putInt((int) (clock >>> 1)).putShort((short) (clock << 15 | 0x7E00));
-            }
             out.position(payloadAt).put(unit, done, taken);
             done += taken;
         }
-        return packets;
+        sink.accept(out.array());
+    }
+
+    private static ByteBuffer stuffing(int packets) {
+        byte[] bytes = new byte[packets * TsPackets.BYTES];
+        Arrays.fill(bytes, (byte) 0xFF);
+        return ByteBuffer.wrap(bytes);
     }
 
     private static int packetsFor(int bytes) {

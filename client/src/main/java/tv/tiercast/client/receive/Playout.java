@@ -1,93 +1,92 @@
 package tv.tiercast.client.receive;
 
-import static tv.tiercast.client.receive.MediaFrame.TICKS_PER_MS;
-import static tv.tiercast.client.receive.MediaFrame.since;
-import static tv.tiercast.client.receive.MediaFrame.wrapped;
-import static tv.tiercast.protocol.ts.TsPackets.NO_TIME;
-
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.client.receive.OutputPids.Change;
+import tv.tiercast.client.receive.StreamPiece.ClockReading;
+import tv.tiercast.client.receive.StreamPiece.Cue;
+import tv.tiercast.client.receive.StreamPiece.Opaque;
+import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.protocol.ts.VideoSyntax;
 
-/**
- * Puts frames from one group after another on one time line. Timestamps are kept while they make sense, as they do
- * between the tiers of one encoder. Otherwise they are shifted, so that the player never sees time jump.
- */
+/** Writes the pieces of one group after another as one program, on the output's own PIDs and time line. */
 final class Playout {
-    /** Frames are reordered, and tracks lag each other, by less than this. */
-    private static final long SLACK_TICKS = 1_000 * TICKS_PER_MS;
-
-    /** Left between two time lines, so that the first frames of the new one can be decoded ahead of being shown. */
-    private static final long LEAST_GAP_MS = 120;
+    /** DVB wants them twice a second. They also come before each key frame. */
+    private static final long TABLES_EVERY_MS = 400;
 
     private final Muxer muxer;
-    private final Map<Integer, Long> newestPtsByTrack = new HashMap<>();
-    private long shift;
-    private long shownMs;
-    private long enteredMs;
-    private long entryPts = NO_TIME;
-    private long dts = NO_TIME;
-    private long clock = NO_TIME;
+    private final TimeLine time = new TimeLine();
+    private final OutputPids pids = new OutputPids();
+    private @Nullable Program program;
+    private Change nextChange = Change.CHANNEL;
+    private int channel = -1;
+    private int streamId;
+    private int programNumber;
+    private long tablesMs;
 
     Playout(Consumer<byte[]> sink) {
         this.muxer = new Muxer(sink);
     }
 
-    /** Call with a group's first key frame, before any of its frames is played. */
-    void enterAt(MediaFrame key) {
-        Long newest = newestPtsByTrack.get(0);
-        if (newest != null) {
-            long step = since(newest, key.pts() + shift);
-            long elapsedMs = Math.max(0, key.arrivedMs - shownMs);
-            if (step <= 0 || step > elapsedMs * TICKS_PER_MS + SLACK_TICKS) {
-                shift = newest + Math.max(LEAST_GAP_MS, elapsedMs) * TICKS_PER_MS - key.pts();
-            }
-        }
-        enteredMs = key.arrivedMs;
-        entryPts = wrapped(key.pts() + shift);
+    /** Call with a group's first key frame, before any of its pieces is played. */
+    void enterGroupAt(MediaFrame key, int itsChannel) {
+        nextChange = itsChannel == channel ? Change.TIER : Change.CHANNEL;
+        channel = itsChannel;
+        program = null;
+        enterAt(key);
     }
 
-    void play(MediaFrame frame) {
-        if (frame.leads() && jumps(frame)) {
+    void play(StreamPiece piece) {
+        if (!piece.program().equals(program)) {
+            adopt(piece.program());
+            tablesMs = piece.arrivedMs();
+        }
+        boolean startsPicture = piece instanceof MediaFrame frame && frame.key && frame.track.isVideo();
+        if (startsPicture || piece.arrivedMs() - tablesMs >= TABLES_EVERY_MS) {
+            muxer.repeatTables();
+            tablesMs = piece.arrivedMs();
+        }
+        if (piece instanceof MediaFrame frame) {
+            playFrame(frame);
+        } else if (piece instanceof ClockReading reading) {
+            long ticks = time.place(reading);
+            if (ticks != TsPackets.NO_TIME) {
+                muxer.writeClock(pids.of(reading.program().lead().pid()), ticks);
+            }
+        } else if (piece instanceof Cue cue) {
+            muxer.writeSection(pids.of(cue.pid()), cue.shifted(time.shift()));
+        } else if (piece instanceof Opaque opaque && pids.of(opaque.pid()) >= 0) {
+            muxer.writePacket(pids.of(opaque.pid()), opaque.packet());
+        }
+    }
+
+    private void adopt(Program next) {
+        pids.adopt(next, nextChange);
+        // Programme information names the service by these. To change them within a channel would restart a player.
+        if (nextChange == Change.CHANNEL) {
+            streamId = next.streamId();
+            programNumber = next.number();
+        }
+        nextChange = Change.TABLES;
+        program = next;
+        muxer.describe(streamId, programNumber, next.mapBody(pids::of));
+    }
+
+    private void playFrame(MediaFrame frame) {
+        if (frame.leads() && time.jumpsAt(frame)) {
             enterAt(frame);
         }
-        if (frame.hasPts() && !restamp(frame)) {
-            return;
+        int pid = pids.of(frame.track.pid());
+        if (!frame.hasPts() || time.place(frame, pid)) {
+            muxer.writeUnit(pid, frame.bytes, frame.key);
         }
-        if (frame.track == 0 && frame.clock != NO_TIME) {
-            clock = notBefore(clock, frame.clock + shift);
-        }
-        muxer.write(frame, frame.track == 0 ? clock : NO_TIME);
     }
 
-    /** Whether the sender's own time has jumped, as when an encoder restarts. */
-    private boolean jumps(MediaFrame frame) {
-        long step = since(newestPtsByTrack.getOrDefault(0, entryPts), frame.pts() + shift);
-        return step < -SLACK_TICKS || step > Math.max(0, frame.arrivedMs - shownMs) * TICKS_PER_MS + SLACK_TICKS;
-    }
-
-    /** Returns false for sound that the last group gave already, and for a picture that refers to one before the entry. */
-    private boolean restamp(MediaFrame frame) {
-        long pts = wrapped(frame.pts() + shift);
-        Long newest = newestPtsByTrack.get(frame.track);
-        boolean isNewest = newest == null || since(newest, pts) > 0;
-        boolean nearEntry = (frame.arrivedMs - enteredMs) * TICKS_PER_MS < SLACK_TICKS;
-        if (nearEntry && (frame.leads() ? since(entryPts, pts) < 0 : !isNewest)) {
-            return false;
+    private void enterAt(MediaFrame first) {
+        time.enterAt(first);
+        VideoSyntax syntax = first.track.syntax();
+        if (syntax != null) {
+            syntax.breakLink(first.bytes);
         }
-        if (isNewest || !frame.leads()) {
-            newestPtsByTrack.put(frame.track, pts);
-        }
-        if (frame.leads()) {
-            // A tier with B-frames decodes further ahead than one without.
-            dts = notBefore(dts, frame.dts() + shift);
-            shownMs = frame.arrivedMs;
-        }
-        frame.restamp(pts, frame.leads() ? dts : wrapped(frame.dts() + shift));
-        return true;
-    }
-
-    private static long notBefore(long last, long wanted) {
-        return wrapped(last == NO_TIME || since(last, wanted) > 0 ? wanted : last + 1);
     }
 }

@@ -22,13 +22,15 @@ final class Splicer {
     private final Playout playout;
     private @Nullable Demuxer playing;
     private @Nullable Demuxer awaited;
+    private int awaitedChannel;
 
     Splicer(Consumer<byte[]> sink) {
         this.playout = new Playout(sink);
     }
 
     /** Goes over to this group at its next key frame; to none, if null. Naming the present group calls a switch off. */
-    void switchTo(@Nullable Demuxer next) {
+    void switchTo(@Nullable Demuxer next, int channel) {
+        awaitedChannel = channel;
         awaited = Objects.equals(next, playing) ? null : next;
     }
 
@@ -36,7 +38,7 @@ final class Splicer {
     void end(Demuxer group) {
         if (group.equals(playing)) {
             group.flush();
-            playAll(group.frames);
+            playAll(group.pieces);
             playing = null;
         }
     }
@@ -49,57 +51,61 @@ final class Splicer {
     void advance(long nowMs) {
         if (awaited == null) {
             if (playing != null) {
-                playAll(playing.frames);
+                playAll(playing.pieces);
             }
             return;
         }
-        MediaFrame key = keyFrameOf(awaited.frames, nowMs);
+        MediaFrame key = keyFrameOf(awaited.pieces, nowMs);
         boolean reached = true;
         if (playing != null) {
             boolean takenAway = key != null && nowMs - playing.heardMs() >= SILENT_MS;
             if (takenAway) {
                 playing.flush();
             }
-            reached = playUpTo(key, playing.frames, nowMs) || takenAway;
+            reached = playUpTo(key, playing.pieces, nowMs) || takenAway;
         }
-        if (key != null && (reached || nowMs - key.arrivedMs >= WAIT_MS)) {
+        if (key != null && (reached || nowMs - key.arrivedMs() >= WAIT_MS)) {
             playing = awaited;
             awaited = null;
-            playout.enterAt(key);
-            playAll(playing.frames);
+            playout.enterGroupAt(key, awaitedChannel);
+            playAll(playing.pieces);
         }
     }
 
     /** Returns whether all that comes before the next group's key frame has been played. */
-    private boolean playUpTo(@Nullable MediaFrame key, Deque<MediaFrame> frames, long nowMs) {
-        for (MediaFrame frame; (frame = frames.peek()) != null; playout.play(frames.remove())) {
-            if (frame.leads() && key != null && MediaFrame.since(key.pts(), frame.pts()) >= 0) {
-                return true;
-            }
-            if (frame.leads() && key == null && frame.key && nowMs - frame.arrivedMs < WAIT_MS) {
-                return false;
+    private boolean playUpTo(@Nullable MediaFrame key, Deque<StreamPiece> pieces, long nowMs) {
+        for (; !pieces.isEmpty(); playout.play(pieces.remove())) {
+            if (pieces.peek() instanceof MediaFrame frame && frame.leads()) {
+                if (key != null && MediaFrame.since(key.pts(), frame.pts()) >= 0) {
+                    return true;
+                }
+                if (key == null && frame.key && nowMs - frame.arrivedMs() < WAIT_MS) {
+                    return false;
+                }
             }
         }
         return false;
     }
 
-    /** Drops the pictures before the first key frame, and sound that is too early to go with it. */
-    private static @Nullable MediaFrame keyFrameOf(Deque<MediaFrame> frames, long nowMs) {
-        for (var each = frames.iterator(); each.hasNext(); ) {
-            MediaFrame frame = each.next();
-            if (frame.leads() && frame.key) {
-                return frame;
-            }
-            if (frame.track == 0 || nowMs - frame.arrivedMs > KEEP_SOUND_MS) {
+    /** Drops the pictures before the first key frame, and whatever else is too early to go with it. */
+    private static @Nullable MediaFrame keyFrameOf(Deque<StreamPiece> pieces, long nowMs) {
+        for (var each = pieces.iterator(); each.hasNext(); ) {
+            StreamPiece piece = each.next();
+            if (piece instanceof MediaFrame frame && frame.isOfLead()) {
+                if (frame.leads() && frame.key) {
+                    return frame;
+                }
+                each.remove();
+            } else if (nowMs - piece.arrivedMs() > KEEP_SOUND_MS) {
                 each.remove();
             }
         }
         return null;
     }
 
-    private void playAll(Deque<MediaFrame> frames) {
-        while (!frames.isEmpty()) {
-            playout.play(frames.remove());
+    private void playAll(Deque<StreamPiece> pieces) {
+        while (!pieces.isEmpty()) {
+            playout.play(pieces.remove());
         }
     }
 }

@@ -1,7 +1,6 @@
 package tv.tiercast.client.receive;
 
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,19 +36,8 @@ record Broadcast(List<Datagram> datagrams) {
 
     /** Eight seconds of pictures that are filled with one letter, with a key frame every second. */
     static Broadcast lettered(char letter, long firstPts) {
-        Program program = new Program(0x100, List.of(new Program.Track(0x1B, 0x100, ByteBuffer.allocate(0))));
-        ByteArrayOutputStream stream = new ByteArrayOutputStream();
-        Muxer muxer = new Muxer(stream::writeBytes);
-        for (int i = 0; i < 8 * 25; i++) {
-            byte[] bytes = new byte[3000];
-            Arrays.fill(bytes, (byte) letter);
-            ByteBuffer.wrap(bytes).putInt(0x1E0).putInt(0x8080).put((byte) 5).put((byte) 0x21);
-            long pts = MediaFrame.wrapped(firstPts + i * FRAME_MS * MediaFrame.TICKS_PER_MS);
-            MediaFrame frame = new MediaFrame(program, 0, bytes, i % 25 == 0, pts, 0);
-            frame.restamp(pts, pts);
-            muxer.write(frame, pts);
-        }
-        return of(stream.toByteArray());
+        HeadEnd head = new HeadEnd();
+        return head.send(firstPts, i -> head.programStep(i, firstPts, 1, String.valueOf(letter), HeadEnd.VIDEO));
     }
 
     Broadcast later(long ms) {
@@ -64,24 +52,37 @@ record Broadcast(List<Datagram> datagrams) {
                 .toList());
     }
 
-    /** What a player gets of a viewer that starts on this group, and is assigned {@code next} at {@code switchMs}. */
+    /** What a player gets of a viewer that stays on this group. */
+    byte[] played() {
+        return play(this, Long.MAX_VALUE, 1);
+    }
+
+    /** The same for one that is assigned {@code next}, another tier of the channel, at {@code switchMs}. */
     byte[] splicedTo(Broadcast next, long switchMs) {
+        return play(next, switchMs, 1);
+    }
+
+    byte[] changedTo(Broadcast otherChannel, long switchMs) {
+        return play(otherChannel, switchMs, 2);
+    }
+
+    private byte[] play(Broadcast next, long switchMs, int nextChannel) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         Splicer splicer = new Splicer(out::writeBytes);
-        Demuxer first = new Demuxer();
-        Demuxer second = new Demuxer();
-        splicer.switchTo(first);
+        Demuxer first = new Demuxer(0);
+        Demuxer second = new Demuxer(0);
+        splicer.switchTo(first, 1);
         for (long nowMs = 0; nowMs < 9000; nowMs += 10) {
             deliver(first, nowMs);
             if (nowMs == switchMs) {
-                splicer.switchTo(second);
+                splicer.switchTo(second, nextChannel);
             }
             if (nowMs >= switchMs) {
                 next.deliver(second, nowMs);
             }
             splicer.advance(nowMs);
         }
-        splicer.end(second);
+        splicer.end(switchMs == Long.MAX_VALUE ? first : second);
         return out.toByteArray();
     }
 

@@ -65,16 +65,40 @@ class DecodedSpliceIT {
     void aChannelWithAnEarlierClockPlaysOn() throws Exception {
         Tier other = encode("-s 160x90 -vf hflip");
 
-        List<String> shown = decode(high.sent.between(0, 2500).splicedTo(other.sent, 2500), "v");
+        List<String> shown = decode(high.sent.between(0, 2500).changedTo(other.sent, 2500), "v");
 
         assertThat(times(shown)).isSorted().doesNotHaveDuplicates();
         assertThat(shown.get(shown.size() - 1))
                 .endsWith(other.pictures.get(PICTURES - 1).split(" ", -1)[1]);
     }
 
+    /** One tier's encoder began a second later, so it has counted other pictures. */
+    @ParameterizedTest
+    @CsvSource({
+        "-c:v libx265 -x265-params log-level=none:scenecut=0:keyint=25:min-keyint=25",
+        "-c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=2",
+        "-c:v mpeg2video -bf 2 -sc_threshold 1000000000"
+    })
+    void openGroupsOfPicturesStayWholeAndInOrder(String codec) throws Exception {
+        Tier early = encode("-s 160x96 -output_ts_offset 10 " + codec);
+        Tier late = encode("-s 160x96 -output_ts_offset 11 -b:v 100k " + codec);
+
+        for (boolean toLate : List.of(true, false)) {
+            byte[] spliced = toLate
+                    ? early.sent.splicedTo(late.sent.later(1000), 3500)
+                    : late.sent.later(1000).splicedTo(early.sent, 3500);
+            List<String> shown = decode(spliced, "v");
+            assertThat(shown)
+                    .isSubsetOf(Stream.concat(early.pictures.stream(), late.pictures.stream())
+                            .toList());
+            assertThat(times(shown)).isSorted().hasSizeGreaterThan(toLate ? 169 : 119);
+        }
+    }
+
     private static Tier encode(String options) throws Exception {
-        ffmpeg("-f lavfi -i testsrc2=r=25:d=6 -f lavfi -i sine=r=48000:d=6 -c:v libx264 -preset veryfast -g 25"
-                + " -sc_threshold 0 -c:a mp2 -b:a 64k -pes_payload_size 0 " + options + " tier.ts");
+        String codec = options.contains("-c:v") ? "" : "-c:v libx264 -preset veryfast -sc_threshold 0 ";
+        ffmpeg("-f lavfi -i testsrc2=r=25:d=6 -f lavfi -i sine=r=48000:d=6 -g 25 -c:a mp2 -b:a 64k -pes_payload_size 0 "
+                + codec + options + " tier.ts");
         byte[] stream = Files.readAllBytes(folder.resolve("tier.ts"));
         List<String> pictures = decode(stream, "v");
         assertThat(pictures).hasSize(PICTURES);
@@ -97,13 +121,13 @@ class DecodedSpliceIT {
                 .toList();
     }
 
-    /** Any warning fails the test. */
+    /** Any warning fails the test, but that an open group of H.264 frees a picture from before the entry. */
     private static void ffmpeg(String arguments) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(("ffmpeg -nostdin -y -v warning " + arguments).split(" ", -1))
+        Process process = new ProcessBuilder(("ffmpeg -nostdin -y -v repeat+warning " + arguments).split(" ", -1))
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .start();
-        assertThat(process.inputReader().lines()).isEmpty();
+        assertThat(process.inputReader().lines()).allMatch(line -> line.endsWith("mmco: unref short failure"));
         assertThat(process.waitFor()).isZero();
     }
 }

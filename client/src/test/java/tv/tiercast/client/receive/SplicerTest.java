@@ -1,19 +1,19 @@
 package tv.tiercast.client.receive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.client.receive.HeadEnd.FRAME_TICKS;
+import static tv.tiercast.client.receive.HeadEnd.letters;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.receive.Broadcast.Datagram;
+import tv.tiercast.client.receive.StreamPiece.ClockReading;
 
 class SplicerTest {
-    private static final long FRAME_TICKS = Broadcast.FRAME_MS * MediaFrame.TICKS_PER_MS;
-
     /** The 33 bits of a timestamp run out at about the splice. */
     private static final long START = (1L << 33) - 74 * FRAME_TICKS;
 
@@ -43,7 +43,7 @@ class SplicerTest {
     void anotherChannelIsPutOnTheSameTimeLine(long offset) {
         Broadcast other = Broadcast.lettered('X', START + offset);
 
-        List<MediaFrame> played = framesOf(high.between(0, 2500).splicedTo(other, 2500));
+        List<MediaFrame> played = framesOf(high.between(0, 2500).changedTo(other, 2500));
 
         assertThat(letters(played)).matches("H+X{125}");
         assertThat(steps(played)).allMatch(step -> step > 0 && step <= 16 * FRAME_TICKS);
@@ -58,6 +58,21 @@ class SplicerTest {
 
         assertThat(played.size()).isGreaterThan(220);
         assertThat(steps(played)).allMatch(step -> step > 0 && step <= 4 * FRAME_TICKS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1_000_000, 1_000_000})
+    void theClockFollowsAJumpOfTheSendersTime(long offset) {
+        List<Datagram> jumping = new ArrayList<>(low.between(0, 4000).datagrams());
+        jumping.addAll(Broadcast.lettered('L', START + offset).later(4000).datagrams());
+
+        List<ClockReading> clock = HeadEnd.piecesOf(new Broadcast(jumping).played(), ClockReading.class);
+
+        assertThat(clock.size()).isGreaterThan(215);
+        for (int i = 1; i < clock.size(); i++) {
+            assertThat(MediaFrame.since(clock.get(i - 1).ticks(), clock.get(i).ticks()))
+                    .isBetween(1L, 6 * FRAME_TICKS);
+        }
     }
 
     @Test
@@ -80,19 +95,7 @@ class SplicerTest {
     }
 
     private static List<MediaFrame> framesOf(byte[] stream) {
-        LossMeter meter = new LossMeter(0);
-        assertThat(meter.onDatagram(stream, stream.length)).isTrue();
-        assertThat(meter.take(1000).lossPpm()).as("gaps in continuity").isZero();
-        Demuxer demuxer = new Demuxer();
-        demuxer.onDatagram(stream, stream.length, 0);
-        demuxer.flush();
-        return List.copyOf(demuxer.frames);
-    }
-
-    static String letters(List<MediaFrame> frames) {
-        return frames.stream()
-                .map(frame -> String.valueOf((char) frame.bytes[frame.bytes.length - 1]))
-                .collect(Collectors.joining());
+        return HeadEnd.piecesOf(stream, MediaFrame.class);
     }
 
     private static List<Long> steps(List<MediaFrame> frames) {

@@ -1,8 +1,8 @@
 package tv.tiercast.protocol.ts;
 
 /**
- * Finds where video key frames start, in any codec, by the random access indicator that the multiplexer sets there. It
- * keeps no state, so it may be shown any datagram of any group.
+ * Finds where video key frames start, in any codec, by the random access indicator, unless the picture's own headers
+ * gainsay it. It keeps no state, so it may be shown any datagram of any group.
  */
 public final class KeyFrames {
     private KeyFrames() {}
@@ -12,7 +12,7 @@ public final class KeyFrames {
         for (int at = TsDatagrams.firstPacketAt(data, length);
                 TsDatagrams.hasPacketAt(data, length, at);
                 at += TsPackets.BYTES) {
-            if (TsPackets.isRandomAccess(data, at) && startsPicture(data, at)) {
+            if (TsPackets.isRandomAccess(data, at) && startsPicture(data, at) && mayBeKey(data, at)) {
                 return true;
             }
         }
@@ -21,12 +21,12 @@ public final class KeyFrames {
 
     /** Whether a frame of video, key or not, starts in this packet. Sound has the indicator on every frame. */
     public static boolean startsPicture(byte[] data, int at) {
-        int payload = TsPackets.payloadAt(data, at);
-        return TsPackets.startsUnit(data, at)
-                && payload + 4 <= at + TsPackets.BYTES
-                && data[payload] == 0
-                && data[payload + 1] == 0
-                && data[payload + 2] == 1
-                && (data[payload + 3] & 0xF0) == 0xE0;
+        return TsPackets.startsFrame(data, at) && (data[TsPackets.payloadAt(data, at) + 3] & 0xF0) == 0xE0;
+    }
+
+    private static boolean mayBeKey(byte[] data, int at) {
+        int from = TsPackets.payloadAt(data, at);
+        VideoSyntax syntax = VideoSyntax.ofFrame(data, from, at + TsPackets.BYTES);
+        return syntax == null || syntax.isKeyFrame(data, from, at + TsPackets.BYTES, true);
     }
 }

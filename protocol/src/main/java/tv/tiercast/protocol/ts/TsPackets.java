@@ -24,6 +24,30 @@ public final class TsPackets {
         return (data[at + 1] & 0x40) != 0;
     }
 
+    /** Whether a PES packet starts in it, with its start code and stream id. */
+    public static boolean startsFrame(byte[] data, int at) {
+        int payload = payloadAt(data, at);
+        return startsUnit(data, at)
+                && payload + 4 <= at + BYTES
+                && data[payload] == 0
+                && data[payload + 1] == 0
+                && data[payload + 2] == 1;
+    }
+
+    /** Whether a device on the way has found errors in it, which may be in its PID too. */
+    public static boolean isDamaged(byte[] data, int at) {
+        return (data[at + 1] & 0x80) != 0;
+    }
+
+    public static boolean isScrambled(byte[] data, int at) {
+        return (data[at + 3] & 0xC0) != 0;
+    }
+
+    /** False for padding, and for a packet that has only an adaptation field. */
+    public static boolean hasContent(byte[] data, int at) {
+        return pid(data, at) != NULL_PID && payloadAt(data, at) < at + BYTES;
+    }
+
     /** Counts the packets of one PID that have a payload, modulo 16. */
     public static int continuity(byte[] data, int at) {
         return data[at + 3] & 0xF;

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeyFramesTest {
     private static final byte[] KEY = packet("47410030 07 50 00007b0c7e00 000001e0");
@@ -19,6 +21,28 @@ class KeyFramesTest {
         assertThat(scan(PADDING, SOUND, KEY)).isTrue();
         assertThat(scan(PADDING, SOUND, OTHER_PICTURE)).isFalse();
         assertThat(TsPackets.clock(KEY, 0)).isEqualTo(63_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "H.264 IDR,                    00000109f0 0000016742 0000016588, true",
+        "H.264 predicted,              00000109f0 000001419a,            false",
+        "H.264 predicted with an SPS,  00000109f0 0000016742 000001419a, false",
+        "H.264 open group,             00000109f0 0000016742 0000014188, true",
+        "H.264 intra without an SPS,   00000109f0 0000014188,            false",
+        "H.264 gradual refresh,        00000109f0 0000016742 00000106 0004 0000030102 0601c4 80 000001419a, true",
+        "H.264 with no slice in sight, 00000109f0 0000010605ff,          true",
+        "HEVC CRA,                     000001460150 0000014201 0000012a01, true",
+        "HEVC trailing,                000001460150 0000010201,          false",
+        "MPEG-2 sequence,              000001b3 1400f023 00000100 0008,  true",
+        "MPEG-2 predicted,             00000100 0050,                    false",
+        "VVC,                          00000100a188 0000010079,          true",
+        "MPEG-4,                       00000100 00000120 00c4,           true"
+    })
+    void aPicturesOwnHeadersOverruleTheIndicator(String kind, String units, boolean isKey) {
+        assertThat(scan(packet("47410030 01 40 000001e0 0000 800000" + units)))
+                .as(kind)
+                .isEqualTo(isKey);
     }
 
     @Test

@@ -1,0 +1,164 @@
+package tv.tiercast.client.receive;
+
+import static tv.tiercast.protocol.ts.TsPackets.BYTES;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32C;
+import tv.tiercast.protocol.ts.TsDatagrams;
+import tv.tiercast.protocol.ts.TsPackets;
+
+/**
+ * Turns one group's datagrams into transport stream packets, each whole and given once, and tells the meter what is
+ * missing. Without RTP, a packet may straddle datagrams.
+ */
+final class PacketReader {
+    /** An RTP number that is further off than this is a sender's restart, as in RFC 3550. */
+    private static final int MOST_LOST = 3_000;
+
+    private static final int MOST_LATE = 100;
+
+    /** Few, since filler repeats every 16 datagrams, and after a loss would be taken for a repeat. */
+    private static final int DATAGRAMS_REMEMBERED = 4;
+
+    /** Packets are taken to start where this many sync bytes are in step, or as many as the datagram has room for. */
+    private static final int SYNCS_IN_STEP = 3;
+
+    private final LossMeter meter;
+    private final ObjIntConsumer<byte[]> sink;
+    private final byte[] continuity = new byte[TsPackets.NULL_PID];
+    private final int[] lastPayloads = new int[TsPackets.NULL_PID];
+    private final Queue<Integer> lastDatagrams = EvictingQueue.create(DATAGRAMS_REMEMBERED);
+    private final CRC32C checksum = new CRC32C();
+    private final byte[] straddling = new byte[BYTES];
+    private int straddled;
+    private int sequence = -1;
+    private int counted;
+    private int missing;
+
+    /** @param sink is shown each packet, as an array and the index where it starts */
+    PacketReader(LossMeter meter, ObjIntConsumer<byte[]> sink) {
+        this.meter = meter;
+        this.sink = sink;
+        Arrays.fill(continuity, (byte) -1);
+    }
+
+    void onDatagram(byte[] data, int length) {
+        counted = 0;
+        missing = 0;
+        // The rest of a straddling packet may look like an RTP header.
+        boolean goesOn = straddled > 0 && isInStep(data, length, BYTES - straddled);
+        int behindHeader = TsDatagrams.firstPacketAt(data, length);
+        if (!goesOn && behindHeader > 0 && TsDatagrams.hasPacketAt(data, length, behindHeader)) {
+            onRtp(data, length, behindHeader);
+        } else if (!isRepeat(data, length)) {
+            sequence = -1;
+            int first = goesOn ? finishStraddling(data, length) : findFirstPacket(data, length);
+            if (first < length || !goesOn) {
+                int end = readPackets(data, length, first);
+                straddled = end < length && data[end] == TsPackets.SYNC ? length - end : 0;
+                System.arraycopy(data, end, straddling, 0, straddled);
+            }
+            meter.count(length, counted, missing);
+        }
+    }
+
+    private void onRtp(byte[] data, int length, int first) {
+        int gap = sequence < 0 ? 0 : (short) (TsDatagrams.rtpSequence(data) - sequence - 1);
+        if (gap < 0 && gap >= -MOST_LATE) {
+            return; // repeated or overtaken
+        }
+        sequence = TsDatagrams.rtpSequence(data);
+        straddled = 0;
+        int unused = readPackets(data, length, first);
+        int lostDatagrams = gap < 0 || gap > MOST_LOST ? 0 : gap;
+        meter.count(length - first, LossMeter.PACKETS_PER_DATAGRAM, lostDatagrams * LossMeter.PACKETS_PER_DATAGRAM);
+    }
+
+    /** Padding and filler make equal datagrams too, but their counters follow on from the last. */
+    private boolean isRepeat(byte[] data, int length) {
+        int sum = sumOf(data, 0, length);
+        if (!lastDatagrams.contains(sum)) {
+            lastDatagrams.add(sum);
+            return false;
+        }
+        for (int at = findFirstPacket(data, length); at + BYTES <= length; at += BYTES) {
+            if (TsPackets.hasContent(data, at)) {
+                return skippedBefore(data, at) != 0;
+            }
+        }
+        return straddled > 0 && !isInStep(data, length, BYTES - straddled);
+    }
+
+    /** Returns how much of the datagram that took. */
+    private int finishStraddling(byte[] data, int length) {
+        int taken = Math.min(length, BYTES - straddled);
+        System.arraycopy(data, 0, straddling, straddled, taken);
+        straddled = (straddled + taken) % BYTES;
+        if (straddled == 0) {
+            onPacket(straddling, 0);
+        }
+        return taken;
+    }
+
+    /** Returns {@code length} if there is none. A lone sync byte is believed only at the very start. */
+    private static int findFirstPacket(byte[] data, int length) {
+        for (int at = 0; at == 0 || at < Math.min(BYTES, length - BYTES); at++) {
+            if (isInStep(data, length, at)) {
+                return at;
+            }
+        }
+        return length;
+    }
+
+    private static boolean isInStep(byte[] data, int length, int first) {
+        for (int at = first; at < Math.min(length, first + SYNCS_IN_STEP * BYTES); at += BYTES) {
+            if (data[at] != TsPackets.SYNC) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns where the last whole packet ends. */
+    private int readPackets(byte[] data, int length, int first) {
+        int at = first;
+        for (; at + BYTES <= length; at += BYTES) {
+            onPacket(data, at);
+        }
+        return at;
+    }
+
+    private void onPacket(byte[] data, int at) {
+        if (data[at] != TsPackets.SYNC || TsPackets.isDamaged(data, at)) {
+            return;
+        }
+        if (TsPackets.hasContent(data, at)) {
+            int pid = TsPackets.pid(data, at);
+            int payload = sumOf(data, TsPackets.payloadAt(data, at), at + BYTES);
+            boolean sameCount = continuity[pid] == TsPackets.continuity(data, at);
+            if (sameCount && payload == lastPayloads[pid]) {
+                return; // a sender may send a packet twice (ISO/IEC 13818-1, 2.4.3.3)
+            }
+            if (continuity[pid] >= 0 && !sameCount && !TsPackets.isDiscontinuous(data, at)) {
+                missing += skippedBefore(data, at);
+            }
+            counted++;
+            continuity[pid] = (byte) TsPackets.continuity(data, at);
+            lastPayloads[pid] = payload;
+        }
+        sink.accept(data, at);
+    }
+
+    private int skippedBefore(byte[] data, int at) {
+        return (TsPackets.continuity(data, at) - continuity[TsPackets.pid(data, at)] - 1) & 0xF;
+    }
+
+    private int sumOf(byte[] data, int from, int until) {
+        checksum.reset();
+        checksum.update(data, from, until - from);
+        return (int) checksum.getValue();
+    }
+}

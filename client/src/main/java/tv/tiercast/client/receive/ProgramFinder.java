@@ -1,0 +1,108 @@
+package tv.tiercast.client.receive;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ts.TsPackets;
+
+/**
+ * Follows a stream's tables, and says which program to play: the first that is listed and really sent. A stream that
+ * was cut from a multiplex often still lists the others. The choice stands for as long as that program is listed.
+ */
+final class ProgramFinder {
+    /** Maps come at least twice a second. A program that has not shown itself in this time is passed over. */
+    private static final long PATIENCE_MS = 1_000;
+
+    private record Listing(int number, int mapPid) {}
+
+    private final NavigableMap<Integer, List<Listing>> listingsBySection = new TreeMap<>();
+    private final Map<Integer, Sections> sectionsByPid = new HashMap<>(Map.of(0, new Sections()));
+    private final Map<Listing, Program> programs = new HashMap<>();
+    private final BitSet sentPids = new BitSet();
+    private final BitSet listedPids = new BitSet();
+    private List<Listing> listings = List.of();
+    private @Nullable Listing chosen;
+    private int streamId;
+    private long listedMs;
+
+    void onPacket(byte[] data, int at, long nowMs) {
+        int pid = TsPackets.pid(data, at);
+        sentPids.set(pid);
+        Sections sections = sectionsByPid.get(pid);
+        if (sections != null && TsPackets.hasContent(data, at)) {
+            for (byte[] section : sections.onPacket(data, at)) {
+                if (pid == 0 && Sections.isCurrent(section, Program.ASSOCIATION_TABLE)) {
+                    onAssociation(section, nowMs);
+                } else if (Sections.isCurrent(section, Program.MAP_TABLE)) {
+                    onMap(new Listing(Sections.subjectOf(section), pid), section);
+                }
+            }
+        }
+        if (chosen == null) {
+            choose(nowMs);
+        }
+    }
+
+    @Nullable
+    Program program() {
+        return chosen == null ? null : programs.get(chosen);
+    }
+
+    /** Whether the association table or a map is on this PID. */
+    boolean hasTablesOn(int pid) {
+        return sectionsByPid.containsKey(pid);
+    }
+
+    /** Whether any program has a track on this PID. */
+    boolean hasTrackOn(int pid) {
+        return listedPids.get(pid);
+    }
+
+    private void onAssociation(byte[] section, long nowMs) {
+        List<Listing> stated = new ArrayList<>();
+        for (ByteBuffer body = Sections.bodyOf(section); body.remaining() >= 4; ) {
+            stated.add(new Listing(body.getChar(), body.getShort() & 0x1FFF));
+        }
+        stated.removeIf(listing -> listing.number == 0); // the network's table
+        streamId = Sections.subjectOf(section);
+        listingsBySection.put(section[6] & 0xFF, stated);
+        listingsBySection.tailMap(section[7] & 0xFF, false).clear();
+        List<Listing> all =
+                listingsBySection.values().stream().flatMap(List::stream).toList();
+        if (!all.equals(listings)) {
+            listings = all;
+            listedMs = nowMs;
+            chosen = chosen != null && all.contains(chosen) ? chosen : null;
+            programs.keySet().retainAll(all);
+            sectionsByPid.keySet().removeIf(pid -> pid != 0 && all.stream().noneMatch(each -> each.mapPid == pid));
+            all.forEach(listing -> sectionsByPid.computeIfAbsent(listing.mapPid, pid -> new Sections()));
+        }
+    }
+
+    private void onMap(Listing listing, byte[] section) {
+        Program stated = listings.contains(listing) ? Program.parse(streamId, section) : null;
+        if (stated != null && !stated.equals(programs.get(listing))) {
+            programs.put(listing, stated);
+            listedPids.clear();
+            programs.values().forEach(program -> program.tracks().forEach(track -> listedPids.set(track.pid())));
+        }
+    }
+
+    private void choose(long nowMs) {
+        for (Listing listing : listings) {
+            Program program = programs.get(listing);
+            if (program != null && sentPids.get(program.lead().pid())) {
+                chosen = listing;
+                return;
+            } else if (nowMs - listedMs < PATIENCE_MS) {
+                return;
+            }
+        }
+    }
+}

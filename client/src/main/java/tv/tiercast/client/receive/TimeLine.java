@@ -1,0 +1,93 @@
+package tv.tiercast.client.receive;
+
+import static tv.tiercast.client.receive.MediaFrame.TICKS_PER_MS;
+import static tv.tiercast.client.receive.MediaFrame.since;
+import static tv.tiercast.client.receive.MediaFrame.wrapped;
+import static tv.tiercast.protocol.ts.TsPackets.NO_TIME;
+
+import java.util.HashMap;
+import java.util.Map;
+import tv.tiercast.client.receive.StreamPiece.ClockReading;
+
+/**
+ * The one time line of the output. Timestamps are kept while they make sense, as they do between the tiers of one
+ * encoder. Otherwise they are shifted, so that the player never sees time jump.
+ */
+final class TimeLine {
+    /** Frames are reordered, and tracks lag each other, by less than this. */
+    private static final long SLACK_TICKS = 1_000 * TICKS_PER_MS;
+
+    /** Left between two time lines, so that the first frames of the new one can be decoded ahead of being shown. */
+    private static final long LEAST_GAP_MS = 120;
+
+    private final Map<Integer, Long> newestPtsByPid = new HashMap<>();
+    private long shift;
+    private long shownMs;
+    private long enteredMs;
+    private long entryPts = NO_TIME;
+    private long leadPts = NO_TIME;
+    private long dts = NO_TIME;
+    private long clock = NO_TIME;
+
+    /** What is added to the sender's times. */
+    long shift() {
+        return shift;
+    }
+
+    /** Call with the lead's first frame of another group or time, before anything else of it is placed. */
+    void enterAt(MediaFrame first) {
+        if (leadPts != NO_TIME) {
+            long step = since(leadPts, first.pts() + shift);
+            if (step <= 0 || step > mostStepTo(first)) {
+                shift = leadPts + Math.max(LEAST_GAP_MS, first.arrivedMs() - shownMs) * TICKS_PER_MS - first.pts();
+            }
+        }
+        enteredMs = first.arrivedMs();
+        shownMs = enteredMs;
+        entryPts = wrapped(first.pts() + shift);
+        leadPts = entryPts;
+    }
+
+    /** Whether the sender's own time has jumped at this frame of the lead, as when an encoder restarts. */
+    boolean jumpsAt(MediaFrame frame) {
+        long step = since(leadPts, frame.pts() + shift);
+        return step < -SLACK_TICKS || step > mostStepTo(frame);
+    }
+
+    /**
+     * Restamps a frame that goes out on {@code pid}. Returns false for sound that the last group gave already, and for a
+     * picture that refers to one before the entry.
+     */
+    boolean place(MediaFrame frame, int pid) {
+        long pts = wrapped(frame.pts() + shift);
+        boolean nearEntry = (frame.arrivedMs() - enteredMs) * TICKS_PER_MS < SLACK_TICKS;
+        Long newest = newestPtsByPid.get(pid);
+        if (nearEntry && (frame.leads() ? since(entryPts, pts) < 0 : newest != null && since(newest, pts) <= 0)) {
+            return false;
+        }
+        newestPtsByPid.put(pid, pts);
+        long wantedDts = wrapped(frame.dts() + shift);
+        if (frame.leads()) {
+            leadPts = since(leadPts, pts) > 0 ? pts : leadPts;
+            // A tier with B-frames decodes further ahead than one without.
+            dts = dts == NO_TIME || since(dts, wantedDts) > 0 ? wantedDts : wrapped(dts + 1);
+            shownMs = frame.arrivedMs();
+        }
+        frame.restamp(pts, frame.leads() ? dts : wantedDts);
+        return true;
+    }
+
+    /** {@code NO_TIME} for a reading that the output has passed, or that has jumped before the frames have. */
+    long place(ClockReading reading) {
+        long ticks = wrapped(reading.ticks() + shift);
+        if ((clock != NO_TIME && since(clock, ticks) <= 0) || since(leadPts, ticks) > mostStepTo(reading)) {
+            return NO_TIME;
+        }
+        clock = ticks;
+        return ticks;
+    }
+
+    private long mostStepTo(StreamPiece piece) {
+        return Math.max(0, piece.arrivedMs() - shownMs) * TICKS_PER_MS + SLACK_TICKS;
+    }
+}
