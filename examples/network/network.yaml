@@ -5,7 +5,7 @@ min_score: {critical: 4.2, basic: 3.6}
 
 devices:
   - {name: phone, distance_heights: 5, screen_lines: 1080}
-  - {name: tablet, distance_heights: 3, screen_lines: 1600}
+  - {name: tablet, distance_heights: 3, screen_lines: 1600, switches_codec: true}
   - {name: tv, distance_heights: 1.5, screen_lines: 2160}
   - {name: old-box, distance_heights: 3, screen_lines: 1080, codecs: [h264], max_height: 720}
 
@@ -18,4 +18,4 @@ channels:
     tiers:
       - {kbps: 900, height: 540, codec: h264, address: "239.20.3.1:5004"}
       - {kbps: 2400, height: 720, codec: h264, address: "239.20.3.2:5004"}
-      - {kbps: 4000, height: 1080, codec: hevc, address: "239.20.3.3:5004", scores: {tv: 4.3}}
+      - {kbps: 4000, height: 1080, codec: h264, address: "239.20.3.3:5004", scores: {tv: 4.3}}

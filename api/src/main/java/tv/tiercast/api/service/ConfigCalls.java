@@ -17,6 +17,7 @@ import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.runtime.BadInputException;
@@ -108,7 +109,7 @@ public final class ConfigCalls {
         NetworkConfig next = switch (change.getToCase()) {
             case CONFIG -> {
                 AddressPlan.check(change.getConfig());
-                yield TierAddresses.fill(change.getConfig(), settings.getConfig());
+                yield CodecRule.settle(TierAddresses.fill(change.getConfig(), settings.getConfig()));
             }
             case ROLL_BACK_TO -> kept(settings, change.getRollBackTo());
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");

@@ -315,6 +315,17 @@ class ApiServerTest {
     }
 
     @Test
+    void aConfigurationThatMixesCodecsKeepsSilentDevicesToOne() {
+        String mixed = cluster.get("/v1/config").body().replaceFirst("\"codec\":\"h264\"", "\"codec\":\"hevc\"");
+        assertThat(cluster.call("POST", "/v1/config/preview", "{'config': " + mixed + "}")
+                        .json()
+                        .get("changes")
+                        .toString())
+                .contains("device tv: switches_codec")
+                .doesNotContain("device tablet");
+    }
+
+    @Test
     void everyMetricAndRunbookThatTheAlertsNameExists() throws Exception {
         String rules = Files.readString(Path.of("../cli/src/dist/monitoring/alerts.yaml"));
         List<String> names = Pattern.compile("tiercast_\\w+")

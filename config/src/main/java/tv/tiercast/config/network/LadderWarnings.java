@@ -1,7 +1,14 @@
 package tv.tiercast.config.network;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.Pictures;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
@@ -22,6 +29,30 @@ final class LadderWarnings {
                 warnings.accept(which + " is for no device");
             }
         }
+        Map<String, List<String>> devicesByLoss = new LinkedHashMap<>();
+        for (DeviceConfig device : devices) {
+            lostPicture(channel, device)
+                    .ifPresent(loss -> devicesByLoss
+                            .computeIfAbsent(loss, first -> new ArrayList<>())
+                            .add(device.getName()));
+        }
+        devicesByLoss.forEach((loss, names) -> warnings.accept("channel " + channel.getName() + ": viewers on "
+                + String.join(", ", names) + " " + loss
+                + ". Give such a device 'switches_codec: true' if it can switch, or name its best codec in 'codecs'"));
+    }
+
+    /** Keeping to one codec costs no picture if each codec has a whole ladder. */
+    private static Optional<String> lostPicture(ChannelConfig channel, DeviceConfig device) {
+        int kept = CodecRule.tiersFor(CodecRule.settled(device), channel);
+        Comparator<TierConfig> byLines = Comparator.comparingInt(Pictures::lines);
+        return IntStream.range(0, channel.getTiersCount())
+                .filter(tier -> (kept >> tier & 1) != 0)
+                .mapToObj(channel::getTiers)
+                .max(byLines)
+                .flatMap(best -> channel.getTiersList().stream()
+                        .filter(tier -> Pictures.canPlay(device, tier) && byLines.compare(tier, best) > 0)
+                        .max(byLines)
+                        .map(lost -> "keep to " + best.getCodec() + ", so they never get " + describe(lost)));
     }
 
     /** Another codec, range or a higher frame rate is a reason to cost more. */

@@ -98,6 +98,9 @@ public final class NetworkDiff {
         if (message instanceof TierConfig tier && field.isMapField()) {
             return new TreeMap<>(tier.getScoresMap()).toString();
         }
+        if (message instanceof DeviceConfig device && field.getNumber() == DeviceConfig.SWITCHES_CODEC_FIELD_NUMBER) {
+            return device.hasSwitchesCodec() ? String.valueOf(device.getSwitchesCodec()) : "unstated";
+        }
         Object value = message.getField(field);
         return value instanceof String name ? "'" + name + "'" : value.toString();
     }

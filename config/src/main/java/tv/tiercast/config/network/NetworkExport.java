@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
@@ -32,9 +33,12 @@ public final class NetworkExport {
         root.put("max_groups", network.getPolicy().getMaxGroups());
         root.put("loss_events_constant", network.getPolicy().getLossEventsConstant());
         putUnless(false, root, "require_addresses", network.getPolicy().getRequireAddresses());
+        boolean mixesCodecs = CodecRule.matters(network);
         root.put(
                 "devices",
-                network.getDevicesList().stream().map(NetworkExport::device).toList());
+                network.getDevicesList().stream()
+                        .map(device -> device(device, mixesCodecs))
+                        .toList());
         root.put(
                 "channels",
                 network.getChannelsList().stream().map(NetworkExport::channel).toList());
@@ -61,12 +65,15 @@ public final class NetworkExport {
         return fields;
     }
 
-    private static Map<String, Object> device(DeviceConfig device) {
+    private static Map<String, Object> device(DeviceConfig device, boolean mixesCodecs) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", device.getName());
         fields.put("distance_heights", number(device.getDistanceHeights()));
         fields.put("screen_lines", device.getScreenLines());
         putUnless(List.of(), fields, "codecs", new ArrayList<>(device.getCodecsList()));
+        if (mixesCodecs || device.hasSwitchesCodec()) {
+            fields.put("switches_codec", CodecRule.switches(device));
+        }
         putUnless(0, fields, "max_height", device.getMaxHeight());
         putUnless(List.of(), fields, "hdr", new ArrayList<>(device.getHdrList()));
         return fields;

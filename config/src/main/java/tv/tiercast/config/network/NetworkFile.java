@@ -12,6 +12,7 @@ import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -42,9 +43,9 @@ public final class NetworkFile {
         return read(file, warning -> {});
     }
 
-    /** For a new cluster: every tier has an address. Errors and warnings name file and line. */
+    /** For a new cluster: every tier has an address, and the codecs are settled. Errors and warnings name file and line. */
     public static NetworkConfig read(Path file, Consumer<String> warnings) {
-        return TierAddresses.fill(readAsWritten(file, warnings), NetworkConfig.getDefaultInstance());
+        return CodecRule.settle(TierAddresses.fill(readAsWritten(file, warnings), NetworkConfig.getDefaultInstance()));
     }
 
     /** For a running cluster, which chooses the addresses that are left out; see {@link TierAddresses}. */
@@ -149,8 +150,8 @@ public final class NetworkFile {
     }
 
     private void addDevice(YamlMap device) {
-        device.allow("name", "distance_heights", "screen_lines", "codecs", "max_height", "hdr");
-        DeviceConfig config = DeviceConfig.newBuilder()
+        device.allow("name", "distance_heights", "screen_lines", "codecs", "switches_codec", "max_height", "hdr");
+        DeviceConfig.Builder config = DeviceConfig.newBuilder()
                 .setName(device.require("name").text())
                 .setDistanceHeights(device.require("distance_heights").number(0.5, 50))
                 .setScreenLines(device.require("screen_lines").integer(1, Ladder.MAX_LINES))
@@ -161,9 +162,11 @@ public final class NetworkFile {
                 .addAllHdr(device.get("hdr").map(YamlValue::oneOrMore).orElse(List.of()).stream()
                         .map(kind -> kind.parse(TierFields::hdr))
                         .filter(kind -> !kind.isEmpty())
-                        .toList())
-                .build();
-        located(device::error, () -> check.device(config));
+                        .toList());
+        if (device.has("switches_codec")) {
+            config.setSwitchesCodec(device.bool("switches_codec", false));
+        }
+        located(device::error, () -> check.device(config.build()));
         network.addDevices(config);
     }
 

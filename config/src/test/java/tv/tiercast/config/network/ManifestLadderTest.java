@@ -89,7 +89,7 @@ class ManifestLadderTest extends NetworkFolder {
             inverted           | [1672, 2508] | 240p25 at 2508 kbit/s costs more than 720p25 at 1672 kbit/s
             decimal-fps        | [5359]       |
             max-fps            | [5359]       |
-            same-rate          | [3269, 3270] |
+            same-rate          | [3269, 3270] | viewers on phone, tablet, tv keep to h264, so they never get 1080p25
             """)
     void theMainPicturesTracksAreChargedWithTheirPacketHeaders(String name, String rates, String warning) {
         assertThat(rates(input(name))).hasToString(rates);

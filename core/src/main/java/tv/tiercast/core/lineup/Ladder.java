@@ -46,9 +46,11 @@ public final class Ladder {
             require(
                     kbps[tier] > (tier == 0 ? 0 : kbps[tier - 1]) && kbps[tier] <= MAX_KBPS,
                     "its tiers need rising, distinct rates of 1 to " + MAX_KBPS + " kbit/s");
-            for (int device = 0; device < devices.size(); device++) {
+        }
+        for (int device = 0; device < devices.size(); device++) {
+            playableByDevice[device] = CodecRule.tiersFor(devices.get(device), config);
+            for (int tier = 0; tier < kbps.length; tier++) {
                 if (Pictures.canPlay(devices.get(device), config.getTiers(tier))) {
-                    playableByDevice[device] |= 1 << tier;
                     scores[device * kbps.length + tier] = rate(devices.get(device), config.getTiers(tier));
                 }
             }
@@ -128,7 +130,7 @@ public final class Ladder {
         return tier < 0 ? 0 : 1 << tier;
     }
 
-    /** The tiers that a device can play: bit t for tier t. */
+    /** The tiers that a device can play, within the {@link CodecRule}: bit t for tier t. */
     public int playable(int device) {
         return playableByDevice[device];
     }
