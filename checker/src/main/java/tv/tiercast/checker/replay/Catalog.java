@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
@@ -50,8 +51,12 @@ public final class Catalog {
     }
 
     private PlayableTiers menu(ChannelConfig channel, DeviceConfig device) {
-        var playable = channel.getTiersList().stream()
+        var decoded = channel.getTiersList().stream()
                 .filter(tier -> plays(device, tier))
+                .toList();
+        boolean oneCodec = device.hasSwitchesCodec() && !device.getSwitchesCodec();
+        var playable = decoded.stream()
+                .filter(tier -> !oneCodec || hasCodecOfCheapest(tier, decoded))
                 .toList();
         double lossEvents = network.getPolicy().getLossEventsConstant();
         return new PlayableTiers(
@@ -68,6 +73,16 @@ public final class Catalog {
                 || ((device.getCodecsCount() == 0 || device.getCodecsList().contains(tier.getCodec()))
                         && (device.getMaxHeight() == 0 || lines(tier) <= device.getMaxHeight())
                         && (tier.getHdr().isEmpty() || device.getHdrList().contains(tier.getHdr())));
+    }
+
+    /** Pictures are compared with pictures, and radio with radio. HE-AAC is AAC. */
+    private static boolean hasCodecOfCheapest(TierConfig tier, List<TierConfig> rising) {
+        TierConfig cheapest = rising.stream()
+                .filter(other -> (other.getHeight() == 0) == (tier.getHeight() == 0))
+                .findFirst()
+                .orElseThrow();
+        return tier.getCodec().equals(cheapest.getCodec())
+                || List.of("aac", "he-aac").containsAll(List.of(tier.getCodec(), cheapest.getCodec()));
     }
 
     /** Of the smallest 16:9 screen that shows the picture whole. */
