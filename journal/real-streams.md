@@ -27,7 +27,7 @@ A key frame needs its parameter sets, since the last tier's do not fit. A predic
 **An entered CRA picture becomes a BLA picture.** That changes one byte a slice. An end-of-sequence unit would also reset the count, but lets the decoder discard the old tier's waiting pictures.
 Over 12 splices between tiers of one size whose encoders began 1 or 2 s apart, 6 showed 19 to 38 wrong pictures without the change, and none did with it. Up to 4 pictures are lost either way: those that lean on both groups.
 
-**The first listed program that is really sent is played.** The first listed alone fails for a service cut from a multiplex with its whole PAT. The first to be heard would differ from join to join. The price is a wait of 1 s when the first listed is absent. Packets are kept meanwhile, so no key frame is missed.
+**The first listed program that is really sent is played.** The first listed alone fails for a service cut from a multiplex with its whole PAT. The first to be heard would differ from join to join. My first draft gave an absent program 1 s to show itself. By reading, that outlasts the 400 ms that the old tier waits, so a move would replay pictures. Now it gets 250 ms, and the full second only while frames come that no map accounts for. Packets are kept meanwhile.
 
 **What is not understood goes on packet by packet.** Gathering all sections would keep a splice from cutting one, but would drop whatever is neither frames nor sections, and a cut section only fails its checksum. SCTE 35 is the exception, since its times must move with the pictures.
 Programme information names its service by number. So the output takes the stream's and program's numbers at each channel change, where it had always said 1, and no table needs rewriting. They do not change between tiers, where a new program could restart a player.

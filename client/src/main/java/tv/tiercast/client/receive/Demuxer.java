@@ -115,11 +115,12 @@ final class Demuxer {
 
     private void route(Program known, byte[] data, int at) {
         int pid = TsPackets.pid(data, at);
-        boolean leads = pid == known.lead().pid();
-        scrambled = leads && TsPackets.hasContent(data, at) ? TsPackets.isScrambled(data, at) : scrambled;
         FrameAssembler lead = framesByPid.get(known.lead().pid());
-        if (lead != null && leads && TsPackets.startsUnit(data, at) && TsPackets.hasContent(data, at)) {
-            lead.finish();
+        if (pid == known.lead().pid() && TsPackets.hasContent(data, at)) {
+            scrambled = TsPackets.isScrambled(data, at);
+            if (lead != null && TsPackets.startsUnit(data, at)) {
+                lead.finish(); // ahead of this packet's clock
+            }
         }
         if (pid == known.clockPid() && TsPackets.clock(data, at) != TsPackets.NO_TIME) {
             heldClocks.add(new ClockReading(known, TsPackets.clock(data, at), heardMs));

@@ -55,11 +55,12 @@ final class Muxer {
 
     /** In a packet without a payload, which does not count. */
     void writeClock(int pid, long ticks) {
-        ByteBuffer out = stuffing(1).put(TsPackets.SYNC).putShort((short) pid);
+        byte[] packet = stuffing(1);
+        ByteBuffer out = ByteBuffer.wrap(packet).put(TsPackets.SYNC).putShort((short) pid);
         out.put((byte) (HAS_FIELD | ((continuity[pid] - 1) & 0xF)));
         out.put((byte) (PAYLOAD_BYTES - 1)).put((byte) 0x10);
         out.putInt((int) (ticks >>> 1)).putShort((short) (ticks << 15 | 0x7E00));
-        sink.accept(out.array());
+        sink.accept(packet);
     }
 
     /** Changes only the PID and the counter of a packet that has a payload. */
@@ -73,7 +74,8 @@ final class Muxer {
     void writeUnit(int pid, byte[] unit, boolean key) {
         int flags = key ? 0x40 : 0;
         int fieldBytes = key ? 2 : 0;
-        ByteBuffer out = stuffing(packetsFor(fieldBytes + unit.length));
+        byte[] packets = stuffing(packetsFor(fieldBytes + unit.length));
+        ByteBuffer out = ByteBuffer.wrap(packets);
         for (int done = 0; done < unit.length; flags = 0, fieldBytes = 0) {
             int taken = Math.min(unit.length - done, PAYLOAD_BYTES - fieldBytes);
             int field = PAYLOAD_BYTES - taken;
@@ -89,13 +91,13 @@ final class Muxer {
             out.position(payloadAt).put(unit, done, taken);
             done += taken;
         }
-        sink.accept(out.array());
+        sink.accept(packets);
     }
 
-    private static ByteBuffer stuffing(int packets) {
+    private static byte[] stuffing(int packets) {
         byte[] bytes = new byte[packets * TsPackets.BYTES];
         Arrays.fill(bytes, (byte) 0xFF);
-        return ByteBuffer.wrap(bytes);
+        return bytes;
     }
 
     private static int packetsFor(int bytes) {

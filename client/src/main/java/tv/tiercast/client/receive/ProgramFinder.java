@@ -16,7 +16,10 @@ import tv.tiercast.protocol.ts.TsPackets;
  * was cut from a multiplex often still lists the others. The choice stands for as long as that program is listed.
  */
 final class ProgramFinder {
-    /** Maps come at least twice a second. A program that has not shown itself in this time is passed over. */
+    /** A program that is sent has had a packet in this time. It is shorter than one tier waits for another. */
+    private static final long LISTEN_MS = 250;
+
+    /** Maps come at least twice a second. They are waited for only while frames come that no map accounts for. */
     private static final long PATIENCE_MS = 1_000;
 
     private record Listing(int number, int mapPid) {}
@@ -25,15 +28,21 @@ final class ProgramFinder {
     private final Map<Integer, Sections> sectionsByPid = new HashMap<>(Map.of(0, new Sections()));
     private final Map<Listing, Program> programs = new HashMap<>();
     private final BitSet sentPids = new BitSet();
+    private final BitSet framedPids = new BitSet();
     private final BitSet listedPids = new BitSet();
     private List<Listing> listings = List.of();
     private @Nullable Listing chosen;
     private int streamId;
+    private long firstHeardMs;
     private long listedMs;
 
     void onPacket(byte[] data, int at, long nowMs) {
         int pid = TsPackets.pid(data, at);
+        firstHeardMs = sentPids.isEmpty() ? nowMs : firstHeardMs;
         sentPids.set(pid);
+        if (TsPackets.startsFrame(data, at)) {
+            framedPids.set(pid);
+        }
         Sections sections = sectionsByPid.get(pid);
         if (sections != null && TsPackets.hasContent(data, at)) {
             for (byte[] section : sections.onPacket(data, at)) {
@@ -100,9 +109,13 @@ final class ProgramFinder {
             if (program != null && sentPids.get(program.lead().pid())) {
                 chosen = listing;
                 return;
-            } else if (nowMs - listedMs < PATIENCE_MS) {
+            } else if (nowMs - firstHeardMs < LISTEN_MS || (program == null && mayGetMap(nowMs))) {
                 return;
             }
         }
+    }
+
+    private boolean mayGetMap(long nowMs) {
+        return nowMs - listedMs < PATIENCE_MS && !framedPids.stream().allMatch(listedPids::get);
     }
 }

@@ -11,6 +11,7 @@ import static tv.tiercast.client.receive.HeadEnd.track;
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,19 @@ class RealStreamsTest {
 
         assertThat(HeadEnd.letters(piecesOf(output, MediaFrame.class))).isEqualTo(letter.repeat(200));
         assertThat(pidsIn(output)).containsExactly(0, letter.equals("A") ? 0x100 : 0x200, OutputPids.MAP_PID);
+    }
+
+    @Test
+    void aTierThatStillListsItsMultiplexIsJoinedWithoutALostPicture() {
+        Broadcast low = head.send(0, i -> {
+            head.list(9, 2);
+            head.map(2, VIDEO);
+            head.frame(VIDEO, i * FRAME_TICKS, 'L', i % 25 == 0, "");
+        });
+
+        byte[] output = Broadcast.lettered('H', 0).splicedTo(low, 2950);
+
+        assertThat(lettersOn(VIDEO.pid(), output)).isEqualTo("H".repeat(75) + "L".repeat(125));
     }
 
     @Test
@@ -141,8 +155,7 @@ class RealStreamsTest {
             if (i == 150) {
                 head.muxer.writeSection(
                         cues.pid(),
-                        Sections.sealed(hex("fc3011 00 0000000064 00fff00000 0000 00000000")
-                                .array()));
+                        Sections.sealed(HexFormat.of().parseHex("fc3011000000000064" + "00fff00000000000000000")));
             }
         });
 
