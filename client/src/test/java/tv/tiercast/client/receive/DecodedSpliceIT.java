@@ -72,16 +72,16 @@ class DecodedSpliceIT {
                 .endsWith(other.pictures.get(PICTURES - 1).split(" ", -1)[1]);
     }
 
-    /** One tier's encoder began a second later, so it has counted other pictures. */
+    /** One tier's encoder began a second later, so it has counted other pictures. In H.264, only another size resets the count; see journal/real-streams.md. */
     @ParameterizedTest
     @CsvSource({
-        "-c:v libx265 -x265-params log-level=none:scenecut=0:keyint=25:min-keyint=25",
-        "-c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=2",
-        "-c:v mpeg2video -bf 2 -sc_threshold 1000000000"
+        "160x96, -c:v libx265 -x265-params log-level=none:scenecut=0:keyint=25:min-keyint=25",
+        "128x72, -c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=2",
+        "160x96, -c:v mpeg2video -bf 2 -sc_threshold 1000000000"
     })
-    void openGroupsOfPicturesStayWholeAndInOrder(String codec) throws Exception {
+    void openGroupsOfPicturesStayWholeAndInOrder(String lateSize, String codec) throws Exception {
         Tier early = encode("-s 160x96 -output_ts_offset 10 " + codec);
-        Tier late = encode("-s 160x96 -output_ts_offset 11 -b:v 100k " + codec);
+        Tier late = encode("-s " + lateSize + " -output_ts_offset 11 -b:v 100k " + codec);
 
         for (boolean toLate : List.of(true, false)) {
             byte[] spliced = toLate
