@@ -104,11 +104,17 @@ final class PriorityOracle {
                 lacking.remove(viewer.id());
                 if (site.shortfall(viewer, viewer.kbps()) == 0) {
                     lostKbps.remove(viewer.id());
-                } else if (LinkState.lossPpm(viewer.link()) == 0 && site.lacksUplink(viewer)) {
+                } else if (site.lacksUplink(viewer) && site.lacksUplink(withoutLoss(viewer))) {
                     lacking.add(viewer.id());
                 }
             }
         }
+    }
+
+    private static Watcher withoutLoss(Watcher viewer) {
+        return LinkState.lossPpm(viewer.link()) == 0
+                ? viewer
+                : viewer.withLink(LinkState.of(LinkState.ceilingKbps(viewer.link()), 0));
     }
 
     /** Whether there is room for a passed-over viewer beside all that may be kept for higher priorities. */
@@ -420,7 +426,7 @@ final class PriorityOracle {
     /** The least link by which a silent viewer's claim must be judged. */
     private int claimedLink(Watcher viewer) {
         if (lacking.contains(viewer.id())) {
-            return lastMeasured.get(viewer.id()).link();
+            return withoutLoss(lastMeasured.get(viewer.id())).link();
         }
         return lostKbps.containsKey(viewer.id()) ? LinkState.of(lostKbps.get(viewer.id()), 0) : LinkState.NONE;
     }
