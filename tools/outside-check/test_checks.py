@@ -183,10 +183,17 @@ class ChecksTest(unittest.TestCase):
                 wait = add(event("starved", 15, since=14, node=node))
                 self.assertEqual(excuses, not complaints(never_dropped.a_running_agent_answers, slow, wait))
 
+    def test_a_wait_for_a_core_excuses_at_most_5_s(self):
+        longer = add(event("counters", 79, link="a2", at=79, bytes=0, groups=[]))
+        wait = add(event("starved", 23, since=13, node="agent-a"))
+        for answered, late in ((19.9, False), (20.1, True)):
+            slow = change("latecomer refused", t=answered)
+            self.assertEqual(late, bool(complaints(never_dropped.a_running_agent_answers, longer, wait, slow)))
+
     def test_a_starved_run_does_not_pass(self):
         longer = add(event("counters", 79, link="a2", at=79, bytes=0, groups=[(1, 5000, 2), (2, 1000, 4)]))
         for seconds, spoiled in ((0.4, False), (0.6, True)):
-            waits = [add(event("starved", t, since=t - seconds, node="controller-0")) for t in range(20, 30)]
+            waits = [add(event("starved", t, since=t - seconds, node="controller-0")) for t in range(11, 80)]
             result = verdict([tally("story", doctored(longer, *waits))], whole=False, short=False)
             self.assertEqual(([], not spoiled), (result.problems, result.passed()))
 

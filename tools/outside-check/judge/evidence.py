@@ -88,7 +88,9 @@ class Evidence:
             self._events[event["kind"]].append(event)
         self.people = {person["viewer"]: person for person in self.all("person")}
         self.reports, self.heard, self.welcomes = (self.by("viewer", k) for k in ("report", "assigned", "welcome"))
-        self.starvation = Starvation(self.all("stall"), self.all("starved"))
+        moments = [counters["t"] for counters in self.all("counters")] or [0]
+        self.run_s = moments[-1] - moments[0]
+        self.starvation = Starvation(self.all("stall"), self.all("starved"), moments[0], moments[-1])
         self.silences = self.by("viewer", "silence")
         self.offsets = {clock["link"]: clock["offset"] for clock in self.all("clock")}
         self.states = collections.defaultdict(list)
@@ -191,7 +193,7 @@ class Evidence:
 
     def stalled(self, site: int, start: float, end: float, roles: Sequence[str] = EVERY_ROLE) -> float:
         """Seconds from start to end in which the tool, or one of the site's nodes, was waiting for a core."""
-        return overlap(self.starvation.spans(site, start, end, roles), start, end)
+        return self.starvation.excused_s(site, start, end, roles, ())
 
     def within(
         self, site: int, limit_s: float, start: float, end: float, spans: Sequence[dict] = (), roles=EVERY_ROLE
@@ -199,7 +201,7 @@ class Evidence:
         """Whether start to end took no longer, apart from these spans and the site's waits for a core."""
         if end - start <= limit_s or end == math.inf:
             return end < math.inf
-        return end - start - overlap([*spans, *self.starvation.spans(site, start, end, roles)], start, end) <= limit_s
+        return end - start - self.starvation.excused_s(site, start, end, roles, spans) <= limit_s
 
     @functools.cache
     def outages(self, site: int) -> list[dict]:

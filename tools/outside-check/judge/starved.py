@@ -9,29 +9,26 @@ from collections.abc import Sequence
 import network
 
 EVERY_ROLE = ("controller", "agent", "forwarder")
-WINDOW_S = 10
-MOST_S = 5  # of any such window. So a limit of 2 s never lets more than 7 s pass in a run that counts.
+MOST_SHARE = 0.5  # of a run. More spoils it.
+MOST_EXCUSED_S = 5  # in one case, in a run that is not spoiled
 
 
 class Starvation:
-    def __init__(self, tool_stalls: list[dict], node_waits: list[dict]):
+    def __init__(self, tool_stalls: list[dict], node_waits: list[dict], start: float, end: float):
         self._tool_stalls, self._node_waits = tool_stalls, node_waits
+        worst_s = max(overlap(self._spans(sites[0], start, end), start, end) for sites in network.SITES_OF.values())
+        self.share = worst_s / max(1.0, end - start)
+        self.spoils_the_run = self.share > MOST_SHARE
 
-    def spans(self, site: int, start: float, end: float, roles: Sequence[str] = EVERY_ROLE) -> list[dict]:
+    def excused_s(self, site: int, start: float, end: float, roles: Sequence[str], beside: Sequence[dict]) -> float:
+        """The time from start to end in the spans `beside`, and what waits for a core add to that."""
+        excused_s = overlap([*beside, *self._spans(site, start, end, roles)], start, end)
+        return excused_s if self.spoils_the_run else min(excused_s, overlap(beside, start, end) + MOST_EXCUSED_S)
+
+    def _spans(self, site: int, start: float, end: float, roles: Sequence[str] = EVERY_ROLE) -> list[dict]:
         """Those in which the tool, or a working thread of a node that serves the site in these roles, had no core."""
         spans, ends = self._merged(network.half_of(site), tuple(roles))
         return spans[bisect.bisect(ends, start) : bisect.bisect(ends, end) + 1]
-
-    def worst_window_s(self, start: float, end: float) -> float:
-        """The most that any site was short of a core in WINDOW_S."""
-        return max(
-            (
-                overlap(self.spans(sites[0], since, since + WINDOW_S), since, min(end, since + WINDOW_S))
-                for sites in network.SITES_OF.values()
-                for since in (max(start, span["since"]) for span in self.spans(sites[0], start, end))
-            ),
-            default=0,
-        )
 
     @functools.cache
     def _merged(self, half: str, roles: tuple[str, ...]) -> tuple[list[dict], list[float]]:

@@ -92,14 +92,12 @@ def verdict(tallies: list[Tally], whole: bool, short: bool) -> Verdict:
 
 def _describe(part: str, evidence: Evidence, result: Tally) -> None:
     sent = ", ".join(f"{len(evidence.all(kind))} {kind}s" for kind in ("report", "request", "answer"))
-    moments = [counters["t"] for counters in evidence.all("counters")] or [0]
-    starved_s = evidence.starvation.worst_window_s(moments[0], moments[-1])
-    result.spoiled = starved_s > starved.MOST_S
+    result.spoiled = evidence.starvation.spoils_the_run
     result.lines += [
         "",
-        f"[{part}] {len(evidence.people)} viewers, {sent}, in {moments[-1] - moments[0]:.0f} s.",
-        f"A site was short of a core for up to {starved_s:.1f} s in {starved.WINDOW_S}."
-        + f" Over {starved.MOST_S} s spoils the run: repeat it with more cores." * result.spoiled,
+        f"[{part}] {len(evidence.people)} viewers, {sent}, in {evidence.run_s:.0f} s.",
+        f"A site was short of a core for {evidence.starvation.share:.0%} of that."
+        + f" Over {starved.MOST_SHARE:.0%} spoils the run: repeat it with more cores." * result.spoiled,
     ]
     faults = [fault for fault in evidence.all("fault") if fault["what"] != "copy"]
     fired = collections.Counter((f["node"].split("-")[0], f["what"]) for f in faults if f["fired"])
