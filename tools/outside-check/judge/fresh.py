@@ -25,9 +25,19 @@ def nobody_passes_its_installed_tier_unmeasured(e: Evidence) -> Iterator[str | N
     """Record by record, so this also covers a raise that a later record of the same install hides."""
     for commit, move, fresh in _committed_moves(e):
         if move.old and move.new and move.new.kbps > max(move.old.kbps, network.LOWEST):
-            held = commit.state.before and commit.state.before.table.get(move.viewer)
+            start = _planned_from(commit)
+            held = start and start.table.get(move.viewer)
             stays = held and held.channel == move.new.channel and held.kbps >= move.new.kbps
             yield unless(stays or max(fresh, default=0) >= move.new.kbps, lambda: f"{commit}: {move} on {fresh}")
+
+
+def _planned_from(commit: Commit) -> State | None:
+    """The last table, unless this is a mend that a fallback overtook, and that its answer replaces."""
+    state = commit.state.before
+    mends = {decision["version"] for decision in commit.state.decisions if decision.get("mend")}
+    while state and state.fallback and commit.version in mends and commit.version < max(mends):
+        state = state.before
+    return state
 
 
 def moves_down_for_the_link_rest_on_one(e: Evidence) -> Iterator[str | None]:
