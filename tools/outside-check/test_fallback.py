@@ -7,7 +7,7 @@ from judge import budget, cut_off, durable, fallback, fresh
 from judge.evidence import Evidence
 from judge.verdict import tally
 from network import BUDGET, UPLINK_KBPS
-from story import HIGH, LOW, add, change, complaints, declared, delivery, doctored, drop, event, fault, row
+from story import HIGH, LOW, add, change, complaints, declared, delivery, doctored, drop, event, fault, record, row
 
 
 def named(**extras):
@@ -85,6 +85,15 @@ class FallbackTest(unittest.TestCase):
 
     def test_the_lease_lasts_500_ms(self):
         self.assertFalse(complaints(fallback.it_needs_a_controller_heard_within_500_ms, *LAWFUL, *falls_at(90.49)))
+
+    def test_only_a_mend_that_it_overtook_may_name_the_tier_from_before_it(self):
+        silent = drop("low reports"), drop("low narrows")
+        for kbps, answer_follows, broken in ((1000, True, False), (2500, True, True), (1000, False, True)):
+            cut, mend = record(11, 5500, row(LOW, 11, 400)), record(12, 30_000, row(LOW, 12, kbps)) | {"mend": True}
+            last = record(13, 5500, row(LOW, 13, 400)) | {"mend": answer_follows}
+            installed = change("answered", version=13, rows=[row(LOW, 13, 400)], decisions=[cut, mend, last])
+            found = complaints(fresh.nobody_passes_its_installed_tier_unmeasured, *LAWFUL, *silent, installed)
+            self.assertEqual(broken, any("record 12" in complaint for complaint in found))
 
     def test_every_rule_can_be_broken(self):
         self.assertLessEqual(set(fallback.CHECKS), {check for check, *_ in PLANTED})

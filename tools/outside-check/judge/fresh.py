@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import network
 from judge.commits import Commit, Placement, commits
-from judge.evidence import FRESH_S, Evidence, unless
+from judge.evidence import FRESH_S, Evidence, State, unless
 
 MOST_HEADROOM = 1.32  # journal/internals/link-filter.md
 
