@@ -87,7 +87,7 @@ A controller is *absent* 0.5 to 1 s after its links have closed, or after 5 s of
 **Limits**
 
 - The rule covers one old, empty or damaged disk per shard at a time, once the shard has three voters. A disk is good again when its replica serves. With two empty or
-  damaged disks the shard stops, unless the third replica is still leading. With two old disks it can lose entries.
+  damaged disks the shard stops, unless the third replica is still leading, until [`tiercast cluster recover`](../two-lost-disks.md) lets them vote as old disks. With two old disks it can lose entries.
 - If a second controller fails before the first counts as absent, and is restarted, their shards wait for the first.
 - If a second controller fails after that, their shards wait for the second, even if the first returns.
 - `tiercast status` names the controller that is awaited. If it is never coming back, run `tiercast cluster gone ID`. It needs no quorum. The others stop waiting for that

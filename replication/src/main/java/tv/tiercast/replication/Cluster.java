@@ -75,6 +75,12 @@ public interface Cluster {
      */
     CompletableFuture<Directory> declareGone(int id);
 
+    /**
+     * Lets the empty replicas of each shard with {@link ClusterStatus#lostCopies} elect a survivor, and tells whether there
+     * was such a shard. Entries that only they had are lost. It needs no quorum, and may be repeated until they serve.
+     */
+    boolean recover();
+
     /** Forgets a controller that holds no shard. */
     CompletableFuture<Directory> remove(int id);
 

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param shards those that this controller holds
  * @param stopped for each reachable controller that has said so, its replicas that do not serve, each with the members
  *     that it awaits
+ * @param lostCopies by shard, the replicas that have lost their data, where too few others are left to elect a leader
  * @param movingMs by shard, for how long this controller has seen it moving
  */
 public record ClusterStatus(
@@ -18,6 +19,7 @@ public record ClusterStatus(
         Shard directory,
         List<Shard> shards,
         Map<Integer, Map<Integer, List<Integer>>> stopped,
+        Map<Integer, LostCopies> lostCopies,
         Map<Integer, Long> movingMs,
         long logBytes,
         long freeDiskBytes) {
@@ -43,9 +45,17 @@ public record ClusterStatus(
     }
 
     /**
+     * A shard that only {@link Cluster#recover} can start again, or with no survivor only a restore.
+     *
+     * @param survivors the replicas that are neither empty nor gone
+     */
+    public record LostCopies(List<Integer> empty, List<Integer> survivors) {}
+
+    /**
      * One replica.
      *
      * @param awaited the members without whose word it cannot take part
+     * @param empty whether it has no data, and so no vote, and no leader to copy from
      */
     public record Shard(
             int shard,
@@ -54,5 +64,6 @@ public record ClusterStatus(
             boolean served,
             long commitIndex,
             long lastIndex,
-            List<Integer> awaited) {}
+            List<Integer> awaited,
+            boolean empty) {}
 }

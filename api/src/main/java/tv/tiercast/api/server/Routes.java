@@ -76,6 +76,7 @@ final class Routes {
                 new Route<>(Endpoints.CONTROLLER_ADD, members::add),
                 new Route<>(Endpoints.CONTROLLER_DRAIN, members::drain),
                 new Route<>(Endpoints.CONTROLLER_GONE, members::gone),
+                new Route<>(Endpoints.RECOVER, (empty, who) -> members.recover(who)),
                 new Route<>(Endpoints.CONTROLLER_REMOVE, members::remove),
                 new Route<>(Endpoints.BACKUP, (none, who) -> members.backup(who)));
     }

@@ -17,6 +17,7 @@ import tv.tiercast.runtime.BadInputException;
  */
 public final class AuditLog {
     static final String GONE = "controller gone";
+    static final String RECOVER = "cluster recover";
 
     private static final long COPY_EVERY_S = 60;
     private static final long TURN_S = 5;
@@ -41,6 +42,7 @@ public final class AuditLog {
                 COPY_EVERY_S,
                 TimeUnit.SECONDS);
         timer.scheduleWithFixedDelay(() -> SettingsWriter.tryTo(collector::recordRestore), 0, 1, TimeUnit.SECONDS);
+        timer.scheduleWithFixedDelay(notes::saveIfServed, 1, 1, TimeUnit.SECONDS);
     }
 
     public AuditTrail trail() {
@@ -83,7 +85,7 @@ public final class AuditLog {
         AuditEntry entry = AuditEntries.of(who, action, detail);
         AuditEntry asked =
                 entry.toBuilder().setAction(action + " (unconfirmed)").build();
-        if (action.equals(GONE)) {
+        if (action.equals(GONE) || action.equals(RECOVER)) {
             AuditEntries.log(asked);
             notes.save(new Note(asked, false)); // it must work without a quorum
         } else {

@@ -22,7 +22,12 @@ final class AuditNotes {
             waiting.poll(); // the trail would push it out too
         }
         waiting.addAll(List.of(notes));
-        if (backend.cluster().status().directory().served()) {
+        saveIfServed();
+    }
+
+    /** Notes that were taken without a quorum exist only here until then. */
+    void saveIfServed() {
+        if (!waiting.isEmpty() && backend.cluster().status().directory().served()) {
             SettingsWriter.tryTo(this::saveWaiting);
         }
     }

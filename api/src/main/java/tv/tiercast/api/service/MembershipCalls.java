@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.ControllerAddresses;
@@ -16,10 +17,11 @@ import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.api.wire.Members;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.query.Query;
+import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 
-/** Adding, draining and removing controllers, and backups. */
+/** Adding, draining and removing controllers, recovery, and backups. */
 public final class MembershipCalls {
     private final Backend backend;
     private final AuditLog audit;
@@ -47,6 +49,14 @@ public final class MembershipCalls {
     public Empty gone(ControllerId request, String who) {
         requireOther(request);
         return done(() -> backend.cluster().declareGone(request.getId()), who, AuditLog.GONE, "" + request.getId());
+    }
+
+    public Empty recover(String who) {
+        String shards = backend.cluster().status().lostCopies().keySet().stream()
+                .map(shard -> shard == Cluster.NO_SHARD ? "the directory" : shard.toString())
+                .collect(Collectors.joining(", "));
+        audit.around(who, AuditLog.RECOVER, "shards: " + shards, backend.cluster()::recover);
+        return Empty.getDefaultInstance();
     }
 
     public Empty remove(ControllerId request, String who) {

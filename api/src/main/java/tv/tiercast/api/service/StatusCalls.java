@@ -104,6 +104,12 @@ public final class StatusCalls {
                 row.setWaitingFor(StoppedShards.waitingFor(shard, placement, directory.gone(), replication));
             }
         }
+        replication
+                .lostCopies()
+                .forEach((shard, lost) -> status.addLostCopiesBuilder()
+                        .setShard(shard)
+                        .addAllEmpty(lost.empty())
+                        .addAllSurvivors(lost.survivors()));
         replication.movingMs().forEach((shard, ms) -> {
             Placement placement = directory.placement(shard);
             if (placement.moving()) {

@@ -29,6 +29,15 @@ final class StoppedShards {
             return names(awaited) + ", without which the others cannot take part again"
                     + (any.isEmpty() ? "" : ", and for " + any) + remedy;
         }
+        ClusterStatus.LostCopies lost = replication.lostCopies().get(shard);
+        if (lost != null && lost.survivors().isEmpty()) {
+            return "a restore from a backup, since their data is lost at " + names(lost.empty())
+                    + " and no other copy is left";
+        }
+        if (lost != null) {
+            return "an operator, since their data is lost at " + names(lost.empty()) + ", and what is left at "
+                    + names(lost.survivors()) + " may lack the last decisions. See 'tiercast cluster recover'";
+        }
         if (!any.isEmpty()) {
             return any + (placement.moving() ? remedy : "");
         }

@@ -304,6 +304,14 @@ public final class Endpoints {
             Empty.getDefaultInstance(),
             "Declares a controller lost for good, so that restarts no longer wait for it");
 
+    public static final Endpoint<Empty, Empty> RECOVER = new Endpoint<>(
+            "POST",
+            "/v1/recover",
+            Kind.CHANGE,
+            Empty.getDefaultInstance(),
+            Empty.getDefaultInstance(),
+            "Starts the shards that have lost two copies from the third, giving up what it lacks");
+
     public static final Endpoint<ControllerId, Empty> CONTROLLER_REMOVE = new Endpoint<>(
             "DELETE",
             "/v1/controllers/{id}",

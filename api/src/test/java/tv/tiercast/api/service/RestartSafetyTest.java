@@ -53,10 +53,11 @@ class RestartSafetyTest {
     private static List<String> obstacles(int id, Placement second, Map<Integer, Map<Integer, List<Integer>>> stopped) {
         Directory directory = new Directory(
                 1, List.of(), List.of(), List.of(), Map.of(), FIRST, List.of(FIRST, second), 1, ByteString.EMPTY);
-        ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, 0, true, 0, 0, List.of());
+        ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, 0, true, 0, 0, List.of(), false);
         return RestartSafety.ofController(
                 id,
                 directory,
-                new ClusterStatus(List.copyOf(stopped.keySet()), keepers, List.of(), stopped, Map.of(), 0, 0));
+                new ClusterStatus(
+                        List.copyOf(stopped.keySet()), keepers, List.of(), stopped, Map.of(), Map.of(), 0, 0));
     }
 }

@@ -26,9 +26,26 @@ class StoppedShardsTest {
                 .contains("cluster gone");
     }
 
+    @Test
+    void lostCopiesAreNoElection() {
+        assertThat(afterLosing(List.of(1, 2), List.of(0), List.of()))
+                .contains("lost at controllers 1, 2", "left at controller 0", "cluster recover");
+        assertThat(afterLosing(List.of(0, 1, 2), List.of(), List.of())).contains("restore");
+        assertThat(afterLosing(List.of(1, 2), List.of(0), List.of(0))).startsWith("controller 0, without");
+    }
+
+    private static String afterLosing(List<Integer> empty, List<Integer> survivors, List<Integer> awaited) {
+        Map<Integer, ClusterStatus.LostCopies> lost = Map.of(5, new ClusterStatus.LostCopies(empty, survivors));
+        return StoppedShards.waitingFor(5, THREE, List.of(), status(List.of(0, 1, 2), awaited, lost));
+    }
+
     private static String waiting(Placement placement, List<Integer> up, List<Integer> awaited, List<Integer> gone) {
-        ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, Replica.NOBODY, false, 0, 0, List.of());
-        ClusterStatus status = new ClusterStatus(up, keepers, List.of(), Map.of(0, Map.of(5, awaited)), Map.of(), 0, 0);
-        return StoppedShards.waitingFor(5, placement, gone, status);
+        return StoppedShards.waitingFor(5, placement, gone, status(up, awaited, Map.of()));
+    }
+
+    private static ClusterStatus status(
+            List<Integer> up, List<Integer> awaited, Map<Integer, ClusterStatus.LostCopies> lost) {
+        ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, Replica.NOBODY, false, 0, 0, List.of(), false);
+        return new ClusterStatus(up, keepers, List.of(), Map.of(0, Map.of(5, awaited)), lost, Map.of(), 0, 0);
     }
 }

@@ -21,6 +21,7 @@ import tv.tiercast.api.wire.Endpoints;
             ClusterCommand.Remove.class,
             ClusterCommand.Gone.class,
             ClusterCommand.Replace.class,
+            RecoverCommand.class,
             SafeToRestartCommand.class
         })
 public final class ClusterCommand {

@@ -107,11 +107,15 @@ abstract class MembershipCommand extends ClientCommand {
         }
         client.call(
                 Endpoints.CONTROLLER_GONE, ControllerId.newBuilder().setId(id).build());
+        awaitServing(client);
+    }
+
+    void awaitServing(OperatorClient client) {
         await(
                 client,
                 status -> status.getShardsList().stream()
                         .filter(shard -> !shard.getServed())
-                        .map(shard -> "Waiting for the others to serve again. They wait for " + shard.getWaitingFor())
+                        .map(shard -> "Waiting for the shards to serve again. They wait for " + shard.getWaitingFor())
                         .findFirst()
                         .orElse(null));
     }

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.ControllerStatus;
 import tv.tiercast.api.model.Status;
+import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Distribution;
 
 /** Replacing controllers and restoring from a backup, by the documented commands, while viewers watch. */
@@ -26,6 +28,51 @@ class ClusterChangeIT {
                 loseEveryDiskAndRestore(cluster, crowd, home.resolve("backup.json"));
             }
         }
+    }
+
+    @Test
+    void twoLostDisksAreRecoveredFromAThirdThatLags(@TempDir Path home) throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+            try (Crowd crowd = new Crowd(cluster)) {
+                crowd.gather();
+                cluster.tiercast.run("cluster", "recover").says("nothing to recover");
+                cluster.tiercast.run("cluster", "safe-to-restart", "controller", 0, "--wait", "1m");
+                cluster.kill(0);
+                cluster.tiercast.run("budget", "harbour", 800);
+                crowd.tune(1, 2);
+                cluster.kill(1, 2);
+                for (int id : List.of(1, 2)) {
+                    MoreFiles.deleteRecursively(cluster.dataOf(id), RecursiveDeleteOption.ALLOW_INSECURE);
+                }
+                cluster.startControllers(0, 1, 2);
+                recover(cluster);
+
+                crowd.assertPromisesKept();
+                assertThat(crowd.heard(1).getChannel()).isEqualTo(2);
+                cluster.tiercast.run("site", "harbour").says("Budget +800.0");
+                crowd.tune(1, 3);
+                crowd.assertPromisesKept();
+                try (OperatorClient client = new OperatorClient(cluster.profile())) {
+                    LocalCluster.eventually(
+                            () -> assertThat(client.call(Endpoints.AUDIT).getEntriesList())
+                                    .anyMatch(entry -> entry.getAction().equals("cluster recover")
+                                            && entry.getDetail().startsWith("shards: the directory, 0, 1")));
+                }
+            }
+        }
+    }
+
+    private static void recover(LocalCluster cluster) throws Exception {
+        cluster.awaitStatus(status -> status.getLostCopiesCount() == status.getShardsCount() + 1);
+        cluster.tiercast.start("status").ends(1).says("lost at controllers 1, 2.*cluster recover");
+        Distribution.Command asked =
+                cluster.tiercast.start("cluster", "recover").ends(1);
+        asked.says("and the directory: lost at controller 1 and controller 2; left at controller 0");
+        asked.says("--accept-loss");
+        cluster.tiercast.start("status").ends(1);
+        cluster.tiercast.run("cluster", "recover", "--accept-loss");
+        cluster.awaitStatus(status -> status.getTotals().getViewers() == Crowd.SIZE && status.getAlarmsCount() == 0);
     }
 
     private static void addOneAndRemoveAnother(LocalCluster cluster, Crowd crowd) throws Exception {

@@ -9,7 +9,7 @@ import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.wire.DirectoryState;
 
-/** The directory as a replicated value: an entry replaces it if, and only if, its version is the next. */
+/** The directory as a replicated value: an entry replaces it if, and only if, its version is higher. */
 public final class DirectoryMachine implements ShardMachine {
     private final Replica replica;
     private final Consumer<DirectoryState> onCommitted;
@@ -26,17 +26,22 @@ public final class DirectoryMachine implements ShardMachine {
     }
 
     public void onOffer(DirectoryState next) {
-        if (next.getVersion() == state.getVersion() + 1
-                && next.getVersion() != proposedVersion
-                && replica.propose(next.toByteString())) {
-            proposedVersion = next.getVersion();
+        if (next.getVersion() == state.getVersion() + 1) {
+            propose(next);
+        }
+    }
+
+    /** After a recovery the log may lack directories that were committed, and that other controllers have passed on. */
+    public void catchUpWith(DirectoryState committed) {
+        if (committed.getVersion() > state.getVersion()) {
+            propose(committed);
         }
     }
 
     @Override
     public void apply(long index, ByteString entry) {
         DirectoryState next = parse(entry);
-        if (next.getVersion() == state.getVersion() + 1) {
+        if (next.getVersion() > state.getVersion()) {
             state = next.getSettingsVersion() == state.getSettingsVersion()
                     ? next.toBuilder().setSettings(state.getSettings()).build()
                     : next;
@@ -62,6 +67,12 @@ public final class DirectoryMachine implements ShardMachine {
 
     @Override
     public void onRemoved() {}
+
+    private void propose(DirectoryState next) {
+        if (next.getVersion() != proposedVersion && replica.propose(next.toByteString())) {
+            proposedVersion = next.getVersion();
+        }
+    }
 
     private static DirectoryState parse(ByteString bytes) {
         try {

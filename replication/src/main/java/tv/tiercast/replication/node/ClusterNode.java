@@ -139,6 +139,20 @@ public final class ClusterNode implements Cluster {
     }
 
     @Override
+    public boolean recover() {
+        Map<Integer, ClusterStatus.LostCopies> lost = reports.lostCopies(id(), shards.status(), roster);
+        lost.values().removeIf(copies -> copies.survivors().isEmpty());
+        lost.forEach((shard, copies) -> {
+            PeerMessage word = PeerMessage.newBuilder()
+                    .setShard(shard)
+                    .setVoteThoughEmpty(true)
+                    .build();
+            copies.empty().forEach(id -> route(id, word));
+        });
+        return !lost.isEmpty();
+    }
+
+    @Override
     public CompletableFuture<Directory> remove(int id) {
         return edit(Edit.remove(id), Editor.Outcome::directory);
     }
@@ -161,9 +175,11 @@ public final class ClusterNode implements Cluster {
                 all.stream()
                         .filter(each -> each.shard() == NO_SHARD)
                         .findFirst()
-                        .orElse(new ClusterStatus.Shard(NO_SHARD, 0, Replica.NOBODY, keepersUp, 0, 0, List.of())),
+                        .orElse(new ClusterStatus.Shard(
+                                NO_SHARD, 0, Replica.NOBODY, keepersUp, 0, 0, List.of(), false)),
                 all.stream().filter(each -> each.shard() != NO_SHARD).toList(),
                 stopped,
+                reports.lostCopies(id(), all, roster),
                 reports.movingMs(),
                 store.log().end() - store.log().start(),
                 store.freeBytes());
@@ -256,6 +272,7 @@ public final class ClusterNode implements Cluster {
         roster.tick(nowMs);
         reports.tick(roster.directory(), nowMs);
         if (keeper != null && keeper.leads()) {
+            keeper.catchUpWith(roster.state());
             roster.declaredGone().forEach(id -> editor.suggest(Edit.gone(id)));
             new Balancer(roster.directory(), status(), id -> roster.downMs(id, nowMs))
                     .next()
@@ -335,9 +352,7 @@ public final class ClusterNode implements Cluster {
         @Override
         public Notice notice(boolean withDirectory) {
             Notice.Builder notice = roster.notice(withDirectory);
-            ShardReports.ownStopped(id(), roster.directory(), shards.status())
-                    .forEach((shard, awaited) ->
-                            notice.addStoppedBuilder().setShard(shard).addAllAwaited(awaited));
+            ShardReports.describe(id(), roster.directory(), shards.status(), notice);
             return notice.build();
         }
     }

@@ -16,6 +16,7 @@ final class ShardReports {
     private record Move(List<Integer> replicas, long sinceMs) {}
 
     private final Map<Integer, Map<Integer, List<Integer>>> stopped = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Integer>> emptyShards = new ConcurrentHashMap<>();
     private final Map<Integer, Move> moves = new TreeMap<>();
     private List<Integer> up = List.of();
     private volatile Map<Integer, Long> movingMs = Map.of();
@@ -30,15 +31,32 @@ final class ShardReports {
         return own;
     }
 
+    /** Adds to a notice the sender's replicas that do not serve. */
+    static void describe(int self, Directory directory, List<ClusterStatus.Shard> held, Notice.Builder notice) {
+        List<Integer> empty = ownEmpty(held);
+        ownStopped(self, directory, held)
+                .forEach((shard, awaited) -> notice.addStoppedBuilder()
+                        .setShard(shard)
+                        .addAllAwaited(awaited)
+                        .setEmpty(empty.contains(shard)));
+    }
+
     void onNotice(int from, Notice notice) {
         Map<Integer, List<Integer>> theirs = new TreeMap<>();
         notice.getStoppedList().forEach(one -> theirs.put(one.getShard(), one.getAwaitedList()));
         stopped.put(from, theirs);
+        emptyShards.put(
+                from,
+                notice.getStoppedList().stream()
+                        .filter(Notice.Stopped::getEmpty)
+                        .map(Notice.Stopped::getShard)
+                        .toList());
     }
 
     /** A peer that comes back may have restarted, so what it said before no longer counts. */
     synchronized void onPeersChanged(List<Integer> nowUp) {
         stopped.keySet().removeIf(id -> !up.contains(id) || !nowUp.contains(id));
+        emptyShards.keySet().retainAll(stopped.keySet());
         up = nowUp;
     }
 
@@ -60,8 +78,38 @@ final class ShardReports {
         return known;
     }
 
+    Map<Integer, ClusterStatus.LostCopies> lostCopies(int self, List<ClusterStatus.Shard> held, Roster roster) {
+        Directory directory = roster.directory();
+        Map<Integer, List<Integer>> known = new TreeMap<>(emptyShards);
+        known.keySet().removeIf(id -> !roster.isUp(id));
+        known.put(self, ownEmpty(held));
+        Map<Integer, ClusterStatus.LostCopies> lost = new TreeMap<>();
+        groups(directory).forEach(shard -> {
+            List<Integer> replicas = directory.placement(shard).replicas();
+            List<Integer> empty = replicas.stream()
+                    .filter(id -> known.getOrDefault(id, List.of()).contains(shard))
+                    .sorted()
+                    .toList();
+            List<Integer> survivors = replicas.stream()
+                    .filter(id -> !empty.contains(id) && !roster.isGone(id))
+                    .sorted()
+                    .toList();
+            if (!empty.isEmpty() && survivors.size() <= replicas.size() / 2) {
+                lost.put(shard, new ClusterStatus.LostCopies(empty, survivors));
+            }
+        });
+        return lost;
+    }
+
     Map<Integer, Long> movingMs() {
         return movingMs;
+    }
+
+    private static List<Integer> ownEmpty(List<ClusterStatus.Shard> held) {
+        return held.stream()
+                .filter(ClusterStatus.Shard::empty)
+                .map(ClusterStatus.Shard::shard)
+                .toList();
     }
 
     private static IntStream groups(Directory directory) {

@@ -151,7 +151,8 @@ public final class ShardReplica implements Replica {
                 served(),
                 raft.commitIndex(),
                 raft.last().getIndex(),
-                served() ? startup.awaited() : exclusion.awaited(startup.awaited()));
+                served() ? startup.awaited() : exclusion.awaited(startup.awaited()),
+                isStuckEmpty());
     }
 
     /** What it should cost this controller, in the machine's unit of size. */
@@ -223,6 +224,10 @@ public final class ShardReplica implements Replica {
         return machine.isWarmingUp();
     }
 
+    private boolean isStuckEmpty() {
+        return startup.isDone() && !succession.hasVote() && leader() == NOBODY;
+    }
+
     private Position floor() {
         return startup.floor();
     }
@@ -259,6 +264,12 @@ public final class ShardReplica implements Replica {
             case TAKE_OVER -> {
                 if (term == raft.term() && message.getTakeOver().equals(raft.last()) && succession.canStand()) {
                     stand();
+                }
+            }
+            case VOTE_THOUGH_EMPTY -> {
+                if (isStuckEmpty()) {
+                    LOG.warn("Voting in shard {} without its data, on the operator's word", shard.number);
+                    succession.acceptLoss();
                 }
             }
             default -> LOG.debug("Ignored {} from controller {}", message.getBodyCase(), from);

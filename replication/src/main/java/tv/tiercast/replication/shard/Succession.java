@@ -33,6 +33,7 @@ final class Succession {
     private int quietTerm = -1;
     private long quietUntilMs;
     private long winnableSinceMs = NEVER;
+    private boolean lossAccepted;
 
     private int lastLeader = Replica.NOBODY;
 
@@ -44,9 +45,18 @@ final class Succession {
         this.log = log;
     }
 
-    /** A replica with no state has no vote unless vouched for, so that two empty disks stop a shard and lose nothing. */
+    /** A replica with no state has no vote unless vouched for, so that two empty disks lose nothing unnoticed. */
     boolean mayVoteFor(Position candidate) {
         return hasVote() && !Positions.isBehind(candidate, startup.floor());
+    }
+
+    boolean hasVote() {
+        return shard.raft.last().getIndex() > 0 || startup.isVouchedFor() || lossAccepted;
+    }
+
+    /** An empty disk now counts as an old one: it votes, though for no log behind the longest that is left. */
+    void acceptLoss() {
+        lossAccepted = true;
     }
 
     boolean canStand() {
@@ -114,10 +124,6 @@ final class Succession {
     /** A vote may wait for the sync that is under way, and then for its own. */
     private long voteSyncMs() {
         return 2 * log.lastSyncNanos() / 1_000_000;
-    }
-
-    private boolean hasVote() {
-        return shard.raft.last().getIndex() > 0 || startup.isVouchedFor();
     }
 
     private void report() {
