@@ -21,7 +21,8 @@ The key also shows that a departed viewer's old join is out of date, and that jo
 
 ## Limits
 
-A key is kept for 260 s, which is how long one agent remembers a departed viewer. An older repeat is refused, and a waiting client then asks anew.
+A key is kept for 260 s, which is how long one agent remembers a departed viewer. An older repeat used to be refused, which is false of a leave that was done. It is now "not known", if the viewer has ever held an assignment, and the client asks anew.
+Calling it done would suit a 0.2.0 client, which waits for ever on "not known", but could contradict an earlier refusal. Keeping keys for longer only moves the limit.
 
 A site keeps at most 4,096 keys. While that many are kept, an untraced leave is "not known" as before, and a 0.2.0 client waits until the oldest have lapsed.
 

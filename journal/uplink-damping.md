@@ -18,6 +18,20 @@ shallower dip up and the next deep one down. The third passes both.
 The price is plain: in `flapping.yaml` the site stays low throughout, 21 points of at-goal share below an optimum that follows
 every flap, and it takes 36 s to come back when the flapping ends.
 
+## A link that flaps to 0
+
+The planner never damps the way back from the slate, since nobody may stay parked while the lowest tiers fit. A link that read 0 and full in turn, 0.1 s each for 20 s, therefore made 40,137 moves of 200 viewers in an earlier trial.
+The agent now damps the *reading* (`SteadyCapacity`): once a rise has been cut short, the next counts only after it has lasted 1.5 to 2 s. The same run on real processes made 590 moves, and broke no promise.
+
+| Option | Verdict |
+|---|---|
+| Hold the slate in the planner | Not built. Viewers would be parked under a budget that fits them, and every flap would still cost two records. |
+| Damp in the link monitor | Not built. Other monitors can write to the forwarder too, and none knows whether a dip was fitted. |
+| Hold every rise after a fitted dip | 992 moves in the earlier trial. It would add 2 s to the planner's holds on links that park nobody. |
+| **Hold a rise only while viewers are parked and the site fits the dip** | Kept. Holding a dip that was never fitted would lower viewers for a cut that has ended. |
+
+The price is that the viewers of such a link see the slate throughout, in place of a tenth of a second of picture at a time.
+
 ## Spreading a recovery
 
 A slow ramp would move a viewer once per tier. So each viewer goes straight to its final tier, and the spreading is across sites
