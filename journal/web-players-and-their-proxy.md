@@ -40,3 +40,19 @@ a standby replaces a stuck lane.
 
 A new message to ask the standby for a takeover was not needed. The stopping agent ends its pulses and goes on serving, so the path that
 failures take hands the sites over. If the standby does not act, the agent still ends after 5 s.
+
+## One lost SYN
+
+With `timeout check` set, HAProxy gives a check only `inter` to connect. That was 200 ms, and a SYN is repeated after 1 s, so with `fall 1` one lost packet closed every session of the site.
+These were measured with a firewall rule that dropped SYNs to a made-up agent on loopback, under one waiting call:
+
+| SYNs lost in a row | `inter 200ms fall 1` | `inter 500ms fall 3` |
+|---|---|---|
+| 1 or 2 | dropped after 0.3 s | kept |
+| All | dropped after 0.3 s | dropped after 2.1 s |
+
+So the players of a machine that vanishes wait about 2 s longer. A new owner is still found within 200 ms, and calls that the old one refuses are sent on to it.
+Three checks of 1 s replace the one of 2 s, so a cold agent has longer and a paused one keeps its sockets for about 4 s (worked out).
+
+Never closing sessions would leave sockets hanging on a dead machine. Closing them only when the other agent says that it is the owner would be exact, but HAProxy offers that
+only from a backup server to an active one, which takes two mirrored backends for each site. Neither was built.

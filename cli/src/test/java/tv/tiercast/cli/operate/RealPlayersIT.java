@@ -3,7 +3,6 @@ package tv.tiercast.cli.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,17 +38,7 @@ class RealPlayersIT {
         cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
         cluster.awaitStandby();
         proxy = cluster.freeAddress();
-        cluster.tiercast
-                .startProgram(List.of(
-                        "env",
-                        "PATH=" + System.getenv("PATH") + ":/usr/sbin",
-                        "PLAYERS=" + proxy,
-                        "AGENT_1=" + cluster.agent,
-                        "AGENT_2=" + cluster.standby,
-                        "haproxy",
-                        "-f",
-                        Distribution.ROOT.resolve("examples/proxy/haproxy.cfg").toString()))
-                .says("site-0/second is DOWN");
+        ProxyExampleIT.start(cluster.tiercast, proxy.toString(), cluster.agent.toString(), cluster.standby.toString());
     }
 
     @AfterAll
