@@ -9,16 +9,21 @@ export function harm({lowered, parked}) {
   return [lowered && `lower ${viewers(lowered)}`, parked && `park ${viewers(parked)}`].filter(Boolean).join(' and ');
 }
 
-/** `ended` is the declaration that the change would replace or withdraw, if any. */
-export function foreseen(impact, {kbps: askedKbps, withdraw}, ended) {
-  const {lowered, parked, viewers: all, need_kbps: needKbps, budget_kbps: budgetKbps} = impact;
-  return [parked ? 'parking' : lowered || (ended && !withdraw) ? 'short' : '', [
-    `Nothing has changed yet. It would lower ${count(lowered)} and park ${count(parked)} of ${viewers(all)}.`,
+/** `ended` is the declaration that the change would replace or withdraw, and `exceededKbps` a normal budget that it would exceed. */
+export function foreseen(impact, {kbps: askedKbps, withdraw}, ended, exceededKbps) {
+  const {lowered, parked, viewers: all, unmeasured, need_kbps: needKbps, budget_kbps: budgetKbps, budget_now_kbps: nowKbps} = impact;
+  const rise = budgetKbps > nowKbps;
+  return [parked ? 'parking' : lowered || exceededKbps || (ended && !withdraw) ? 'short' : '', [
+    'Nothing has changed yet.',
+    rise ? `${withdraw ? 'It' : 'This is no cut: it'} raises the budget from ${rate(nowKbps)}.`
+      : `It would lower ${count(lowered)} and park ${count(parked)} of ${viewers(all)}.`,
     parked && 'A parked viewer has no picture.',
     ended && `It ${withdraw ? 'withdraws' : 'replaces'} ${described(ended)}.`,
-    withdraw && `The budget would be ${rate(budgetKbps)}.`,
-    budgetKbps < askedKbps && `The budget would be ${rate(budgetKbps)}, because a lower limit also holds.`,
+    budgetKbps < askedKbps ? `The budget would be ${rate(budgetKbps)}, because a lower limit also holds.`
+      : (withdraw || rise) && `The budget would be ${rate(budgetKbps)}.`,
+    exceededKbps && `That is above the normal ${rate(exceededKbps)}: TV could take more than its share of the uplink.`,
     `Everyone at goal needs ${rate(needKbps)}.`,
+    unmeasured && `That is an estimate, with no fresh measurement of ${viewers(unmeasured)}.`,
   ].filter(Boolean).join(' ')];
 }
 
@@ -28,9 +33,9 @@ export function described({kbps, source, who, expires_wall_ms: expiresMs}) {
 }
 
 /** What has become of a change that was saved, going by the site as it is now. */
-export function standing({request: {source, sequence, budgets: [{withdraw, kbps}]}, applied}, {summary, budget}) {
+export function standing({request: {source, budgets: [{withdraw, kbps}]}, call, applied}, {summary, budget}) {
   const newest = budget.declarations.find(declared => declared.source === source);
-  if (!newest || newest.sequence !== sequence) {
+  if (!newest || newest.call !== call) {
     return ['warning', `Your change no longer stands: it was ${!newest || newest.withdrawn ? 'withdrawn' : `replaced by ${described(newest)}`}.`];
   }
   if (newest.withdrawn && !withdraw) {
@@ -41,7 +46,8 @@ export function standing({request: {source, sequence, budgets: [{withdraw, kbps}
       + 'confirmed it. If it is out of touch, it keeps its present load, and applies this first when it returns. There is no need to repeat it.'];
   }
   return ['ok', `${withdraw ? 'Withdrawn' : 'In force'}: ${rate(summary.committed_kbps)} committed of ${rate(summary.budget_kbps)}.`
-    + (summary.budget_kbps < kbps ? ' A lower limit also holds.' : '')];
+    + (summary.budget_kbps < kbps ? ' A lower limit also holds.' : '')
+    + (summary.budget_kbps > summary.normal_kbps ? ` That is above the normal ${rate(summary.normal_kbps)}.` : '')];
 }
 
 /** For an answer that saved nothing, or may not have. */

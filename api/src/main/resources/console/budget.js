@@ -2,11 +2,12 @@
 
 import {call, Refusal} from './api.js';
 import {described, failed, foreseen, harm, standing} from './budget-words.js';
-import {el, muted, show} from './dom.js';
-import {rate} from './format.js';
+import {badge, el, muted, show} from './dom.js';
+import {moment, rate} from './format.js';
 
 const SHARES_OF_LOAD = [0.75, 0.5, 0.3];
 const PREVIEW_LASTS_MS = 30_000;
+const READING_TAKES_MS = 1500;
 const SOURCE = 'operator';
 const READING_PREFIX = /^reading /;
 const UPLINK = 'the uplink';
@@ -40,32 +41,31 @@ export function budgetForm(site, mayChange, changed) {
 
   /** A preview that fails must not keep an operator from cutting a budget, so the button is offered then too. */
   async function propose(source, figure, verb, expiresInS = 0) {
-    // With the very next sequence, the change has no effect if somebody else's gets in first.
     const before = newestOf(source);
-    const request = {source, sequence: (before?.sequence ?? 0) + 1, budgets: [{site, ...figure}], expires_in_s: expiresInS};
+    const request = {source, budgets: [{site, ...figure}], expires_in_s: expiresInS};
     const ended = before?.withdrawn ? undefined : before;
     const action = ended && !figure.withdraw ? `${verb} in place of ${rate(ended.kbps)}` : verb;
     forget('Working it out…');
-    const mine = proposal = {madeMs: Date.now(), budgetKbps: latest.summary.budget_kbps, source, sequence: before?.sequence};
-    const {total, failure, wrong} = await preview(request, mayChange);
+    const mine = proposal = {madeMs: Date.now(), budgetKbps: latest.summary.budget_kbps, source, call: before?.call};
+    const {total, above_normal: aboveNormal, failure, wrong} = await preview(request, mayChange);
     if (proposal !== mine) {
       return;
     }
-    // The second click of a double click was aimed at whatever stood there before.
-    const buttons = (tone, text) => mayChange
-      ? [el('button', {type: 'button', id: 'declare', class: tone, click: event => event.detail > 1 || declare(request)}, text)]
-      : [];
+    const buttons = (tone, text) => mayChange ? [confirmButton(tone, text, () => declare(request))] : [];
     if (wrong) {
       proposal = null;
       say('critical', `Refused: ${failure}.`);
     } else if (failure) {
-      say('critical', `No preview: ${failure}.`, ...buttons('danger', `${action} without a preview`));
+      const excess = figure.kbps > latest.summary.normal_kbps ? ', above normal,' : '';
+      say('critical', `No preview: ${failure}.`, ...buttons('danger', `${action}${excess} without a preview`));
     } else {
       // A fresh plan moves a few viewers under any budget, but only a smaller one forces anybody down.
-      const harmful = total.budget_kbps < mine.budgetKbps && harm(total);
-      say(...foreseen(total, figure, ended),
-        ...buttons(harmful && total.parked ? 'danger' : 'primary', harmful ? `${action}: ${harmful}` : action));
+      const harmful = total.budget_kbps < total.budget_now_kbps && harm(total);
+      const effects = [harmful, aboveNormal && `go above the normal ${rate(latest.summary.normal_kbps)}`].filter(Boolean).join(' and ');
+      say(...foreseen(total, figure, ended, aboveNormal && latest.summary.normal_kbps),
+        ...buttons((harmful && total.parked) || aboveNormal ? 'danger' : 'primary', effects ? `${action}: ${effects}` : action));
     }
+    (confirmation.firstChild ?? outcome).scrollIntoView({block: 'nearest'});
   }
 
   async function declare(request) {
@@ -74,7 +74,7 @@ export function budgetForm(site, mayChange, changed) {
       const {sites: [answer]} = await call('/v1/budgets', request);
       if (['in_force', 'pending'].includes(answer.state) && !answer.nothing_to_withdraw) {
         forget('Saved.');
-        saved = {request, version: answer.version, applied: answer.state === 'in_force'};
+        saved = {request, call: answer.call, version: answer.version, applied: answer.state === 'in_force'};
       } else {
         say(...failed(answer));
       }
@@ -90,8 +90,8 @@ export function budgetForm(site, mayChange, changed) {
     propose(SOURCE, {kbps: Math.round(mbps.valueAsNumber * 1000)}, `Declare ${mbps.valueAsNumber} Mbit/s`, expiresInS);
   }
 
-  function withdrawClicked({target: {dataset: {source}}, detail: clicks}) {
-    if (source && clicks <= 1) {
+  function withdrawClicked({target: {dataset: {source}}}) {
+    if (source) {
       propose(source, {withdraw: true}, `Withdraw the limit from ${source}`);
     }
   }
@@ -107,12 +107,12 @@ export function budgetForm(site, mayChange, changed) {
       SHARES_OF_LOAD.map(share => el('button', {type: 'button', click: () => chooseShare(share)}, `${share * 100}%`)),
       muted('of the present load')),
     el('div', {class: 'row'}, el('button', {id: 'preview'}, 'Preview')),
+    declarations, // above the preview, which so never pushes a button from under a finger
     outcome,
-    confirmation,
-    declarations);
+    confirmation);
 
-  const isOutdated = ({madeMs, budgetKbps, source, sequence}) =>
-    budgetKbps !== latest.summary.budget_kbps || sequence !== newestOf(source)?.sequence || Date.now() - madeMs > PREVIEW_LASTS_MS;
+  const isOutdated = ({madeMs, budgetKbps, source, call: seen}) =>
+    budgetKbps !== latest.summary.budget_kbps || seen !== newestOf(source)?.call || Date.now() - madeMs > PREVIEW_LASTS_MS;
 
   function update(now) {
     latest = now;
@@ -124,7 +124,7 @@ export function budgetForm(site, mayChange, changed) {
       say(...standing(saved, now));
     }
     show(declarations,
-      now.budget.declarations.filter(declared => !declared.withdrawn).map(declared => declarationRow(declared, mayChange)),
+      now.budget.declarations.filter(declared => !declared.withdrawn).map(declared => declarationRow(declared, now.overdue, mayChange)),
       'link_kbps' in now.budget && muted(`${rate(now.budget.link_kbps)} from the site's link monitor`),
       now.summary.condition === 'budget_pending'
         && muted('The budget is pending: it is saved, and the site applies it as soon as it is in touch.'));
@@ -133,10 +133,21 @@ export function budgetForm(site, mayChange, changed) {
   return {node, update};
 }
 
-/** A dry run of the very request comes first, so that the preview accepts only what a declaration would. */
+/** It is dead at first: a click or tap that comes sooner was aimed at whatever stood there before, with the preview unread. */
+function confirmButton(tone, text, click) {
+  const button = el('button', {type: 'button', id: 'declare', class: tone, disabled: '', click}, text);
+  setTimeout(() => button.removeAttribute('disabled'), READING_TAKES_MS);
+  return button;
+}
+
+/**
+ * A dry run of the very request comes first, so that the preview accepts only what a declaration would. It gives the request
+ * its turn, with which the change has no effect if somebody else's gets in first.
+ */
 async function preview(request, mayChange) {
   try {
     const answer = mayChange && (await call('/v1/budgets', {...request, dry_run: true})).sites[0];
+    request.budgets[0].turn = answer.turn;
     return answer.state === 'refused'
       ? {failure: answer.error, wrong: true}
       : await call('/v1/whatif', {source: request.source, budgets: request.budgets});
@@ -145,9 +156,10 @@ async function preview(request, mayChange) {
   }
 }
 
-function declarationRow(declared, mayChange) {
+function declarationRow(declared, overdue, mayChange) {
   return el('div', {class: 'row'},
     described(declared),
+    overdue.includes(declared.source) && badge('warning', `Overdue since ${moment(declared.overdue_wall_ms)}`),
     mayChange && declared.source !== UPLINK
       && el('button', {type: 'button', 'data-source': declared.source.replace(READING_PREFIX, '')}, 'Withdraw'));
 }

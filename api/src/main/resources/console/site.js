@@ -59,7 +59,8 @@ export function sitePage(caller, number) {
 
 function figures({summary: now, sent_bytes: sentBytes}) {
   return [
-    tile('Budget', rate(now.budget_kbps), `normally ${rate(now.normal_kbps)}`, now.budget_kbps < now.normal_kbps ? 'short' : ''),
+    tile('Budget', rate(now.budget_kbps), `${now.budget_kbps > now.normal_kbps ? 'above the normal' : 'normally'} ${rate(now.normal_kbps)}`,
+      now.budget_kbps === now.normal_kbps ? '' : 'short'),
     tile('Committed', rate(now.committed_kbps), `${percent(now.committed_kbps, now.budget_kbps)} of budget, ${count(now.groups)} groups`),
     now.fallback && tile('Fallback', rate(now.fallback.load_kbps),
       `${count(now.fallback.moved)} moved by the site ${Math.floor(now.fallback.lasted_ms / 1000)} s ago`, 'critical'),

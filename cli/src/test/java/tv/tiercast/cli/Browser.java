@@ -19,6 +19,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.interactions.PointerInput;
 
 /** Headless Chromium, for tests tagged {@code browser}. */
 public final class Browser implements AutoCloseable {
@@ -64,6 +65,19 @@ public final class Browser implements AutoCloseable {
                 .moveToElement(find(selector))
                 .click()
                 .pause(Duration.ofMillis(250))
+                .click()
+                .perform();
+    }
+
+    /** Two taps of a finger at one spot, too far apart to count as a double click. */
+    public void tapTwice(String selector, Duration gap) {
+        WebElement target = find(selector);
+        script("arguments[0].scrollIntoView({block: 'center'})", target);
+        new Actions(driver)
+                .setActivePointer(PointerInput.Kind.TOUCH, "finger")
+                .moveToElement(target)
+                .click()
+                .pause(gap)
                 .click()
                 .perform();
     }

@@ -9,7 +9,11 @@ import tv.tiercast.controller.operator.HealthCheck;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.FindViewer;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
@@ -119,6 +123,38 @@ class StatusDataTest {
         cluster.run(1500);
         assertThat(cluster.state(0, 0).getParked()).isEqualTo(20);
         assertThat(newestSample().getParked()).isEqualTo(20);
+    }
+
+    @Test
+    void aCopyOfACutOffSiteHasItsLastLinksApartFromFreshOnes() throws Exception {
+        TestAgent agent = cluster.audience(0, 1);
+        agent.setCeiling(1, 2500);
+        cluster.run(1000);
+        agent.machine.pause();
+        cluster.run(6000);
+
+        SiteCopy copy = cluster.reply(0, 0, Query.newBuilder().setCopy(0)).getCopy();
+        assertThat(copy.getLinksList()).containsExactly(LinkState.NONE);
+        assertThat(copy.getOldLinksList()).map(LinkState::ceilingKbps).containsExactly(2500);
+    }
+
+    @Test
+    void aPendingMoveDoesNotHideTheOneThatAViewerHolds() throws Exception {
+        TestAgent agent = cluster.audience(0, 2);
+        for (int change = 0; change < 1200; change++) {
+            agent.request(2, 1 + change % 2);
+            cluster.run(10);
+        }
+        cluster.run(1000);
+        agent.machine.pause();
+        cluster.declare(0, 0, TestCluster.declaration(1, 0));
+        cluster.run(4000);
+
+        Query.Builder query = Query.newBuilder()
+                .setViewer(FindViewer.newBuilder().setViewer(1).setSite(0));
+        assertThat(cluster.reply(0, 0, query).getViewers(0).getEventsList())
+                .extracting(ViewerEvent::getKbps)
+                .containsExactly(agent.ledger.kbps(agent.ledger.slotOf(1)), 0);
     }
 
     private LoadSample newestSample() {

@@ -151,10 +151,13 @@ final class TestCluster {
 
     /** The site as {@code status} would be told of it. */
     SiteState state(int at, int site) throws InvalidProtocolBufferException {
-        byte[] query = Query.newBuilder().setState(site).build().toByteArray();
+        return reply(at, site, Query.newBuilder().setState(site)).getStates(0);
+    }
+
+    Reply reply(int at, int site, Query.Builder asked) throws InvalidProtocolBufferException {
+        byte[] query = asked.build().toByteArray();
         return Reply.parseFrom(ask(at, site, (shard, view) -> new Queries().answer(shard, query))
-                        .bytes())
-                .getStates(0);
+                .bytes());
     }
 
     QueryAnswer query(int at, int site, Function<SiteView, byte[]> read) {

@@ -71,7 +71,8 @@ final class BudgetAudit {
         return AuditEntries.of(
                         expired ? AuditEntries.NOBODY : first.getWho(),
                         "budget",
-                        first.getSource() + " #" + first.getSequence() + ": " + figure + until + " at sites " + sites)
+                        first.getSource() + (first.getBorrowed() == 0 ? " #" + first.getSequence() : "") + ": " + figure
+                                + until + " at sites " + sites)
                 .toBuilder()
                 .setWallMs(first.getMadeWallMs())
                 .setCall(first.getCall())

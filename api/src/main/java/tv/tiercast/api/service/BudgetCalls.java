@@ -1,11 +1,18 @@
 package tv.tiercast.api.service;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetOutcome.State;
@@ -19,7 +26,7 @@ import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
 
-/** Declared budgets and pushed link readings. A cut's path: nothing here waits for anything but the shards. */
+/** Declared budgets and pushed link readings. A cut's path: a cut waits for nothing but its shards. */
 public final class BudgetCalls {
     private static final long LONGEST_S = TimeUnit.DAYS.toSeconds(366);
     private static final long READING_VALID_S = 120;
@@ -46,24 +53,39 @@ public final class BudgetCalls {
         SiteIndex index = backend.index();
         Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();
-        BudgetTargets.resolve(request.getBudgetsList(), index).forEach((site, kbps) -> {
+        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
+        Map<Integer, Turn> given = Turn.given(request.getBudgetsList());
+        given.values().forEach(turn -> checkSequence(turn.sequence()));
+        boolean unnumbered = request.getSequence() == 0;
+        Supplier<IntFunction<@Nullable Turn>> next = Suppliers.memoize(() -> Turn.next(backend, common.getSource()));
+        figures.forEach((site, kbps) -> {
             String objection = BudgetTargets.objection(index.site(site), kbps);
             if (objection != null) {
                 outcomes.put(site, refused(site, objection));
                 return;
             }
-            outcomes.put(
-                    site,
-                    outcome(site, State.DRY_RUN).setBudgetKbps(kbps.orElse(0)).build());
             // A call's withdrawals are an entry of their own in the audit trail.
-            declarations.add(at(
-                    site,
-                    kbps.isPresent()
-                            ? signed.toBuilder().setCall(call).setKbps(kbps.getAsLong())
-                            : signed.toBuilder()
-                                    .setCall(call + 1)
-                                    .setWithdrawn(true)
-                                    .clearExpiresWallMs()));
+            Declaration.Builder declaration = kbps.isPresent()
+                    ? signed.toBuilder().setCall(call).setKbps(kbps.getAsLong())
+                    : signed.toBuilder().setCall(call + 1).setWithdrawn(true).clearExpiresWallMs();
+            BudgetOutcome.Builder outcome = outcome(site, State.DRY_RUN)
+                    .setBudgetKbps(kbps.orElse(0))
+                    .setNormalKbps(Budgets.baseKbps(index.site(site)))
+                    .setCall(declaration.getCall());
+            Turn turn = given.get(site);
+            if (turn == null && unnumbered && (kbps.isEmpty() || request.getDryRun())) {
+                turn = next.get().apply(site);
+                if (turn == null && kbps.isEmpty()) {
+                    outcomes.put(site, outcome.setState(State.UNKNOWN).build());
+                    return;
+                }
+            }
+            if (turn != null) {
+                declaration.setSequence(turn.sequence()).setBorrowed(turn.borrowed());
+                outcome.setTurn(turn.text());
+            }
+            outcomes.put(site, outcome.build());
+            declarations.add(at(site, declaration));
         });
         return commit(common, request.getDryRun() ? List.of() : declarations, outcomes);
     }
@@ -122,10 +144,7 @@ public final class BudgetCalls {
         if (lastsS < 0 || lastsS > LONGEST_S) {
             throw new BadInputException("an expiry is at most " + LONGEST_S + " s away");
         }
-        // The limit keeps growing, so that a source can always follow its own declaration with a newer one.
-        if (sequence < 0 || sequence > TimeUnit.MILLISECONDS.toNanos(backend.wallMs() + TimeUnit.DAYS.toMillis(1))) {
-            throw new BadInputException("a 'sequence' is at most the Unix time in nanoseconds");
-        }
+        checkSequence(sequence);
         return Declaration.newBuilder()
                 .setSource(source.isEmpty() ? usualSource : source)
                 .setSequence(sequence == 0 ? System.currentTimeMillis() : sequence)
@@ -133,11 +152,19 @@ public final class BudgetCalls {
                 .build();
     }
 
-    /** The shards' answers replace those in {@code outcomes}, which has every site of the call in its order. */
+    /** The limit keeps growing, so that a source can always follow its own declaration with a newer one. */
+    private void checkSequence(long sequence) {
+        if (sequence < 0 || sequence > TimeUnit.MILLISECONDS.toNanos(backend.wallMs() + TimeUnit.DAYS.toMillis(1))) {
+            throw new BadInputException("a 'sequence' is at most the Unix time in nanoseconds");
+        }
+    }
+
+    /** The shards' answers fill in those in {@code outcomes}, which has every site of the call in its order. */
     private BudgetAnswer commit(
             Declaration common, List<SiteDeclaration> declarations, Map<Integer, BudgetOutcome> outcomes) {
         for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations))) {
-            BudgetOutcome.Builder outcome = outcome(answer.getSite(), state(answer.getState()))
+            BudgetOutcome.Builder outcome = requireNonNull(outcomes.get(answer.getSite())).toBuilder()
+                    .setState(state(answer.getState()))
                     .setVersion(answer.getVersion())
                     .setBudgetKbps(answer.getBudgetKbps())
                     .setCommittedKbps(answer.getCommittedKbps())

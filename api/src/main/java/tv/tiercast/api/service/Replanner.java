@@ -2,6 +2,7 @@ package tv.tiercast.api.service;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -24,6 +25,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.SiteSet;
 
 /**
  * Works out what other budgets or another configuration would do to the live audience. It plans copies
@@ -83,7 +85,19 @@ public final class Replanner {
                     ? declaredKbps
                     : Math.min(declaredKbps, index.site(site).getUplinkKbps());
         };
-        return impact(index, figures.keySet(), index.lineup(), budget, request.getEverySite());
+        Impact impact = impact(index, figures.keySet(), index.lineup(), budget, request.getEverySite());
+        // A site outside the sample is judged by its figure alone.
+        impact.getBySiteList().forEach(site -> figures.put(site.getSite(), OptionalLong.of(site.getBudgetKbps())));
+        int[] aboveNormal = figures.entrySet().stream()
+                .filter(figure -> figure.getValue().orElse(0) > Budgets.baseKbps(index.site(figure.getKey())))
+                .mapToInt(Map.Entry::getKey)
+                .toArray();
+        return impact.toBuilder()
+                .setAboveNormal(
+                        aboveNormal.length == 0
+                                ? ""
+                                : SiteSet.of(Arrays.stream(aboveNormal)).toString())
+                .build();
     }
 
     /** Replans the sites in a shuffled order, until time is up unless {@code everySite}, and scales the totals up. */
@@ -119,6 +133,7 @@ public final class Replanner {
         List<SiteImpact> sites =
                 done.stream().map(SiteReplan::impact).sorted(WORST_FIRST).toList();
         double scale = (double) Math.max(1, viewers(all)) / (double) Math.max(1, viewers(all.subList(0, done.size())));
+        double siteScale = (double) all.size() / Math.max(1, done.size());
         Impact.Builder impact = Impact.newBuilder()
                 .setSites(all.size())
                 .setSitesReplanned(done.size())
@@ -129,7 +144,9 @@ public final class Replanner {
                 .setLowered(sum(sites, SiteImpact::getLowered, scale))
                 .setRaised(sum(sites, SiteImpact::getRaised, scale))
                 .setParked(sum(sites, SiteImpact::getParked, scale))
-                .setBudgetKbps(sum(sites, SiteImpact::getBudgetKbps, (double) all.size() / Math.max(1, done.size())))
+                .setBudgetKbps(sum(sites, SiteImpact::getBudgetKbps, siteScale))
+                .setBudgetNowKbps(sum(sites, SiteImpact::getBudgetNowKbps, siteScale))
+                .setUnmeasured(sum(sites, SiteImpact::getUnmeasured, scale))
                 .setCommittedNowKbps(sum(sites, SiteImpact::getCommittedNowKbps, scale))
                 .setCommittedKbps(sum(sites, SiteImpact::getCommittedKbps, scale))
                 .setNeedKbps(sum(sites, SiteImpact::getNeedKbps, scale));

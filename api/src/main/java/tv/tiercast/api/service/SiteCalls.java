@@ -13,8 +13,10 @@ import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -55,14 +57,36 @@ public final class SiteCalls {
                 .setSentBytes(state.getSentBytes())
                 .setBudget(copy.getLedger().getBudget())
                 .addAllSeries(copy.getSeriesList());
+        for (Declaration reading : site.getBudget().getDeclarationsList()) {
+            if (!reading.getWithdrawn()
+                    && reading.getOverdueWallMs() != 0
+                    && reading.getOverdueWallMs() < backend.wallMs()) {
+                site.addOverdue(reading.getSource());
+            }
+        }
         addGroups(site, ledger, index);
-        addCohorts(site, ledger, linksBySlot(applied(copy), ledger), index.lineup());
+        addCohorts(site, ledger, linksBySlot(withLikelyLinks(applied(copy), ledger), ledger), index.lineup());
         return site.build();
     }
 
     /** What viewers hold, which leaves out pending moves. */
     static SiteCopy applied(SiteCopy copy) {
         return copy.hasApplied() ? copy.getApplied() : copy;
+    }
+
+    /**
+     * For estimates, never for decisions: a link counts as last heard, however long ago. With no word of it, a viewer that
+     * the budget keeps down is taken to have a good one, since its tier says nothing about its link.
+     */
+    static SiteCopy withLikelyLinks(SiteCopy copy, Ledger ledger) {
+        SiteCopy.Builder likely = copy.toBuilder();
+        for (int i = 0; i < copy.getLinksCount(); i++) {
+            int link = i < copy.getOldLinksCount() ? copy.getOldLinks(i) : copy.getLinks(i);
+            int slot = ledger.slotOf(copy.getLedger().getViewer(i));
+            boolean keptDown = ledger.isRationed(slot) || ledger.kbps(slot) == 0;
+            likely.setLinks(i, !LinkState.isFresh(link) && keptDown ? LinkState.of(LinkState.NO_CEILING, 0) : link);
+        }
+        return likely.build();
     }
 
     static int[] linksBySlot(SiteCopy copy, Ledger ledger) {

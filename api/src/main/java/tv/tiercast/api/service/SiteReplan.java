@@ -13,6 +13,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Offline;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -32,9 +33,12 @@ final class SiteReplan {
         Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
         long budgetKbps = nextBudget.kbps(site.getSite(), ledger.budget());
         boolean rise = budgetKbps > ledger.budgetKbps();
-        Ledger without = Rehearsal.of(copy, present, ledger.budgetKbps(), rise);
-        Ledger after = Rehearsal.of(copy, next, budgetKbps, rise);
-        int[] links = SiteCalls.linksBySlot(copy, ledger);
+        SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
+        // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
+        SiteCopy planned = rise ? likely : copy;
+        Ledger without = Rehearsal.of(planned, present, ledger.budgetKbps(), rise);
+        Ledger after = Rehearsal.of(planned, next, budgetKbps, rise);
+        int[] links = SiteCalls.linksBySlot(likely, ledger);
         List<Move> moves = new ArrayList<>();
         int raised = 0;
         for (int slot = 0; slot < ledger.size(); slot++) {
@@ -62,6 +66,10 @@ final class SiteReplan {
                 .setParked(Arrays.stream(parked).sum())
                 .setRaised(raised)
                 .setBudgetKbps(budgetKbps)
+                .setBudgetNowKbps(ledger.budgetKbps())
+                .setUnmeasured(copy.getLinksList().stream()
+                        .filter(link -> !LinkState.isFresh(link))
+                        .count())
                 .setCommittedNowKbps(ledger.loadKbps())
                 .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
                 .setNeedKbps(Offline.of(next, ledger, links).needKbps())

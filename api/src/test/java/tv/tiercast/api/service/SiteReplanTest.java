@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.api.model.SiteImpact;
@@ -58,6 +60,25 @@ class SiteReplanTest {
                         .count());
     }
 
+    @Test
+    void aSiteThatIsCutOffNeedsWhatItNeededWhenLastHeard() {
+        gather(new Random(1));
+        SiteImpact measured = foresee(10 * BUDGET_KBPS);
+        assertThat(measured.getNeedKbps()).isGreaterThan(2 * ledger.loadKbps());
+        SiteCopy.Builder copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .addAllLinks(Collections.nCopies(ledger.size(), LinkState.NONE));
+
+        assertThat(foresee(copy, BUDGET_KBPS).getNeedKbps())
+                .as("a controller that never heard it errs on the high side")
+                .isBetween(measured.getNeedKbps(), measured.getNeedKbps() * 5 / 4);
+        copy.addAllOldLinks(Collections.nCopies(ledger.size(), FAST));
+        assertThat(foresee(copy, 10 * BUDGET_KBPS))
+                .isEqualTo(measured.toBuilder().setUnmeasured(ledger.size()).build());
+        copy.clearOldLinks().addAllOldLinks(Collections.nCopies(ledger.size(), LinkState.of(1000, 0)));
+        assertThat(foresee(copy, BUDGET_KBPS).getNeedKbps()).isLessThan(measured.getNeedKbps() / 2);
+    }
+
     private void gather(Random random) {
         List<Long> viewers = new ArrayList<>();
         commit(Work.of(Budgets.of(BUDGET_KBPS)));
@@ -90,6 +111,10 @@ class SiteReplanTest {
     private SiteImpact foresee(long kbps) {
         SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger.snapshot());
         IntStream.range(0, ledger.size()).forEach(slot -> copy.addLinks(FAST));
+        return foresee(copy, kbps);
+    }
+
+    private SiteImpact foresee(SiteCopy.Builder copy, long kbps) {
         return new SiteReplan(SiteSummary.getDefaultInstance(), copy.build(), lineup, lineup, (site, now) -> kbps)
                 .impact();
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.cli.operate;
 
+import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,8 @@ public final class BudgetCommand extends ClientCommand {
     @Option(
             names = "--sequence",
             paramLabel = "N",
-            description = "For a source that numbers its declarations itself. Default: the time in ms.")
+            description =
+                    "For a source that numbers its declarations itself. Default: the time in ms; a withdrawal takes no number.")
     private @Nullable Long sequence;
 
     @Override
@@ -73,6 +75,14 @@ public final class BudgetCommand extends ClientCommand {
         show(answer, (shown, screen) -> {
             print(shown, screen);
             printReplaced(shown, screen);
+            int[] aboveNormal = shown.getSitesList().stream()
+                    .filter(site -> site.getNormalKbps() > 0 && site.getBudgetKbps() > site.getNormalKbps())
+                    .mapToInt(BudgetOutcome::getSite)
+                    .toArray();
+            if (aboveNormal.length > 0) {
+                screen.line(ImpactReport.aboveNormal(
+                        "is", SiteSet.of(Arrays.stream(aboveNormal)).toString()));
+            }
         });
         boolean committed = answer.getSitesList().stream()
                 .allMatch(site -> site.getState() == State.IN_FORCE || site.getState() == State.PENDING);

@@ -13,6 +13,14 @@ final class ImpactReport {
 
     static void print(Impact impact, Screen screen) {
         SiteImpact total = impact.getTotal();
+        if (total.getBudgetKbps() != total.getBudgetNowKbps()) {
+            screen.line("The budget would " + (total.getBudgetKbps() > total.getBudgetNowKbps() ? "rise" : "fall")
+                    + " from " + Screen.mbps(total.getBudgetNowKbps()) + " to " + Screen.mbps(total.getBudgetKbps())
+                    + " Mbit/s.");
+        }
+        if (!impact.getAboveNormal().isEmpty()) {
+            screen.line(aboveNormal("would be", impact.getAboveNormal()));
+        }
         if (total.getViewers() == 0) {
             screen.line("No viewer would be moved.");
             return;
@@ -26,6 +34,10 @@ final class ImpactReport {
                 .line("Uplink would go from " + Screen.mbps(total.getCommittedNowKbps()) + " to "
                         + Screen.mbps(total.getCommittedKbps()) + " Mbit/s. Everyone at goal needs "
                         + Screen.mbps(total.getNeedKbps()) + ".");
+        if (total.getUnmeasured() > 0) {
+            screen.line("The need is an estimate: " + Screen.count(total.getUnmeasured())
+                    + " of the viewers have no fresh measurement.");
+        }
         if (impact.getSitesReplanned() < impact.getSites()) {
             screen.line("These totals are estimated from " + impact.getSitesReplanned()
                     + " of the sites; --every-site replans them all.");
@@ -33,6 +45,11 @@ final class ImpactReport {
         if (total.getMoved() > 0) {
             printDetail(impact, screen);
         }
+    }
+
+    static String aboveNormal(String verb, String sites) {
+        return "The budget " + verb + " ABOVE NORMAL at sites " + sites
+                + ": TV may take more than its share of the uplink.";
     }
 
     private static void printDetail(Impact impact, Screen screen) {

@@ -50,7 +50,7 @@ public final class SiteCommand extends ClientCommand {
                                 : ""))
                 .line("Budget     " + Screen.mbps(summary.getBudgetKbps()) + " Mbit/s (normally "
                         + Screen.mbps(summary.getNormalKbps()) + ")");
-        printDeclarations(site.getBudget(), screen);
+        printDeclarations(site, screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
                 + " groups");
         if (summary.hasFallback()) {
@@ -88,11 +88,11 @@ public final class SiteCommand extends ClientCommand {
                 || site.getCondition() == SiteSummary.Condition.BUDGET_PENDING;
     }
 
-    private static void printDeclarations(Budget budget, Screen screen) {
+    private static void printDeclarations(Site site, Screen screen) {
+        Budget budget = site.getBudget();
         for (Declaration declared : budget.getDeclarationsList()) {
             if (!declared.getWithdrawn()) {
-                boolean overdue =
-                        declared.getOverdueWallMs() != 0 && declared.getOverdueWallMs() < System.currentTimeMillis();
+                boolean overdue = site.getOverdueList().contains(declared.getSource());
                 screen.line("           " + Screen.mbps(declared.getKbps()) + " from " + declared.getSource()
                         + (declared.getExpiresWallMs() == 0
                                 ? ""

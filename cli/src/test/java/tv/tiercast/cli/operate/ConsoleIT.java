@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.client.ClientProfile;
+import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.ReadingsRequest;
+import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Browser;
 import tv.tiercast.config.network.NetworkExport;
 import tv.tiercast.config.network.NetworkFile;
@@ -35,6 +39,8 @@ class ConsoleIT {
                 aClickAndTheScrollPositionOutliveARefresh(browser, cluster);
                 aDeclarationSaysWhatItReplacesAndWhatBecomesOfIt(browser, cluster);
                 aRefreshKeepsFocusAndAlarmsLeadToSites(browser, cluster);
+                aFigureAboveNormalIsNoCut(browser, cluster);
+                withdrawalsOnAPhone(browser, cluster);
                 aReadOnlyUserOnAPhone(browser, cluster);
                 crowd.assertPromisesKept();
                 declareWithoutTheAgent(browser, cluster);
@@ -87,7 +93,7 @@ class ConsoleIT {
         browser.find("#mbps").sendKeys("3.5");
         browser.click("#preview");
         browser.shows("#outcome", "would lower [1-9]\\d* and park 0 of 12 viewers");
-        browser.click("#declare");
+        browser.click("#declare:enabled");
         browser.shows("#outcome", "In force: .* of 3.5 Mbit/s");
         browser.find(".chart .budget");
 
@@ -100,7 +106,7 @@ class ConsoleIT {
         browser.click("a[href='#/site/1']");
         browser.click("#declarations button");
         browser.shows("#declare", "Withdraw the limit from operator");
-        browser.click("#declare");
+        browser.click("#declare:enabled");
         browser.shows("#outcome", "Withdrawn: .* of 800 Mbit/s");
         browser.click("a[href='#/audit']");
         browser.shows("main", "3.5 Mbit/s at sites 1");
@@ -112,7 +118,7 @@ class ConsoleIT {
         browser.shows("#declarations", "from works .*until \\d{4}-\\d\\d-\\d\\d \\d\\d:");
         browser.doubleClick("[data-source=noc]");
         browser.shows("#outcome", "Nothing has changed yet.*withdraws 500 Mbit/s from noc.*would be 600 Mbit/s");
-        browser.doubleClick("#declare");
+        browser.doubleClick("#declare:enabled");
         browser.shows("#outcome", "Withdrawn: .* of 600 Mbit/s");
         browser.shows("#declarations", "^600 Mbit/s from works");
     }
@@ -144,7 +150,7 @@ class ConsoleIT {
         browser.click("#preview");
         browser.shows("#outcome", "It replaces 700 Mbit/s from operator \\(by \\S+\\), until");
         browser.shows("#declare", "Declare 400 Mbit/s in place of 700 Mbit/s");
-        browser.click("#declare");
+        browser.click("#declare:enabled");
         browser.shows("#outcome", "In force: .* of 400 Mbit/s");
         cluster.tiercast.run("budget", 2, 450).says("It replaced 400.0 Mbit/s");
         browser.shows("#outcome", "no longer stands: it was replaced by 450 Mbit/s");
@@ -163,6 +169,52 @@ class ConsoleIT {
         LocalCluster.eventually(
                 () -> assertThat(count(browser, "#sites tbody tr")).isEqualTo(2));
         cluster.tiercast.run("budget", "1,3", "--withdraw");
+    }
+
+    private static void aFigureAboveNormalIsNoCut(Browser browser, LocalCluster cluster) throws Exception {
+        browser.script("location.hash = '#/site/1'");
+        browser.shows(".tiles", "800 Mbit/s\\s+normally");
+        browser.find("#mbps").sendKeys("900\n");
+        browser.shows("#outcome", "no cut: it raises the budget from 800 Mbit/s.*above the normal 800 Mbit/s");
+        browser.shows("#declare.danger", "Declare 900 Mbit/s: go above the normal 800 Mbit/s");
+        cluster.tiercast.run("whatif", 1, 900).says("(?s)rise from 800.0 to 900.0.*would be ABOVE NORMAL at sites 1");
+        cluster.tiercast.run("budget", 1, 900).says("is ABOVE NORMAL at sites 1");
+        browser.shows(".tiles", "900 Mbit/s\\s+above the normal 800");
+        cluster.tiercast.run("budget", 1, "--withdraw");
+    }
+
+    private static void withdrawalsOnAPhone(Browser browser, LocalCluster cluster) throws Exception {
+        browser.setWidth(390);
+        long nanos = System.currentTimeMillis() * 1_000_000 + 1;
+        cluster.tiercast.run("budget", 1, 300, "--source", "robot", "--sequence", nanos);
+        browser.shows("#declarations", "^300 Mbit/s from robot");
+        // Notes whether the button could be pressed at the moment that it appeared.
+        browser.script(
+                "new MutationObserver(() => window.live ??= document.querySelector('#declare')?.matches(':enabled'))"
+                        + ".observe(document.body, {childList: true, subtree: true})");
+        browser.tapTwice("[data-source=robot]", Duration.ofMillis(450));
+        browser.shows("#outcome", "Nothing has changed yet");
+        browser.shows("#declare:enabled", "Withdraw the limit from robot");
+        assertThat(browser.script("return live")).isEqualTo(false);
+        browser.shows("#declarations", "^300 Mbit/s from robot");
+        browser.click("#declare");
+        browser.shows("#outcome", "Withdrawn: .* of 800 Mbit/s");
+        cluster.tiercast.run("budget", 1, 200, "--source", "robot", "--sequence", nanos + 1);
+        browser.shows("#outcome", "no longer stands: it was replaced by 200 Mbit/s");
+        cluster.tiercast.run("budget", 1, "--withdraw", "--source", "robot");
+
+        try (OperatorClient client = new OperatorClient(cluster.profile())) {
+            ReadingsRequest.Builder readings =
+                    ReadingsRequest.newBuilder().setSource("snmp").setValidS(1);
+            readings.addReadingsBuilder().setSite(1).setUplinkKbps(500_000);
+            client.call(Endpoints.READINGS, readings.build());
+        }
+        browser.shows("#declarations", "(?s)from reading snmp.*Overdue since \\d");
+        cluster.tiercast.run("site", 1).says("from reading snmp, OVERDUE");
+        browser.click("[data-source=snmp]");
+        browser.click("#declare:enabled");
+        browser.shows("#outcome", "Withdrawn: .* of 800 Mbit/s");
+        browser.setWidth(1400);
     }
 
     private static void aReadOnlyUserOnAPhone(Browser browser, LocalCluster cluster) throws Exception {
@@ -203,7 +255,7 @@ class ConsoleIT {
         browser.click("a[href='#/site/3']");
         browser.shows("main", "(?s)Cut off.*number 3");
         browser.find("#mbps").sendKeys("50\n");
-        browser.click("#declare");
+        browser.click("#declare:enabled");
         browser.shows("#outcome", "Pending: the controllers have saved the budget, but the site has not confirmed it");
         cluster.startAgentAgain();
         browser.shows("#outcome", "In force: .* of 50 Mbit/s");

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
@@ -129,7 +130,7 @@ public final class Queries implements QueryHandler {
     private void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
         Ledger ledger = site.ledger();
         int slot = ledger.slotOf(viewer);
-        List<ViewerEvent> events = site.story(viewer);
+        List<ViewerEvent> events = withHeldMove(site.story(viewer), site.appliedLedger(), viewer);
         if (slot == Ledger.NONE && events.isEmpty()) {
             return;
         }
@@ -150,6 +151,22 @@ public final class Queries implements QueryHandler {
                             .setPriority(ledger.priority(slot))
                             .setDevice(ledger.device(slot)));
         }
+    }
+
+    /** A pending move may be all that the story has left. The ledger then tells of the one that the viewer holds. */
+    private static List<ViewerEvent> withHeldMove(List<ViewerEvent> story, Ledger applied, long viewer) {
+        int slot = applied.slotOf(viewer);
+        if (slot == Ledger.NONE
+                || story.stream().anyMatch(event -> !event.getRefused() && event.getVersion() <= applied.version())) {
+            return story;
+        }
+        ViewerEvent held = ViewerEvent.newBuilder()
+                .setVersion(applied.number(slot))
+                .setChannel(applied.channel(slot))
+                .setKbps(applied.kbps(slot))
+                .setReason(applied.reason(slot))
+                .build();
+        return Stream.concat(Stream.of(held), story.stream()).toList();
     }
 
     private static void declarations(SiteView site, Reply.Builder reply) {
@@ -175,7 +192,12 @@ public final class Queries implements QueryHandler {
         SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger);
         boolean fresh = isFresh(site);
         for (int i = 0; i < ledger.getViewerCount(); i++) {
-            copy.addLinks(fresh ? site.measurements().link(ledger.getViewer(i)) : LinkState.NONE);
+            int link = site.measurements().link(ledger.getViewer(i));
+            if (fresh) {
+                copy.addLinks(link);
+            } else {
+                copy.addLinks(LinkState.NONE).addOldLinks(link);
+            }
         }
         return copy;
     }

@@ -40,7 +40,7 @@ public final class DeclarationHistory {
     void add(Budget before, Budget after, long wallMs) {
         for (Declaration declaration : after.getDeclarationsList()) {
             Declaration earlier = Budgets.find(before, declaration.getSource());
-            boolean isNew = earlier == null || earlier.getSequence() < declaration.getSequence();
+            boolean isNew = Budgets.isNewer(declaration, earlier);
             boolean lapsed = isExpiry(declaration);
             if (declaration.getWithdrawn()) {
                 replaced.remove(declaration.getSource());

@@ -138,6 +138,7 @@ final class HeldDeclarations {
     /** A call that was hedged to two controllers has its expiry worked out twice, so that is not compared. */
     private static boolean isSame(Declaration committed, Declaration asked) {
         return committed.getSequence() == asked.getSequence()
+                && committed.getBorrowed() == asked.getBorrowed()
                 && committed.getWithdrawn() == asked.getWithdrawn()
                 && committed.getLinkReading() == asked.getLinkReading()
                 && committed.getKbps() == asked.getKbps();

@@ -74,7 +74,12 @@ public final class Budgets {
         boolean otherToken = next.getLinkReading()
                 && !next.getWho().isEmpty()
                 && !next.getWho().equals(known.getWho());
-        return otherToken ? next.getMadeWallMs() > known.getMadeWallMs() : next.getSequence() > known.getSequence();
+        if (otherToken) {
+            return next.getMadeWallMs() > known.getMadeWallMs();
+        }
+        return next.getSequence() == known.getSequence()
+                ? known.getBorrowed() != 0 && (next.getBorrowed() == 0 || next.getBorrowed() > known.getBorrowed())
+                : next.getSequence() > known.getSequence();
     }
 
     /**
