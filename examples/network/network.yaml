@@ -10,8 +10,16 @@ devices:
   - {name: old-box, distance_heights: 3, screen_lines: 1080, codecs: [h264], max_height: 720}
 
 channels:
-  - {number: 1, name: news, complexity: 0.6, hls: news.m3u8}
-  - {number: 2, name: sport, complexity: 2, dash: sport.mpd}
+  - number: 1
+    name: news
+    complexity: 0.6
+    hls: news.m3u8
+    addresses: {574: "239.20.1.1:5004", 1722: "239.20.1.2:5004", 3062: "239.20.1.3:5004"}
+  - number: 2
+    name: sport
+    complexity: 2
+    dash: sport.mpd
+    addresses: {540: "239.20.2.1:5004", 720: "239.20.2.2:5004", 1080: "239.20.2.3:5004"}
   - number: 3
     name: films
     fps: 25

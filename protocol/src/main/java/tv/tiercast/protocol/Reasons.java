@@ -27,6 +27,7 @@ public final class Reasons {
             case EXPIRED -> "it was silent for 260 s";
             case CUT_OFF -> "the site is cut off from the controllers";
             case UNPLAYABLE -> "its device is unknown, or can play no tier of the channel";
+            case NO_ADDRESS -> "the configuration gives a tier of the channel no multicast address";
             default -> reason.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         };
     }

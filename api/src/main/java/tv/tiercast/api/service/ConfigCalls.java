@@ -2,6 +2,7 @@ package tv.tiercast.api.service;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import tv.tiercast.api.model.ConfigChange;
@@ -16,8 +17,11 @@ import tv.tiercast.config.network.NetworkDiff;
 import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.CodecRule;
+import tv.tiercast.core.lineup.InventedAddresses;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.runtime.BadInputException;
@@ -119,8 +123,25 @@ public final class ConfigCalls {
                     "a configuration takes at most " + (MAX_CONFIG_BYTES >> 20) + " MiB as protobuf");
         }
         NetworkCheck.check(next);
+        requireRealAddresses(next, settings.getConfig());
         requireRemovedSitesEmpty(new SiteIndex(next));
         return next;
+    }
+
+    /** A channel that lacks an address already is being refused at those sites, and holds up no other change. */
+    private void requireRealAddresses(NetworkConfig next, NetworkConfig running) {
+        Map<Integer, String> lacking = InventedAddresses.of(next).namesByChannel();
+        lacking.keySet()
+                .removeAll(InventedAddresses.of(running).namesByChannel().keySet());
+        if (lacking.isEmpty()) {
+            return;
+        }
+        SiteSet steering = SiteSet.of(
+                fleet.view().states().stream().filter(SiteState::getSteersVideo).mapToInt(SiteState::getSite));
+        if (steering.size() > 0) {
+            throw new BadInputException("these tiers have no address: " + Concerns.few(List.copyOf(lacking.values()))
+                    + ". None can be invented, since sites steer real video: " + steering);
+        }
     }
 
     private void requireRemovedSitesEmpty(SiteIndex next) {

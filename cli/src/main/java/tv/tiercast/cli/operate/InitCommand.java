@@ -9,7 +9,7 @@ import picocli.CommandLine.Spec;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.cli.Warnings;
 import tv.tiercast.config.network.NetworkFile;
-import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.replication.Cluster;
 
@@ -46,8 +46,9 @@ public final class InitCommand implements Runnable {
 
     @Override
     public void run() {
-        NetworkConfig config =
-                network == null ? BuiltIn.network(BuiltIn.CHANNELS) : NetworkFile.read(network, new Warnings(spec));
+        NetworkConfig config = network == null
+                ? TierAddresses.fill(TierAddresses.builtInCatalog(), NetworkConfig.getDefaultInstance())
+                : NetworkFile.read(network, new Warnings(spec));
         ClusterInit.init(keys, data, shards, config);
         spec.commandLine()
                 .getOut()

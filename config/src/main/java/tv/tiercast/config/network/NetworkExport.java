@@ -99,7 +99,9 @@ public final class NetworkExport {
         putUnless(false, fields, "interlaced", tier.getInterlaced());
         putUnless("", fields, "hdr", tier.getHdr());
         fields.put("codec", tier.getCodec());
-        fields.put("address", GroupAddress.of(tier).toString());
+        if (!tier.getInvented()) {
+            fields.put("address", GroupAddress.of(tier).toString());
+        }
         putUnless(Map.of(), fields, "scores", new TreeMap<>(tier.getScoresMap()));
         return fields;
     }

@@ -114,6 +114,8 @@ public final class NetworkFile {
                 throw catalog.error("the built-in catalog's addresses are invented, and require_addresses is set");
             }
             BuiltIn.network(BuiltIn.CHANNELS).getChannelsList().forEach(channel -> addChannel(channel, catalog::error));
+            network.clearChannels()
+                    .addAllChannels(TierAddresses.builtInCatalog().getChannelsList());
         } else if (ChannelList.isOne(catalog.path())) {
             ChannelList list = new ChannelList(existing(catalog), root.list("list_tiers"), devices, warnings);
             list.read()

@@ -38,11 +38,27 @@ public final class TierAddresses {
         NetworkConfig.Builder filled = next.toBuilder();
         filled.getChannelsBuilderList()
                 .forEach(channel -> addresses.fill(channel, onAir.getOrDefault(channel.getNumber(), List.of())));
+        if (next.getPolicy().getRequireAddresses()) { // all were written out, so the operator vouches for them
+            filled.getChannelsBuilderList()
+                    .forEach(channel -> channel.getTiersBuilderList().forEach(TierConfig.Builder::clearInvented));
+        }
         return filled.build();
+    }
+
+    /** The built-in catalog, with its addresses left for {@link #fill} to invent. */
+    public static NetworkConfig builtInCatalog() {
+        NetworkConfig.Builder network = BuiltIn.network(BuiltIn.CHANNELS).toBuilder();
+        network.getChannelsBuilderList()
+                .forEach(channel -> channel.getTiersBuilderList().forEach(TierConfig.Builder::clearAddress));
+        return network.build();
     }
 
     private void fill(ChannelConfig.Builder channel, List<TierConfig> onAir) {
         for (TierConfig.Builder tier : channel.getTiersBuilderList()) {
+            // A program that edits what the API gave it sends the mark back, even with a real address.
+            if (onAir.stream().noneMatch(old -> old.getInvented() && old.getAddress() == tier.getAddress())) {
+                tier.clearInvented();
+            }
             inherit(tier, onAir.stream().filter(old -> old.getKbps() == tier.getKbps()));
         }
         // The same picture at another rate is the same encoder, which still sends to the same group.
@@ -55,19 +71,22 @@ public final class TierAddresses {
                                     && old.getCodec().equals(tier.getCodec()))
                             .sorted(Comparator.comparingInt(old -> Math.abs(old.getKbps() - tier.getKbps()))));
             if (tier.getAddress() == 0) {
-                tier.setAddress(free(channel.getNumber()));
+                tier.setAddress(free(channel.getNumber())).setInvented(true);
             }
         }
     }
 
     private void inherit(TierConfig.Builder tier, Stream<TierConfig> candidates) {
-        Optional<GroupAddress> kept = candidates
-                .map(GroupAddress::of)
-                .filter(address -> tier.getAddress() == 0 && !usedGroups.contains(address.group()))
+        Optional<TierConfig> kept = candidates
+                .filter(old -> tier.getAddress() == 0
+                        && !usedGroups.contains(GroupAddress.of(old).group()))
                 .findFirst();
-        kept.ifPresent(address -> {
-            usedGroups.add(address.group());
-            address.setIn(tier);
+        kept.ifPresent(old -> {
+            usedGroups.add(GroupAddress.of(old).group());
+            GroupAddress.of(old).setIn(tier);
+            if (old.getInvented()) {
+                tier.setInvented(true);
+            }
         });
     }
 

@@ -140,7 +140,8 @@ class NetworkFileTest extends NetworkFolder {
         if (!name.equals("radio")) {
             network.getChannelsBuilder(0).getTiersBuilder(0).setHdr("hlg");
         }
-        assertThat(read(NetworkExport.toYaml(network.build()))).isEqualTo(network.build());
+        NetworkConfig applied = TierAddresses.fill(network.build(), input(name));
+        assertThat(read(NetworkExport.toYaml(applied))).isEqualTo(applied);
     }
 
     @Test
