@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.call.ClusterOperator;
+import tv.tiercast.controller.link.LostCatalog;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.replication.Cluster;
@@ -46,6 +47,10 @@ public final class ControllerNode {
     /** Those that this controller enforces. After a restore, its agents know some that the settings lack. */
     public List<String> revocations() {
         return platform.network().guard().revocations();
+    }
+
+    public LostCatalog lostCatalog() {
+        return switchboard.lostCatalog();
     }
 
     /** For membership and replication status. */

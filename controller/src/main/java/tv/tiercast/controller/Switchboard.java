@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.call.ClusterOperator;
 import tv.tiercast.controller.call.Vitals;
+import tv.tiercast.controller.link.LostCatalog;
 import tv.tiercast.controller.link.SitePort;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
@@ -71,6 +72,10 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     Directory directory() {
         Fleet known = fleet;
         return known == null ? null : known.directory();
+    }
+
+    LostCatalog lostCatalog() {
+        return port.lostCatalog();
     }
 
     void startDrills(Loop loop, int cores) {

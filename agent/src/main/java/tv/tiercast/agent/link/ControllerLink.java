@@ -10,6 +10,7 @@ import java.util.List;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
@@ -53,6 +54,15 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     public boolean takesDigests() {
         Link link = link();
         return link != null && link.queuedBytes() < CONGESTED_BYTES;
+    }
+
+    void handBack(SealedCatalog catalog) {
+        requireNonNull(link())
+                .send(AgentFrame.newBuilder()
+                        .setCatalog(catalog)
+                        .setNowMs(clock.nowMs())
+                        .build()
+                        .toByteArray());
     }
 
     ShardPresence presence(int shard) {

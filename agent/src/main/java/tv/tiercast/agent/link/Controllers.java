@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
@@ -33,6 +34,9 @@ public final class Controllers {
     private final DatagramPort probes;
     private List<ControllerLink> links = List.of();
     private List<Shard> shards;
+    /** The last catalog that an operator applied, which a cluster restored from an earlier backup lacks. */
+    private SealedCatalog kept = SealedCatalog.getDefaultInstance();
+
     private Topology topology = Topology.getDefaultInstance();
 
     public Controllers(Network network, Loop loop, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
@@ -79,6 +83,16 @@ public final class Controllers {
             from.configVersion = frame.getConfig().getVersion();
             if (links.stream().allMatch(link -> link.configVersion <= from.configVersion)) {
                 listener.onConfig(frame.getConfig());
+                if (!frame.hasRestoredFrom()) {
+                    kept = SealedCatalog.newBuilder()
+                            .setConfig(frame.getConfig())
+                            .addAllSeals(frame.getConfigSealsList())
+                            .build();
+                }
+            }
+            if (frame.hasRestoredFrom()
+                    && frame.getRestoredFrom() < kept.getConfig().getVersion()) {
+                from.handBack(kept);
             }
         }
         shards.forEach(Shard::listen);

@@ -24,6 +24,7 @@ import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
 import tv.tiercast.api.service.Fleet;
 import tv.tiercast.api.service.Metrics;
+import tv.tiercast.api.service.RestoredCatalog;
 import tv.tiercast.api.service.RestoredTokens;
 import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.wire.Endpoint;
@@ -61,6 +62,7 @@ public final class ApiServer implements AutoCloseable {
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
         routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer), credentials);
         RestoredTokens.watch(backend, fleet, timer);
+        RestoredCatalog.watch(backend, timer);
         metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
         listener = new HttpsListener(credentials, address);
         javalin = Javalin.create(this::configure);

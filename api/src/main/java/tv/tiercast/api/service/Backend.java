@@ -11,6 +11,7 @@ import tv.tiercast.api.model.Access;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
@@ -43,6 +44,11 @@ public final class Backend {
 
     List<String> enforcedRevocations() {
         return node.revocations();
+    }
+
+    @Nullable
+    NetworkConfig lostCatalog() {
+        return node.lostCatalog().newest();
     }
 
     Cluster cluster() {

@@ -58,8 +58,8 @@ public final class RestoredAccess {
                         + ". One that was revoked since the backup stops again as soon as a site has reported.",
                 "Priority overrides and revoked viewers go back to the backup's " + overrides
                         + ". Have the subscriber system send later ones again.",
-                "The configuration and the ticket keys go back too. Apply later changes again, and retire again any key"
-                        + " that you have retired since.");
+                "Running agents hand back later channels, devices and policy. The list of sites and the ticket keys go back:"
+                        + " apply later changes again, and retire again any key that you have retired since.");
     }
 
     private static String names(Settings settings) {

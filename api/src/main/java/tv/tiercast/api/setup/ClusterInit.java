@@ -26,9 +26,6 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 /** Creates a founding controller's data folder. Nothing else ever starts a new cluster. */
 public final class ClusterInit {
-    /** Puts a restored cluster's versions past any that the lost one can have given its agents since the backup. */
-    private static final long RESTORE_VERSION_GAP = 10_000;
-
     private ClusterInit() {}
 
     /** Every founder needs the same shard count and network. */
@@ -62,8 +59,9 @@ public final class ClusterInit {
         if (!MembershipCalls.checksum(backup.getSettings()).equals(backup.getSettingsSha256())) {
             throw new BadInputException("the backup is damaged: its settings do not match their checksum");
         }
-        settings.getConfigBuilder().setVersion(settings.getConfig().getVersion() + RESTORE_VERSION_GAP);
-        settings.setRevision(1).setTicketKeysVersion(settings.getTicketKeysVersion() + RESTORE_VERSION_GAP);
+        settings = SettingsEdits.withRestoredConfig(settings.build(), settings.getConfig());
+        settings.setRevision(1)
+                .setTicketKeysVersion(settings.getTicketKeysVersion() + SettingsEdits.RESTORE_VERSION_GAP);
         Settings restored = RestoredAccess.of(settings.build(), backup.getWallMs(), revokedTokens, keptTokens);
         create(controllerKeys, data, backup.getControllersList(), backup.getShards(), restored);
         return restored;

@@ -2,6 +2,8 @@ package tv.tiercast.controller.link;
 
 import java.util.List;
 import tv.tiercast.controller.node.Fleet;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.Topology;
@@ -27,7 +29,13 @@ final class Announcements {
     static byte[] network(Fleet fleet, boolean withConfig) {
         ControllerFrame.Builder frame = ControllerFrame.newBuilder().setTopology(topology(fleet.directory()));
         if (withConfig) {
-            frame.setConfig(fleet.settings().getConfig().toBuilder().clearSites());
+            Settings settings = fleet.settings();
+            NetworkConfig catalog =
+                    settings.getConfig().toBuilder().clearSites().build();
+            frame.setConfig(catalog).addAllConfigSeals(LostCatalog.seals(catalog, settings.getTicketKeysList()));
+            if (settings.hasRestoredFrom()) {
+                frame.setRestoredFrom(settings.getRestoredFrom());
+            }
         }
         return frame.build().toByteArray();
     }

@@ -35,6 +35,7 @@ final class LinkLane implements LinkHandler {
     private final LinkGuard guard;
     private final OldAgents oldAgents;
     private final ProbePort probes;
+    private final LostCatalog lostCatalog;
     private final Map<Integer, ? extends HostedShard> shards;
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
     private final Outbox outbox = new Outbox();
@@ -49,12 +50,14 @@ final class LinkLane implements LinkHandler {
             LinkGuard guard,
             OldAgents oldAgents,
             ProbePort probes,
+            LostCatalog lostCatalog,
             Map<Integer, ? extends HostedShard> shards) {
         this.loop = loop;
         this.node = node;
         this.guard = guard;
         this.oldAgents = oldAgents;
         this.probes = probes;
+        this.lostCatalog = lostCatalog;
         this.shards = shards;
         loop.every(PRESENCE_MS, MILLISECONDS, this::tick);
     }
@@ -110,6 +113,9 @@ final class LinkLane implements LinkHandler {
             }
             agent.readMs = loop.nowMs();
             guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
+            if (parsed.hasCatalog()) {
+                lostCatalog.onOffer(parsed.getCatalog(), node.fleet().settings());
+            }
             if (oldAgents.sent(agent, parsed.getMessagesList())) {
                 onClose(link);
                 agent.refuse(parsed.getMessages(0).getSite(), Release.TOO_OLD);
@@ -138,6 +144,9 @@ final class LinkLane implements LinkHandler {
         for (FromSite message : messages) {
             int site = message.getSite();
             if (agent.mayServe(site)) {
+                if (message.hasAdopt() && lostCatalog.delays(message.getAdopt(), fleet.settings(), loop.nowMs())) {
+                    continue;
+                }
                 urgent |= agent.isUrgent(message);
                 byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
                         .add(agent.vouchFor(message));

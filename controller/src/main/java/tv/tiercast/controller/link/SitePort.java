@@ -18,6 +18,7 @@ public final class SitePort implements LinkHandler {
 
     private final Network network;
     private final ProbePort probes;
+    private final LostCatalog lostCatalog = new LostCatalog();
     private final List<LinkLane> lanes = new ArrayList<>();
     private final AtomicInteger accepted = new AtomicInteger();
 
@@ -27,7 +28,8 @@ public final class SitePort implements LinkHandler {
         this.probes = new ProbePort(platform);
         OldAgents oldAgents = new OldAgents();
         for (int i = 0; i < Math.max(1, Math.min(MAX_LANES, platform.cores() / 2)); i++) {
-            lanes.add(new LinkLane(platform.newLoop("sites-" + i), node, network.guard(), oldAgents, probes, shards));
+            lanes.add(new LinkLane(
+                    platform.newLoop("sites-" + i), node, network.guard(), oldAgents, probes, lostCatalog, shards));
         }
     }
 
@@ -40,6 +42,10 @@ public final class SitePort implements LinkHandler {
     /** Tells agents of a change in presence, topology or configuration. Any thread may call it. */
     public void announce() {
         lanes.forEach(LinkLane::announceSoon);
+    }
+
+    public LostCatalog lostCatalog() {
+        return lostCatalog;
     }
 
     public int linkCount() {

@@ -13,6 +13,9 @@ public final class SettingsEdits {
     /** How many earlier configurations are kept for rollback. */
     public static final int KEPT_CONFIGS = 8;
 
+    /** Puts a restored cluster's versions past any that the lost one can have given its agents since the backup. */
+    public static final long RESTORE_VERSION_GAP = 10_000;
+
     private SettingsEdits() {}
 
     /** A new cluster's settings. */
@@ -31,10 +34,23 @@ public final class SettingsEdits {
         List<NetworkConfig> earlier = settings.getEarlierConfigsList();
         return settings.toBuilder()
                 .setConfig(config.toBuilder().setVersion(settings.getConfig().getVersion() + 1))
+                .clearRestoredFrom()
                 .clearEarlierConfigs()
                 .addEarlierConfigs(settings.getConfig())
                 .addAllEarlierConfigs(earlier.subList(0, Math.min(earlier.size(), KEPT_CONFIGS - 1)))
                 .build();
+    }
+
+    /** Numbers a lost cluster's configuration anew, as the present one. */
+    public static Settings.Builder withRestoredConfig(Settings settings, NetworkConfig lost) {
+        return settings.toBuilder()
+                .setRestoredFrom(lost.getVersion())
+                .setConfig(lost.toBuilder().setVersion(lost.getVersion() + RESTORE_VERSION_GAP));
+    }
+
+    /** Whether this is a restored cluster that lacks this version of the lost one's catalog. */
+    public static boolean lacksCatalog(Settings settings, long version) {
+        return settings.hasRestoredFrom() && version > settings.getRestoredFrom();
     }
 
     public static PriorityOverrides overridesOf(Settings settings, int site) {
