@@ -14,10 +14,20 @@ final class Guides {
 
     /** The shell blocks of a page in docs/, as one script. */
     static String commandsOf(String page) throws IOException {
-        return SHELL_BLOCK
-                .matcher(Files.readString(Distribution.ROOT.resolve("docs").resolve(page)))
-                .results()
-                .map(block -> block.group(1))
-                .collect(joining());
+        return commandsIn(read(page));
+    }
+
+    /** Those that come before a heading. */
+    static String commandsBefore(String heading, String page) throws IOException {
+        String text = read(page);
+        return commandsIn(text.substring(0, text.indexOf(heading)));
+    }
+
+    private static String commandsIn(String text) {
+        return SHELL_BLOCK.matcher(text).results().map(block -> block.group(1)).collect(joining());
+    }
+
+    private static String read(String page) throws IOException {
+        return Files.readString(Distribution.ROOT.resolve("docs").resolve(page));
     }
 }
