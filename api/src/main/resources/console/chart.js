@@ -11,7 +11,7 @@ const BOTTOM = HEIGHT - 24;
 const STEPS = 4;
 
 /** Each sample holds until the next. A budget far above the load runs along the top, so that the load stays readable. */
-export function loadChart(series, room) {
+export function loadChart(series, room, simulated) {
   if (series.length === 0) {
     return muted('This controller has not heard yet what the site has applied.');
   }
@@ -34,12 +34,12 @@ export function loadChart(series, room) {
       (width < NARROW ? [0, 0.5, 1] : ticks).map(tick => startMs + tick * (endMs - startMs)).map(wallMs =>
         svg('text', {x: x(wallMs), y: HEIGHT - 4, 'text-anchor': wallMs === endMs ? 'end' : 'middle'}, clock(wallMs))),
       svg('path', {class: 'committed', d: `${from(0)}${steps('committed_kbps')}V${BOTTOM}`}),
-      svg('path', {class: 'sent', d: from(samples[0].sent_kbps) + steps('sent_kbps')}),
+      simulated ? [] : svg('path', {class: 'sent', d: from(samples[0].sent_kbps) + steps('sent_kbps')}),
       svg('path', {class: 'budget', d: from(samples[0].budget_kbps) + steps('budget_kbps')})),
     el('div', {class: 'row'},
       badge('short', most('budget_kbps') > topKbps ? 'Budget (along the top where it is off the scale)' : 'Budget'),
       badge('key-committed', 'Carried'),
-      badge('key-sent', 'Sent by the forwarder')),
+      simulated ? [] : badge('key-sent', 'Sent by the forwarder')),
   ];
 }
 

@@ -32,7 +32,7 @@ export function sitePage(caller, number) {
     show(heading, el('h1', {}, siteName(now)), condition(now), muted(facts.filter(Boolean).join(' · ')));
     page.title = siteName(now);
     show(tiles, figures(site));
-    show(chart, loadChart(site.series, chart.clientWidth));
+    show(chart, loadChart(site.series, chart.clientWidth, site.summary.simulated));
     budget.update(site);
     show(caveat, now.fallback ? muted('The tables below are from before the fallback.')
       : now.unheard && muted('The tables below show what is committed, which is not known to be what viewers hold.'));
@@ -64,7 +64,7 @@ function figures({summary: now, sent_bytes: sentBytes}) {
     tile('Committed', rate(now.committed_kbps), `${percent(now.committed_kbps, now.budget_kbps)} of budget, ${count(now.groups)} groups`),
     now.fallback && tile('Fallback', rate(now.fallback.load_kbps),
       `${count(now.fallback.moved)} moved by the site ${Math.floor(now.fallback.lasted_ms / 1000)} s ago`, 'critical'),
-    tile('Forwarder', rate(now.sent_kbps),
+    now.simulated ? tile('Forwarder', 'no video', 'it runs without --bridge') : tile('Forwarder', rate(now.sent_kbps),
       ['cut_off', 'budget_pending'].includes(now.condition) ? 'when last heard' : `${count(Math.round(sentBytes / 1e6))} MB sent`),
     tile('Viewers', count(now.viewers), `${applied(now, now.lowered)} lowered for budget`),
     tile('Parked', applied(now, now.parked), 'on the slate', now.parked ? 'parking' : ''),

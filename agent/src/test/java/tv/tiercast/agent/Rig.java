@@ -15,6 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
+import tv.tiercast.forwarder.plane.ByteCounters;
+import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
@@ -68,6 +70,10 @@ final class Rig {
     }
 
     Rig(long seed) {
+        this(seed, ByteCounters.FACTORY);
+    }
+
+    Rig(long seed, DataPlane.Factory planes) {
         world = new World(seed);
         master = MasterKeys.generate(1, world.random()::nextLong);
         cluster = machine("controllers", Role.CONTROLLER);
@@ -77,7 +83,8 @@ final class Rig {
         List<Address> ports =
                 IntStream.range(7000, 7004).mapToObj(Address::loopback).toList();
         controllers = cluster.start(platform -> new ScriptedControllers(platform, master, ports));
-        forwarder.start(platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES)));
+        forwarder.start(
+                platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES), planes));
         agent = startAgent("agent", AGENT, StartingRole.ANY);
         Platform watching = machine("monitor", Role.MONITOR).boot();
         Loop loop = watching.newLoop("monitor");

@@ -296,7 +296,9 @@ final class ScriptedControllers {
         @Override
         public void onOpen(Link link) {
             replicaOf.put(link, id);
-            send(link, ControllerFrame.newBuilder().setConfig(BuiltIn.network(120)));
+            ControllerFrame.Builder frame = ControllerFrame.newBuilder().setConfig(BuiltIn.network(120));
+            frame.getConfigBuilder().getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
+            send(link, frame);
         }
 
         @Override

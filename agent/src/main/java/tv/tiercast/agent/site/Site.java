@@ -77,7 +77,7 @@ public final class Site implements Standing {
         fallback = new SiteFallback(lane, claim, takeover, backlog, installer);
         audience = new Audience(id, keyring, lane.viewers(), this);
         briefings = new Briefings(id, audience.briefs(), backlog, lane.forwarder());
-        concerns = new SiteConcerns(id, audience.silence(), lane.log());
+        concerns = new SiteConcerns(id, audience, lane.log());
         digests = new Digests(audience, backlog);
         courier = new Courier(id, claim, backlog, gate, audience, digests, fallback);
         offer = new LedgerOffer(claim, takeover, installer);
@@ -308,6 +308,7 @@ public final class Site implements Standing {
 
     private void onTable(Table table) {
         tableSeen = true;
+        audience.addresses().onTable(table);
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
         keyring.onNote(table.getNote(), claim.owned());

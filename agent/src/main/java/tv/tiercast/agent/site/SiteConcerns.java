@@ -2,9 +2,13 @@ package tv.tiercast.agent.site;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.agent.viewer.SilenceWatch;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.LossSpell;
 import tv.tiercast.runtime.SiteLogLines;
 
 /** The alarms that a site's owner raises about its standby and its viewers. Each is logged when it begins. */
@@ -19,6 +23,7 @@ final class SiteConcerns {
     private static final int ONE_IN = 4;
 
     private final int site;
+    private final Audience audience;
     private final SilenceWatch silence;
     private final SiteLogLines log;
     private List<Concern> raised = List.of();
@@ -28,9 +33,10 @@ final class SiteConcerns {
     private long standbyDueMs;
     private boolean hadSecondAgent;
 
-    SiteConcerns(int site, SilenceWatch silence, SiteLogLines log) {
+    SiteConcerns(int site, Audience audience, SiteLogLines log) {
         this.site = site;
-        this.silence = silence;
+        this.audience = audience;
+        this.silence = audience.silence();
         this.log = log;
     }
 
@@ -68,6 +74,18 @@ final class SiteConcerns {
         if (expiry != null) {
             concerns.add(expiry);
         }
+        List<LossSpell> spells = audience.loss().review(nowMs);
+        if (!spells.isEmpty()) {
+            concerns.add(sharedLoss(spells, nowMs));
+        }
+        Map<Integer, String> refused = audience.addresses().refused();
+        if (!refused.isEmpty()) {
+            concerns.add(concern(
+                    "no_address",
+                    true,
+                    "it steers real video, and refuses the channels that have a tier without an address: "
+                            + Concerns.few(List.copyOf(refused.values()))));
+        }
         for (Concern concern : concerns) {
             if (raised.stream().noneMatch(old -> old.getName().equals(concern.getName()))) {
                 log.warn(site, concern.getName() + ": " + concern.getDetail());
@@ -75,6 +93,20 @@ final class SiteConcerns {
         }
         raised = concerns;
         return concerns;
+    }
+
+    private static Concern sharedLoss(List<LossSpell> spells, long nowMs) {
+        LossSpell last = spells.get(spells.size() - 1);
+        long agoS = (nowMs - last.getUntilMs()) / 1_000;
+        String detail =
+                "most " + (last.getChannel() == 0 ? "of its viewers" : "viewers of channel " + last.getChannel())
+                        + (agoS == 0 ? " are losing packets together" : " lost packets together " + agoS + " s ago")
+                        + (last.getChannel() == 0
+                                ? ", so its uplink carries less than its budget, or the fault is further upstream"
+                                : ", so the fault is in that channel's feed");
+        return concern(Concerns.SHARED_LOSS, false, detail).toBuilder()
+                .addAllSpells(spells)
+                .build();
     }
 
     private static boolean isMany(int count, int among) {

@@ -20,11 +20,15 @@ public final class Audience {
     private final Herald herald;
     private final ViewerBriefs briefs;
     private final SilenceWatch silence;
+    private final LossWatch loss;
+    private final AddressGuard addresses;
 
     public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
         announcer = new Announcer(site::wake);
         sessions = new Sessions(announcer);
-        queue = new RequestQueue(announcer, site);
+        loss = new LossWatch(sessions);
+        addresses = new AddressGuard(lane.ladders());
+        queue = new RequestQueue(announcer, site, addresses);
         herald = new Herald(sessions, announcer, site.whereabouts(), lane.notices());
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring.members);
@@ -41,6 +45,14 @@ public final class Audience {
 
     public ViewerBriefs briefs() {
         return briefs;
+    }
+
+    public LossWatch loss() {
+        return loss;
+    }
+
+    public AddressGuard addresses() {
+        return addresses;
     }
 
     public SilenceWatch silence() {
@@ -167,6 +179,7 @@ public final class Audience {
     /** The uplink may be dropping packets now, so what viewers lose says nothing about their own links. */
     public void doubtUplink(long nowMs) {
         surveyor.doubtUplink(nowMs);
+        loss.doubtUplink(nowMs);
     }
 
     /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */

@@ -29,6 +29,7 @@ final class RequestQueue {
 
     private final Announcer announcer;
     private final Standing site;
+    private final AddressGuard addresses;
     private final ArrayDeque<Ask> waiting = new ArrayDeque<>();
     private final ArrayDeque<Ask> underWay = new ArrayDeque<>();
     private final List<Ask> inherited = new ArrayList<>();
@@ -36,9 +37,10 @@ final class RequestQueue {
     private long lastSeq;
     private long pendingCheckMs;
 
-    RequestQueue(Announcer announcer, Standing site) {
+    RequestQueue(Announcer announcer, Standing site, AddressGuard addresses) {
         this.announcer = announcer;
         this.site = site;
+        this.addresses = addresses;
     }
 
     boolean isFull() {
@@ -169,7 +171,9 @@ final class RequestQueue {
     /** Returns whether the request has stopped waiting. A leave is never refused: its viewer may not ask twice. */
     private boolean dispose(Ask ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
-        if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
+        if (open && !ask.isOurs() && addresses.refused().containsKey(ask.channel)) {
+            settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
+        } else if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
             history.waiting = null;
             history.underWay = ask;
             ask.session.requestUnderWay = true;

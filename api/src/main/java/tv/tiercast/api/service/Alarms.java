@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import tv.tiercast.api.model.Alarm;
 import tv.tiercast.api.model.ControllerStatus;
@@ -53,13 +54,21 @@ final class Alarms {
     }
 
     private void sites() {
-        sites("budget_pending", true, Condition.BUDGET_PENDING, "cut off, with a new budget not yet applied");
+        sites(
+                "budget_pending",
+                true,
+                Condition.BUDGET_PENDING,
+                "cut off, with a new budget not yet applied: if the link has really shrunk, viewers are losing packets");
         sites(
                 "forwarder_down",
                 true,
                 Condition.FORWARDER_DOWN,
                 "without a forwarder: nobody can join or move, and pictures may stop");
-        sites("site_cut_off", true, Condition.CUT_OFF, "cut off: pictures stay, joins and channel changes are refused");
+        sites(
+                "site_cut_off",
+                true,
+                Condition.CUT_OFF,
+                "cut off: joins and channel changes are refused, and nobody is moved, so viewers lose packets if the link has shrunk too");
         sites(
                 "fallback_standing",
                 true,
@@ -67,12 +76,8 @@ final class Alarms {
                 SiteSet.of(view.sites().stream()
                         .filter(site -> site.getFallback().getLastedMs() >= FALLBACK_OVERDUE_MS)
                         .mapToInt(SiteSummary::getSite)));
-        sites(
-                "viewers_parked",
-                true,
-                Condition.PARKING,
-                "too short of budget to show every channel: "
-                        + status.getTotals().getParked() + " viewers are parked");
+        parked(site -> site.getParked() - site.getWithoutTier(), "too short of budget to show every channel");
+        parked(SiteState::getWithoutTier, "left without a channel, or a tier for a device, by the configuration");
         sites("site_short", false, Condition.SHORT, "short of budget, with viewers below their goal");
         long wallMs = System.currentTimeMillis();
         view.states().stream()
@@ -98,6 +103,17 @@ final class Alarms {
                 .forEach((who, taken) -> sites(
                         "agent_takeover", false, site -> taken.contains(site.getSite()), "newly taken over by " + who));
         sites("no_agent", false, Condition.NO_AGENT, "never claimed by an agent");
+    }
+
+    private void parked(ToIntFunction<SiteState> count, String cause) {
+        List<SiteState> parking = view.states().stream()
+                .filter(site -> site.getConnected() && !site.getForwarderDown() && count.applyAsInt(site) > 0)
+                .toList();
+        sites(
+                "viewers_parked",
+                true,
+                cause + ": " + parking.stream().mapToInt(count).sum() + " viewers are parked",
+                SiteSet.of(parking.stream().mapToInt(SiteState::getSite)));
     }
 
     private void sites(String name, boolean critical, Condition condition, String what) {
@@ -141,7 +157,7 @@ final class Alarms {
                 shards.size() + " of " + status.getShardsCount() + " shards ("
                         + SiteSet.of(shards.stream().mapToInt(shard -> shard))
                         + ") have no leader that controller " + status.getController()
-                        + " can reach. Their sites keep their pictures but take no joins or budgets. They wait for "
+                        + " can reach. Their sites keep their assignments, even if a link shrinks, and take no joins or budgets. They wait for "
                         + waitingFor,
                 ""));
     }

@@ -90,15 +90,15 @@ final class Explanations {
                 " Its site is cut off, and refuses joins and channel changes. Those refusals are listed here once the site is back."
                         + (site.hasFallback()
                                 ? ""
-                                : " If its link shrank as it was cut off, it may have lowered viewers unheard.");
+                                : " If its link shrank as it was cut off, its viewers are losing packets, or it has lowered them unheard.");
             case FORWARDER_DOWN -> " Its site's forwarder is down, so nobody there has a picture.";
             default -> "";
         };
     }
 
     /** @param previous the last event that was not a refusal */
-    static String event(ViewerEvent event, @Nullable ViewerEvent previous, String channel) {
-        String cause = cause(event);
+    static String event(ViewerEvent event, @Nullable ViewerEvent previous, String channel, Blame blame) {
+        String cause = blame.ofMove(event, isDown(event, previous)).orElseGet(() -> cause(event));
         if (event.getRefused()) {
             String figures = event.getKbps() == 0
                     ? ""
@@ -126,6 +126,11 @@ final class Explanations {
         return direction + rate + ": " + cause + measurement(event);
     }
 
+    /** A move whose earlier tier is forgotten counts too. */
+    static boolean isDown(ViewerEvent event, @Nullable ViewerEvent previous) {
+        return previous == null || event.getKbps() < previous.getKbps();
+    }
+
     private static String cause(ViewerEvent event) {
         String cause = event.getNewPriority() ? Reasons.NEW_PRIORITY : Reasons.describe(event.getReason());
         return event.getReason() == Reason.REQUESTED && event.getRationed()
@@ -136,7 +141,7 @@ final class Explanations {
     private static String measurement(ViewerEvent event) {
         StringJoiner parts = new StringJoiner(", ", " (measured: ", ")").setEmptyValue("");
         if (event.getCeilingKbps() > 0 && event.getCeilingKbps() <= Ladder.MAX_KBPS) {
-            parts.add("its link carries tiers up to " + event.getCeilingKbps() + " kbit/s");
+            parts.add("room for tiers up to " + event.getCeilingKbps() + " kbit/s");
         }
         if (event.getLossPpm() > 0) {
             parts.add(String.format(Locale.ROOT, "%.3f%% loss", event.getLossPpm() / 1e4));

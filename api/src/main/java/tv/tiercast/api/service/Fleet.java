@@ -100,6 +100,7 @@ public final class Fleet {
                 .setBudgetKbps(state.getBudgetKbps())
                 .setCommittedKbps(state.getCommittedKbps())
                 .setSentKbps(state.getSentKbps())
+                .setSimulated(state.hasSteersVideo() && !state.getSteersVideo())
                 .setStale(stale)
                 .build();
     }

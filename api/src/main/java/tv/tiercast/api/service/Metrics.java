@@ -166,6 +166,12 @@ public final class Metrics {
                 .metricSnapshot(
                         gauges("site_sent_kbps", "From the forwarder's counter", led, labels, SiteSummary::getSentKbps))
                 .metricSnapshot(gauges(
+                        "site_simulated",
+                        "1 if the forwarder steers no video, so that its counter is no real traffic",
+                        led,
+                        labels,
+                        site -> site.getSimulated() ? 1 : 0))
+                .metricSnapshot(gauges(
                         "site_condition",
                         "1 for the site's present condition",
                         led,

@@ -3,6 +3,7 @@ package tv.tiercast.api.service;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Locale;
+import java.util.Optional;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.query.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
@@ -12,12 +13,24 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
-/** Why a viewer has the picture that it has, worked out from its tier, its goal, its link and the budget as they are now. */
-record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link, long wallMs) {
+/** Why a viewer has the picture that it has, worked out from its tier, its goal, its link and the budget as they are now.
+ *
+ * @param loweredWallMs when it was last lowered for what it measured
+ */
+record PlaceExplanation(
+        Lineup lineup, Ledger ledger, int slot, int link, long wallMs, Blame blame, long loweredWallMs) {
     /** Below "fair", on the scale from 1 to 5. */
     private static final double POOR_SCORE = 3;
 
     String words() {
+        String place = place();
+        return blame.upstream(ledger.channel(slot), wallMs)
+                .filter(loss -> ledger.kbps(slot) > 0 && !place.contains(loss))
+                .map(loss -> place + " Its picture suffers from " + loss + ".")
+                .orElse(place);
+    }
+
+    private String place() {
         ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
         if (ledger.kbps(slot) == 0 && fit.obstacle() != ViewerFit.Obstacle.NO_TIER) {
             return parked();
@@ -35,7 +48,11 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link, long w
                         ? "It is at its goal. A higher tier would only cost more uplink."
                         : "Its picture is " + (fit.score() < POOR_SCORE ? "poor" : "below the minimum") + " ("
                                 + score(fit.score()) + " against " + score(minScore) + "), " + limit(fit, minScore)
-                                + (isThin() ? "" : " More budget would not help.");
+                                + (isThin()
+                                                || upstream().isPresent()
+                                                || blame.doubt().isPresent()
+                                        ? ""
+                                        : " More budget would not help.");
             case BUDGET -> below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. " + budget() + ".";
             case GROUP_LIMIT ->
                 below + ": its channel already has the " + lineup.maxGroups() + " groups that max_groups allows.";
@@ -66,10 +83,23 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link, long w
         if (ViewerFit.reaches(fit.goal(), Math.max(ifFaster, ifClean))) {
             return "because its channel has no better tier for its device.";
         }
-        if (ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY)) {
+        if (upstream().isPresent()) {
+            return "because of " + upstream().get() + ". It tries higher tiers again by itself.";
+        }
+        boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
+        boolean heldDown = LinkState.has(link, LinkState.HELD_DOWN);
+        if (blame.doubt().isPresent() && (lossy || heldDown || !(isThin() || LinkState.has(link, LinkState.TRIAL)))) {
+            String reported = lossy
+                    ? "reports loss"
+                    : heldDown
+                            ? "reported trouble, and a hold-down keeps it off higher tiers for now"
+                            : "reports room for no tier above " + LinkState.ceilingKbps(link) + " kbit/s";
+            return "because its player " + reported + ". But " + blame.doubt().get() + ".";
+        }
+        if (lossy) {
             return "because its own line loses packets.";
         }
-        if (LinkState.has(link, LinkState.HELD_DOWN)) {
+        if (heldDown) {
             return "because its own line has been failing, so a hold-down keeps it off higher tiers for now.";
         }
         if (isThin()) {
@@ -79,6 +109,11 @@ record PlaceExplanation(Lineup lineup, Ledger ledger, int slot, int link, long w
             return "because it cannot measure its line's spare capacity, and so tries one tier at a time.";
         }
         return "because its own line is too slow: it carries no tier above " + LinkState.ceilingKbps(link) + " kbit/s.";
+    }
+
+    private Optional<String> upstream() {
+        int channel = ledger.channel(slot);
+        return blame.upstream(channel, wallMs).or(() -> blame.upstream(channel, loweredWallMs));
     }
 
     private boolean isThin() {

@@ -174,6 +174,7 @@ public final class StatusCalls {
                 .setSites(all.size())
                 .setSitesUnknown(all.size() - sites.size())
                 .setSitesConnected((int) sum(sites, site -> apart.contains(site.getCondition()) ? 0 : 1))
+                .setSitesSimulated((int) sum(sites, site -> site.getSimulated() ? 1 : 0))
                 .setViewers(sum(sites, SiteSummary::getViewers))
                 .setLowered(sum(sites, SiteSummary::getLowered))
                 .setParked(sum(sites, SiteSummary::getParked))

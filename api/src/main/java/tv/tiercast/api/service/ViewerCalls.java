@@ -50,9 +50,14 @@ public final class ViewerCalls {
         SiteCopy held = SiteCalls.applied(copy);
         Ledger ledger = Ledger.fromSnapshot(held.getLedger());
         String pendingWords = site.hasFallback() ? "committed, and not confirmed: " : "pending, not yet made: ";
+        Blame blame = Blame.of(site, copy, backend.wallMs());
+        long loweredWallMs = 0;
         ViewerEvent previous = null;
         for (ViewerEvent event : trace.getEventsList()) {
-            String words = Explanations.event(event, previous, index.channelName(event.getChannel()));
+            String words = Explanations.event(event, previous, index.channelName(event.getChannel()), blame);
+            if (Blame.isForLink(event) && Explanations.isDown(event, previous)) {
+                loweredWallMs = event.getWallMs();
+            }
             boolean pending = event.getVersion() > ledger.version();
             viewer.addEventsBuilder().setRecord(event).setExplanation((pending ? pendingWords : "") + words);
             previous = event.getRefused() ? previous : event;
@@ -77,10 +82,12 @@ public final class ViewerCalls {
                 ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
                 : "";
         return viewer.setPlace(place)
-                .setExplanation(new PlaceExplanation(index.lineup(), ledger, slot, link, backend.wallMs()).words()
-                        + pending
-                        + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
-                        + context)
+                .setExplanation(
+                        new PlaceExplanation(index.lineup(), ledger, slot, link, backend.wallMs(), blame, loweredWallMs)
+                                        .words()
+                                + pending
+                                + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
+                                + context)
                 .build();
     }
 

@@ -44,6 +44,34 @@ class AlarmsTest {
         assertThat(Metrics.severity(Alarm.getDefaultInstance())).isEqualTo("warning");
     }
 
+    @Test
+    void noAlarmPromisesACutOffSitePicturesOrBlamesTheBudgetForTheConfiguration() {
+        SiteSummary.Builder summary = SiteSummary.newBuilder();
+        SiteState.Builder state = SiteState.newBuilder().setConnected(true);
+        Fleet.View view = new Fleet.View(
+                List.of(
+                        summary.setSite(0)
+                                .setCondition(SiteSummary.Condition.CUT_OFF)
+                                .build(),
+                        summary.setSite(1)
+                                .setCondition(SiteSummary.Condition.BUDGET_PENDING)
+                                .build()),
+                Map.of(),
+                List.of(
+                        state.setSite(2).setParked(5).setWithoutTier(5).build(),
+                        state.setSite(3).setParked(5).setWithoutTier(1).build()),
+                0);
+        assertThat(Alarms.of(Status.getDefaultInstance(), view, Map.of()))
+                .extracting(alarm -> alarm.getDetail() + " [" + alarm.getSites() + "]")
+                .satisfiesExactly(
+                        pending -> assertThat(pending).contains("losing packets"),
+                        cutOff -> assertThat(cutOff).contains("lose packets").doesNotContain("pictures stay"),
+                        budget -> assertThat(budget).contains("budget", "4 viewers are parked [3]"),
+                        config -> assertThat(config)
+                                .contains("configuration: 6 viewers")
+                                .doesNotContain("budget"));
+    }
+
     private static SiteState site(int number, long freeMib) {
         return SiteState.newBuilder()
                 .setSite(number)

@@ -3,7 +3,11 @@ package tv.tiercast.api.service;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
@@ -14,11 +18,15 @@ import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.vitals.Concern;
 
 class PlaceExplanationTest {
-    private static final long NOW_MS = 1000;
+    private static final long NOW_MS = 1_000_000;
+    private static final long LOWERED_MS = 900_000;
+    private static final int HELD = LinkState.of(400, 0, LinkState.HELD_DOWN);
     private static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
 
+    private Blame blame = new Blame(SiteSummary.getDefaultInstance(), List.of(), 0);
     private final Lineup lineup = Lineup.builtIn();
     private final Ladder ladder = requireNonNull(lineup.ladder(1));
 
@@ -67,6 +75,74 @@ class PlaceExplanationTest {
         assertThat(words(budget.build(), "tv", 0, FAST)).contains("'reading snmp', which its poller has stopped");
     }
 
+    @Test
+    void lossThatWasSharedWhenItWasLoweredIsNotItsOwn() {
+        shared(0, LOWERED_MS - 3_000, LOWERED_MS);
+        assertThat(words(100_000, "tv", 400, HELD))
+                .contains("the site's uplink")
+                .doesNotContain("own line", "would not help");
+        ViewerEvent.Builder move =
+                ViewerEvent.newBuilder().setChannel(1).setKbps(400).setReason(Reason.OWN_LINK);
+        assertThat(Explanations.event(move.setWallMs(LOWERED_MS).build(), null, "one", blame))
+                .contains("uplink");
+        assertThat(Explanations.event(move.setWallMs(NOW_MS).build(), null, "one", blame))
+                .contains("its own link");
+
+        shared(1, LOWERED_MS - 9_000, LOWERED_MS);
+        assertThat(words(100_000, "tv", 400, HELD))
+                .contains("its channel's feed")
+                .doesNotContain("own line");
+        shared(2, LOWERED_MS - 9_000, NOW_MS);
+        assertThat(words(100_000, "tv", 400, HELD)).contains("own line");
+        shared(0, LOWERED_MS - 90_000, LOWERED_MS - 60_000);
+        assertThat(words(100_000, "tv", 400, HELD)).contains("own line");
+    }
+
+    @Test
+    void sharedLossThatMovesNobodyIsNamedToo() {
+        shared(0, NOW_MS - 60_000, NOW_MS - 1_000);
+        assertThat(words(100_000, "phone", 4_500, FAST)).contains("suffers from loss on the site's uplink");
+    }
+
+    @Test
+    void noLineIsBlamedWhereTheSiteCannotKnow() {
+        SiteSummary real = SiteSummary.getDefaultInstance();
+        Map<String, Blame> cases = Map.of(
+                "steers no video", new Blame(real.toBuilder().setSimulated(true).build(), List.of(), 0),
+                "monitor is silent",
+                        new Blame(
+                                real,
+                                List.of(Concern.newBuilder()
+                                        .setName("monitor_silent")
+                                        .build()),
+                                0),
+                "more than they declare",
+                        new Blame(
+                                real,
+                                List.of(Concern.newBuilder()
+                                        .setName("over_rate")
+                                        .build()),
+                                0));
+        cases.forEach((cause, each) -> {
+            blame = each;
+            for (int link : List.of(HELD, LinkState.of(400, 0), LinkState.of(400, 60_000, LinkState.LOSSY))) {
+                assertThat(words(100_000, "tv", 400, link))
+                        .contains(cause)
+                        .doesNotContain("own line", "would not help");
+            }
+        });
+    }
+
+    private void shared(int channel, long fromWallMs, long untilWallMs) {
+        long aheadMs = -500_000;
+        Concern.Builder concern = Concern.newBuilder();
+        concern.addSpellsBuilder()
+                .setChannel(channel)
+                .setFromMs(fromWallMs + aheadMs)
+                .setUntilMs(untilWallMs + aheadMs);
+        blame = new Blame(SiteSummary.getDefaultInstance(), List.of(concern.build()), aheadMs);
+    }
+
     private String words(long budgetKbps, String device, int kbps, int link) {
         return words(Budgets.of(budgetKbps), device, kbps, link);
     }
@@ -82,6 +158,6 @@ class PlaceExplanationTest {
                 .setReason(Reason.REQUESTED);
         Ledger ledger = new Ledger(0);
         ledger.apply(record.build());
-        return new PlaceExplanation(lineup, ledger, 0, link, NOW_MS).words();
+        return new PlaceExplanation(lineup, ledger, 0, link, NOW_MS, blame, LOWERED_MS).words();
     }
 }

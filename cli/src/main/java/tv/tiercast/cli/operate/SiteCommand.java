@@ -59,9 +59,7 @@ public final class SiteCommand extends ClientCommand {
                     + Screen.mbps(fallback.getBudgetKbps()) + ": the site moved " + Screen.count(fallback.getMoved())
                     + " viewers by itself " + fallback.getLastedMs() / 1_000 + " s ago");
         }
-        screen.line("Forwarder  " + Screen.mbps(summary.getSentKbps()) + " Mbit/s "
-                        + (isCutOff(summary) ? "when last heard; " : "lately; ") + Screen.count(site.getSentBytes())
-                        + " bytes sent")
+        screen.line("Forwarder  " + traffic(site))
                 .line("Viewers    " + Screen.count(summary.getViewers())
                         + (summary.getUnheard()
                                 ? "; this controller has not heard what they hold"
@@ -81,6 +79,15 @@ public final class SiteCommand extends ClientCommand {
             printCohorts("DEVICE", site.getByDeviceList(), screen);
             printGroups(site.getGroupsList(), screen);
         }
+    }
+
+    private static String traffic(Site site) {
+        SiteSummary summary = site.getSummary();
+        if (summary.getSimulated()) {
+            return "steers no video, as it runs without --bridge";
+        }
+        return Screen.mbps(summary.getSentKbps()) + " Mbit/s " + (isCutOff(summary) ? "when last heard; " : "lately; ")
+                + Screen.count(site.getSentBytes()) + " bytes sent";
     }
 
     private static boolean isCutOff(SiteSummary site) {

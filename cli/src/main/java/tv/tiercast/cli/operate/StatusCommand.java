@@ -75,6 +75,10 @@ public final class StatusCommand extends ClientCommand {
                         + " lowered for budget and " + Screen.count(totals.getParked()) + " parked" + part)
                 .line("Uplink   " + Screen.mbps(totals.getCommittedKbps()) + " of "
                         + Screen.mbps(totals.getBudgetKbps()) + " Mbit/s committed" + part);
+        if (totals.getSitesSimulated() > 0) {
+            screen.line("Video    none at " + Screen.count(totals.getSitesSimulated())
+                    + " of the sites, whose forwarders run without --bridge");
+        }
     }
 
     private static String share(int percent) {

@@ -27,6 +27,10 @@ class WhyIT {
             assertThat(why(cluster).getEvents(0).getExplanation()).contains("budget kept it below its goal");
             eventually(() -> assertThat(why(cluster).getExplanation()).contains("set by 'operator'"));
 
+            eventually(() -> assertThat(why(cluster).getSite().getSimulated()).isTrue());
+            cluster.tiercast.run("site", 0).says("Forwarder +steers no video");
+            cluster.tiercast.run("status").says("Video +none at");
+
             cluster.tiercast.run("priority", 7, "revoke", "--site", 0);
             watch.says("its priority changed");
             assertThat(why(cluster).getExplanation()).contains("Its tickets are revoked");

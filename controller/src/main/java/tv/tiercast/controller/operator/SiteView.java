@@ -2,6 +2,7 @@ package tv.tiercast.controller.operator;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
@@ -30,6 +31,11 @@ public interface SiteView {
     /** The marks of the API tokens that a restore brought back, and that its agents know to be revoked. */
     default Collection<Long> revokedTokens() {
         return List.of();
+    }
+
+    /** As its forwarder last said, however long ago; empty if it never has. */
+    default Optional<Boolean> steersVideo() {
+        return Optional.empty();
     }
 
     /** They count only while {@code isFresh(ledger().owner().getClockId(), siteNowMs())}. */

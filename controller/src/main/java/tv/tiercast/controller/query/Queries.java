@@ -219,6 +219,8 @@ public final class Queries implements QueryHandler {
                 .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
                 .ifPresent(state::setReadingDueFirst);
         countShortage(site, shortage, state);
+        site.steersVideo().ifPresent(state::setSteersVideo);
+        state.setWithoutTier(shortage.withoutTier());
         return state.setSite(ledger.site())
                 .setOwner(ledger.owner())
                 .setVersion(ledger.version())

@@ -9,19 +9,21 @@ import tv.tiercast.core.plan.Measurements;
  *
  * @param lowered viewers that have a picture but are below their goal, however they came to be there
  * @param binding the budget has no room for some of them; otherwise they only wait to be raised
+ * @param withoutTier viewers that are parked by the configuration, and not for budget
  */
-record Shortage(int lowered, boolean binding) {
-    static final Shortage NONE = new Shortage(0, false);
+record Shortage(int lowered, boolean binding, int withoutTier) {
+    static final Shortage NONE = new Shortage(0, false, 0);
 
     /** Tells in constant time whether it is worth looking at every viewer. */
     static boolean isPossible(Ledger ledger, int highestTierKbps) {
-        return ledger.rationed() > 0 || ViewerFit.roomKbps(ledger) < highestTierKbps;
+        return ledger.rationed() > 0 || ledger.parked() > 0 || ViewerFit.roomKbps(ledger) < highestTierKbps;
     }
 
     /** The last links heard of count however old they are: this decides nothing, and a cut-off site stays as it was. */
     static Shortage of(Lineup lineup, Ledger ledger, Measurements measurements) {
         int blocked = 0;
         int delayed = 0;
+        int withoutTier = 0;
         boolean recovering = false;
         for (int slot = 0; slot < ledger.size(); slot++) {
             if (ledger.kbps(slot) > 0) {
@@ -33,9 +35,11 @@ record Shortage(int lowered, boolean binding) {
                     delayed++;
                     recovering |= ledger.isRationed(slot);
                 }
+            } else if (!ViewerFit.hasTier(lineup, ledger, slot)) {
+                withoutTier++;
             }
         }
         // At a site with room, a viewer whose link has just improved waits too, but not for budget.
-        return blocked > 0 || recovering ? new Shortage(blocked + delayed, blocked > 0) : NONE;
+        return new Shortage(blocked > 0 || recovering ? blocked + delayed : 0, blocked > 0, withoutTier);
     }
 }

@@ -34,7 +34,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         Ladder ladder = lineup.ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));
         double minScore = lineup.minScore(ledger.rank(slot));
-        if (ladder == null || device < 0 || ladder.playable(device) == 0) {
+        if (ladder == null || !hasTier(lineup, ledger, slot)) {
             return new ViewerFit(Quality.WORST, minScore, Obstacle.NO_TIER, 0);
         }
         double loss = loss(link);
@@ -65,6 +65,12 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
             obstacle = atLimit ? Obstacle.GROUP_LIMIT : Obstacle.DELAY;
         }
         return new ViewerFit(score, goal, obstacle, goalKbps);
+    }
+
+    static boolean hasTier(Lineup lineup, Ledger ledger, int slot) {
+        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        int device = lineup.device(ledger.device(slot));
+        return ladder != null && device >= 0 && ladder.playable(device) != 0;
     }
 
     public static boolean reaches(double score, double goal) {

@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
@@ -190,6 +191,11 @@ public final class Site implements SiteView {
     @Override
     public Collection<Long> revokedTokens() {
         return reports.revokedTokens();
+    }
+
+    @Override
+    public Optional<Boolean> steersVideo() {
+        return reports.steersVideo();
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.protocol.site.Attach;
@@ -29,6 +30,7 @@ final class SiteReports {
     private List<Long> untold = List.of();
     private final Set<Long> revokedTokens = new HashSet<>(0);
     private long clockId;
+    private Optional<Boolean> steersVideo = Optional.empty();
 
     /** Takes a message from the site's owner. */
     void onMessage(FromSite message, long wallMs) {
@@ -42,6 +44,9 @@ final class SiteReports {
         }
         if (digest.getVitalsCount() > 0) {
             vitals = digest.getVitalsList().stream().limit(KEPT_VITALS).toList();
+            vitals.stream()
+                    .filter(NodeVitals::hasSteersVideo)
+                    .forEach(node -> steersVideo = Optional.of(node.getSteersVideo()));
         }
         for (LocalRefusal refusal : digest.getLocalRefusalsList()) {
             keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
@@ -55,6 +60,10 @@ final class SiteReports {
 
     Set<Long> revokedTokens() {
         return revokedTokens;
+    }
+
+    Optional<Boolean> steersVideo() {
+        return steersVideo;
     }
 
     boolean isUntold(long viewer) {

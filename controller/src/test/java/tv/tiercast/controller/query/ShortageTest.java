@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
@@ -21,13 +22,13 @@ class ShortageTest {
     void viewersWhoJoinedDuringACutAreLoweredButNotOneWhoseLineIsSlow() {
         Ledger ledger = ledger(500, Reason.REQUESTED, 400, 400, 400, 0);
         assertThat(Shortage.isPossible(ledger, 16_000)).isTrue();
-        assertThat(shortage(ledger, FAST, FAST, SLOW, FAST)).isEqualTo(new Shortage(2, true));
+        assertThat(shortage(ledger, FAST, FAST, SLOW, FAST)).isEqualTo(new Shortage(2, true, 0));
     }
 
     @Test
     void theyStayLoweredUntilTheyAreRaisedOnceThereIsRoom() {
         assertThat(shortage(ledger(100_000, Reason.BUDGET, 400, 400), FAST, FAST))
-                .isEqualTo(new Shortage(2, false));
+                .isEqualTo(new Shortage(2, false, 0));
     }
 
     @Test
@@ -35,6 +36,14 @@ class ShortageTest {
         assertThat(shortage(ledger(100_000, Reason.OWN_LINK, 400), FAST)).isEqualTo(Shortage.NONE);
         assertThat(shortage(ledger(500, Reason.BUDGET, 400), SLOW)).isEqualTo(Shortage.NONE);
         assertThat(shortage(ledger(500, Reason.REQUESTED, 400), LinkState.NONE)).isEqualTo(Shortage.NONE);
+    }
+
+    @Test
+    void viewersOfAChannelThatIsGoneAreNotParkedForBudget() {
+        Ledger ledger = ledger(100_000, Reason.CATALOG, 0, 0);
+        assertThat(Shortage.isPossible(ledger, 16_000)).isTrue();
+        assertThat(Shortage.of(Lineup.of(BuiltIn.network(0)), ledger, new Measurements()))
+                .isEqualTo(new Shortage(0, false, 2));
     }
 
     private static Shortage shortage(Ledger ledger, int... links) {

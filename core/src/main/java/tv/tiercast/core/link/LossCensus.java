@@ -1,6 +1,7 @@
 package tv.tiercast.core.link;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.function.IntConsumer;
 
 /** How many viewers of a site, and of each of its channels, report loss at one moment. */
 final class LossCensus {
@@ -28,6 +29,18 @@ final class LossCensus {
     /** Whether three in four viewers of the channel, or of the whole site, lose packets. */
     boolean isShared(int channel) {
         return isShared(site) || isShared(byChannel.get(channel));
+    }
+
+    boolean isSharedBySite() {
+        return isShared(site);
+    }
+
+    void forEachSharing(IntConsumer channels) {
+        byChannel.int2LongEntrySet().fastForEach(count -> {
+            if (isShared(count.getLongValue())) {
+                channels.accept(count.getIntKey());
+            }
+        });
     }
 
     private static boolean isShared(long count) {
