@@ -48,7 +48,7 @@ function ladder(place) {
       rate(tier.kbps),
       tier.picture,
       tier.score?.toFixed(2) ?? '',
-      tier.option ? meter(tier.score - 1, 4) : muted('score' in tier ? 'beyond its link' : 'cannot play'),
+      tier.option ? meter(tier.score - 1, 4) : muted('score' in tier ? 'above its ceiling' : 'cannot play'),
     ],
     tier => tier.kbps === place.kbps && !place.unconfirmed ? 'current' : '');
 }

@@ -85,6 +85,6 @@ public final class WhyCommand extends ClientCommand {
         if (tier.getKbps() == place.getKbps()) {
             return place.getUnconfirmed() ? "<- not confirmed" : "<- now";
         }
-        return !tier.hasScore() ? "its device cannot play this" : tier.getOption() ? "" : "beyond its link";
+        return !tier.hasScore() ? "its device cannot play this" : tier.getOption() ? "" : "above its ceiling";
     }
 }
