@@ -32,7 +32,7 @@ tiercast run scenarios/peak.yaml --as s1 --keys keys --out run \
 
 Each site host runs an agent, a forwarder and their viewers, and the standby of the host before it; a lone site host's standby is on another of the machines. The runner plays the operator, keeps the other
 machines' histories on its own clock, and prints one checked summary. Site hosts exit when the run ends; stop
-the controllers yourself. Their CPU and memory are in each machine's `usage.csv`, not in the summary.
+the controllers yourself. Each machine's `usage.csv` has its own CPU and memory.
 
 Each machine plays the scenario's faults on its own processes and wires, at the runner's time, which it reads from the
 port below `--port`. The runner starts only once every machine follows it, and a machine ignores a runner that has
@@ -57,7 +57,7 @@ a millisecond, plus half of any difference between the two directions' delays. W
 
 Where it differs from real viewers:
 
-- A thread's viewers share one UDP socket for each agent port. A storm can overflow it, which shows as 30 ms or more of
+- A thread's viewers share one UDP socket for each agent port, and one more for every 2,000 viewers of its largest site. A storm can overflow it, which shows as 30 ms or more of
   extra waiting, unless `net.core.rmem_max` is some megabytes.
 - Sending is bundled (UDP segmentation offload), so an agent's datagrams arrive in small bursts, a millisecond apart.
 - The first audience joins as fast as it is answered, with at most 2,048 joins under way on each thread. Joins pause while the lab is 50 ms late.

@@ -4,6 +4,8 @@ import java.net.InetSocketAddress;
 
 /** A UDP port. */
 public interface DatagramPort {
+    int NO_DESCRIPTOR = -1;
+
     /**
      * Copies the bytes and sends them, in a batch, when the loop's present task ends. Call it on the
      * port's loop. A datagram may be lost, repeated or overtaken.
@@ -31,6 +33,11 @@ public interface DatagramPort {
 
     /** Gives what this port sends the class of {@link Network#CONTROL_DSCP}. Call it before the port is used. */
     default void markAsControl() {}
+
+    /** The Linux socket behind it, for a load generator that asks the kernel when datagrams arrived. */
+    default int descriptor() {
+        return NO_DESCRIPTOR;
+    }
 
     Address address();
 

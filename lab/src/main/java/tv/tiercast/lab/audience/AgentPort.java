@@ -2,10 +2,12 @@ package tv.tiercast.lab.audience;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tv.tiercast.checker.history.Tally;
 import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.Viewer;
 import tv.tiercast.lab.scenario.Scenario;
@@ -16,21 +18,26 @@ import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 
-/** The UDP port that the viewers of one route share, and the access network that loses, delays and repeats. */
+/** The UDP ports that the viewers of one route share, and the access network that loses, delays and repeats. */
 final class AgentPort {
     /** What {@link #sendReport} returns for a report that will never arrive. */
     static final int LOST = -1;
 
     private static final int LONGEST_ECHO_MS = 200;
 
-    final UnreadLog unread;
+    /** A storm tells all of a site's viewers at once, and a socket holds no more. */
+    private static final int VIEWERS_PER_SOCKET = 2_000;
+
+    private final UnreadLog unread;
     private final Lane lane;
     private final KnownAgents agents;
-    private final DatagramPort port;
+    private final List<DatagramPort> sockets = new ArrayList<>();
+    private final List<KernelArrivals> arrivals = new ArrayList<>();
     private final Scenario.Reports reports;
     private final double messagesLost;
     private final Int2ObjectOpenHashMap<SimSite> sites = new Int2ObjectOpenHashMap<>();
     private final Map<Address, InetSocketAddress> resolved = new HashMap<>();
+    private long droppedHere;
 
     AgentPort(Network network, Loop loop, Lane lane, SiteRoute route, SocketDrops drops) {
         this.lane = lane;
@@ -42,12 +49,32 @@ final class AgentPort {
         this.agents = new KnownAgents(agent, route.standby() == null ? List.of() : List.of(resolve(route.standby())));
         this.reports = lane.population.scenario().reports();
         this.messagesLost = lane.population.scenario().messagesLost();
-        this.port = network.bind(Viewer.localAddressFor(agent), loop, this::onDatagram);
+        int largest =
+                route.sites().stream().map(lane.population::viewerCount).max().orElse(0);
+        while (sockets.size() <= largest / VIEWERS_PER_SOCKET) {
+            int index = sockets.size();
+            sockets.add(network.bind(
+                    Viewer.localAddressFor(agent),
+                    loop,
+                    (from, data, length) -> onDatagram(arrivals.get(index), from, data, length)));
+            arrivals.add(new KernelArrivals(sockets.get(index)));
+        }
     }
 
     void add(SimSite site) {
         sites.put(site.number, site);
         unread.add(site.number);
+    }
+
+    /** See {@link UnreadLog#onDrops}. */
+    void onDrops(Map<Integer, Long> byPort, long fromUs, long untilUs) {
+        unread.onDrops(byPort, fromUs, untilUs);
+        sockets.forEach(
+                socket -> droppedHere += byPort.getOrDefault(socket.address().port(), 0L));
+    }
+
+    void finish(Tally.Builder tally) {
+        unread.finish(tally.setDroppedAtViewers(tally.getDroppedAtViewers() + droppedHere));
     }
 
     KnownAgents agents() {
@@ -62,7 +89,7 @@ final class AgentPort {
     boolean sendMessage(InetSocketAddress to, int length) {
         boolean goes = lane.random.nextDouble() >= messagesLost;
         if (goes) {
-            port.sendBundled(to, lane.buffer, length);
+            send(to, lane.buffer, length);
         }
         return goes;
     }
@@ -96,13 +123,23 @@ final class AgentPort {
 
     private void emitReport(InetSocketAddress to, byte[] data, int length) {
         unread.onReport(to);
-        port.sendBundled(to, data, length);
+        send(to, data, length);
     }
 
-    private void onDatagram(InetSocketAddress from, byte[] data, int length) {
+    private void send(InetSocketAddress to, byte[] data, int length) {
+        DatagramPort socket = sockets.get(Math.floorMod(Datagrams.viewer(data), sockets.size()));
+        if (reports.bundled()) {
+            socket.sendBundled(to, data, length);
+        } else {
+            socket.send(to, data, length);
+        }
+    }
+
+    private void onDatagram(KernelArrivals kernel, InetSocketAddress from, byte[] data, int length) {
         if (Datagrams.framed(length) && lane.random.nextDouble() >= messagesLost) {
             byte[] copy = Arrays.copyOf(data, length);
-            lane.inbox.add(() -> hear(from, copy));
+            long waitedUs = kernel.waitedUs();
+            lane.inbox.add(() -> hear(from, copy), lane.inbox.clockUs() - waitedUs);
         }
     }
 

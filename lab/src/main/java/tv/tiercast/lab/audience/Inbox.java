@@ -14,16 +14,18 @@ import tv.tiercast.runtime.Loop;
 final class Inbox {
     private static final long TURN_US = 150;
     private static final int MOST_WAITING = 50_000;
+    private static final long NOW = Long.MAX_VALUE;
 
     private final Loop loop;
     private final LabClock clock;
     private final Deque<Arrival> waiting = new ArrayDeque<>();
     private final Runnable turn = this::turn;
     private long latestUs = Long.MIN_VALUE;
+    private long cameUs;
     private boolean handling;
     private boolean turnDue;
 
-    private record Arrival(long atUs, Runnable task) {}
+    private record Arrival(long atUs, long cameUs, Runnable task) {}
 
     Inbox(Loop loop, LabClock clock) {
         this.loop = loop;
@@ -47,7 +49,7 @@ final class Inbox {
             task.accept(latestUs);
         } else {
             // The caller may be half way through a message, so no arrival is handled here, however many wait.
-            enqueue(() -> task.accept(latestUs));
+            enqueue(() -> task.accept(latestUs), NOW);
         }
     }
 
@@ -61,15 +63,29 @@ final class Inbox {
         return !waiting.isEmpty() && waiting.element().atUs < atUs;
     }
 
+    /** While an arrival is handled: for how long before {@link #nowUs} it had been on this machine. */
+    long waitedUs() {
+        return handling ? Math.max(0, latestUs - cameUs) : 0;
+    }
+
+    /** Any thread may hand over what it has received. */
+    void post(Runnable task, long cameUs) {
+        loop.execute(() -> add(task, cameUs));
+    }
+
     void add(Runnable task) {
-        enqueue(task);
+        add(task, NOW);
+    }
+
+    void add(Runnable task, long cameUs) {
+        enqueue(task, cameUs);
         while (waiting.size() > MOST_WAITING) {
             handleOne();
         }
     }
 
-    private void enqueue(Runnable task) {
-        waiting.add(new Arrival(clockUs(), task));
+    private void enqueue(Runnable task, long cameUs) {
+        waiting.add(new Arrival(clockUs(), cameUs, task));
         if (!turnDue) {
             turnDue = true;
             loop.execute(turn);
@@ -78,7 +94,7 @@ final class Inbox {
 
     /** For an arrival that is being handled: the rest of it comes next, after a look at the sockets if one is due. */
     void continueWith(Runnable rest) {
-        waiting.addFirst(new Arrival(latestUs, rest));
+        waiting.addFirst(new Arrival(latestUs, cameUs, rest));
     }
 
     private void turn() {
@@ -95,6 +111,7 @@ final class Inbox {
     private void handleOne() {
         Arrival arrival = waiting.remove();
         latestUs = Math.max(latestUs, arrival.atUs);
+        cameUs = arrival.cameUs;
         handling = true;
         arrival.task.run();
         handling = false;

@@ -38,7 +38,7 @@ final class Lane {
     private final List<Event> events;
     private final Int2ObjectMap<SimSite> sites = new Int2ObjectLinkedOpenHashMap<>();
     private final List<ForwarderWatch> watches;
-    private final List<UnreadLog> unreadLogs = new ArrayList<>();
+    private final List<AgentPort> ports = new ArrayList<>();
     private final UplinkScript uplinks;
     private volatile Progress progress = Progress.getDefaultInstance();
     private Consumer<Map<Integer, Long>> onReady = needs -> {};
@@ -56,6 +56,7 @@ final class Lane {
             TicketKey masterKey,
             List<SiteRoute> routes,
             LabClock clock,
+            Loop monitors,
             SocketDrops drops,
             Recorder recorder,
             Consumer<SiteEventOrBuilder> witness) {
@@ -77,10 +78,10 @@ final class Lane {
         Map<Address, ForwarderWatch> byForwarder = new LinkedHashMap<>();
         for (SiteRoute route : routes) {
             AgentPort port = new AgentPort(platform.network(), loop, this, route, drops);
-            unreadLogs.add(port.unread);
+            ports.add(port);
             ForwarderWatch watch = byForwarder.computeIfAbsent(
                     route.forwarder(),
-                    address -> new ForwarderWatch(platform.network(), loop, inbox, address, uplinks));
+                    address -> new ForwarderWatch(platform.network(), monitors, clock, inbox, address, uplinks));
             route.sites().stream().forEach(number -> {
                 SimSite site = new SimSite(this, number, SiteKey.derive(masterKey, number), port, watch);
                 sites.put(number, site);
@@ -122,12 +123,13 @@ final class Lane {
         pacer.at(startUs, () -> atStart = counts.copy());
         pacer.at(quietFromUs, () -> measured = counts.since(atStart));
         uplinks.start(startUs);
+        watches.forEach(watch -> watch.start(startUs));
         sites.values().forEach(site -> new SiteScript(this, site, events, startUs).schedule());
     }
 
     /** See {@link UnreadLog#onDrops}. */
     void onDrops(Map<Integer, Long> byPort, long fromUs, long untilUs) {
-        unreadLogs.forEach(log -> log.onDrops(byPort, fromUs, untilUs));
+        ports.forEach(port -> port.onDrops(byPort, fromUs, untilUs));
     }
 
     /** Closes the history. */
@@ -136,7 +138,7 @@ final class Lane {
         // A lane that is still behind the window's end reports what it did play.
         Counts played = measured.seconds() == 0 ? counts.since(atStart) : measured;
         Tally.Builder tally = pacer.addLagTo(played.toTally());
-        unreadLogs.forEach(log -> log.finish(tally));
+        ports.forEach(port -> port.finish(tally));
         record(SiteEvent.newBuilder()
                 .setTally(tally.setFirstWelcomeUs(coldStart.firstWelcomeUs()).setAllJoinedUs(coldStart.allJoinedUs())));
         recorder.close();
@@ -165,6 +167,9 @@ final class Lane {
     /** Dates the event and writes it down. */
     void record(SiteEvent.Builder event) {
         witness.accept(event);
+        if (event.hasAnswer() || event.hasAssignment() || event.hasDelivery()) {
+            event.setWaitedUs((int) Math.min(Integer.MAX_VALUE, inbox.waitedUs()));
+        }
         inbox.inOrder(atUs -> recorder.record(event.setAtUs(atUs).build()));
     }
 

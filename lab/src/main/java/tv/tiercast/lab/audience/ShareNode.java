@@ -67,9 +67,11 @@ public final class ShareNode {
         this.loop = platform.newLoop("share");
         this.files = store == null ? null : new ChunkFiles(store, platform.newLoop("history"));
         Population population = new Population(settings.scenario());
+        Loop monitors = platform.newLoop("monitors");
         for (List<SiteRoute> routes : LaneSplit.of(settings.routes(), population, settings.loops())) {
             Recorder recorder = new Recorder(settings.name() + "-" + lanes.size(), this::keep);
-            lanes.add(new Lane(platform, population, settings.masterKey(), routes, clock, drops, recorder, witness));
+            lanes.add(new Lane(
+                    platform, population, settings.masterKey(), routes, clock, monitors, drops, recorder, witness));
         }
         if (drops.canBeRead()) {
             long[] reachedUs = new long[lanes.size()];

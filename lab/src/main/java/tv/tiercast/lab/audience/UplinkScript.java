@@ -3,11 +3,9 @@ package tv.tiercast.lab.audience;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.TreeMap;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Action;
@@ -40,7 +38,12 @@ final class UplinkScript {
                         && budget.sites().contains(site.number))) {
             long needKbps = population.needKbps(site.number);
             needKbpsBySite.put(site.number, needKbps);
-            BudgetSchedule.of(events, site.number, needKbps).forEach(step -> changes.add(new Change(site, step)));
+            for (BudgetSchedule.Step step : BudgetSchedule.of(events, site.number, needKbps)) {
+                changes.add(new Change(site, step));
+                if (step.by() == Action.Budget.By.LINK) {
+                    site.watch.plan(step.atUs(), site.number, step.kbps());
+                }
+            }
         }
     }
 
@@ -55,19 +58,10 @@ final class UplinkScript {
     }
 
     void playDue() {
-        if (!due()) {
-            return;
-        }
-        Set<ForwarderWatch> told = new LinkedHashSet<>();
         while (due()) {
             Change change = changes.remove();
             change.site.changeUplink(change.step, startUs + change.step.atUs());
-            if (change.step.by() == Action.Budget.By.LINK) {
-                change.site.watch.setCapacity(change.site.number, change.step.kbps());
-                told.add(change.site.watch);
-            }
         }
-        told.forEach(ForwarderWatch::flush);
     }
 
     private boolean due() {

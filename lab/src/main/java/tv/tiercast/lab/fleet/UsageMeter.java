@@ -16,7 +16,8 @@ public final class UsageMeter {
 
     private final Children children;
     private final Path folder;
-    private final long startNanos = System.nanoTime();
+    private final long createdNanos = System.nanoTime();
+    private long startNanos = createdNanos;
     private final Map<String, Long> firstCpuNanos = new HashMap<>();
     private final Map<String, Long> lastCpuNanos = new HashMap<>();
     private long lastNanos = startNanos;
@@ -30,6 +31,13 @@ public final class UsageMeter {
         children.all().forEach(child -> firstCpuNanos.put(child.name(), child.cpuNanos()));
         lastCpuNanos.putAll(firstCpuNanos);
         append("time_s,process,cores,resident_mb,disk_mb\n");
+    }
+
+    /** Makes {@link #usage} count from the last sample. */
+    public void countFromNow() {
+        sample(false);
+        firstCpuNanos.putAll(lastCpuNanos);
+        startNanos = lastNanos;
     }
 
     /** Reads the CPU and disk, and once a minute the memory. */
@@ -52,7 +60,7 @@ public final class UsageMeter {
             rows.append(String.format(
                     Locale.ROOT,
                     "%.1f,%s,%.3f,%s,%.1f\n",
-                    (now - startNanos) / 1e9,
+                    (now - createdNanos) / 1e9,
                     child.name(),
                     (double) (cpuNanos - lastCpuNanos.getOrDefault(child.name(), 0L)) / Math.max(1, now - lastNanos),
                     withMemory ? Math.round(residentMb) : "",
@@ -64,6 +72,16 @@ public final class UsageMeter {
         lastNanos = now;
         memoryReadNanos = withMemory ? now : memoryReadNanos;
         append(rows);
+    }
+
+    public static Usage sum(Usage one, Usage other) {
+        return Usage.newBuilder()
+                .setControllerCores(one.getControllerCores() + other.getControllerCores())
+                .setControllerRssMb(one.getControllerRssMb() + other.getControllerRssMb())
+                .setAgentCores(one.getAgentCores() + other.getAgentCores())
+                .setForwarderCores(one.getForwarderCores() + other.getForwarderCores())
+                .setAudienceCores(one.getAudienceCores() + other.getAudienceCores())
+                .build();
     }
 
     /** Mean cores, and the controllers' peak memory, up to the last sample. */

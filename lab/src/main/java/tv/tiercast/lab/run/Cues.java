@@ -1,5 +1,6 @@
 package tv.tiercast.lab.run;
 
+import tv.tiercast.checker.history.Usage;
 import tv.tiercast.lab.conduct.Conductor;
 
 /** How the machines of a run agree on its start, and on its faults. On one machine there is nothing to agree on. */
@@ -8,6 +9,23 @@ interface Cues {
 
     /** On a machine that is not the runner: plays its part of the faults, once the runner starts the scenario. */
     default void follow() {}
+
+    /** On such a machine: when the scenario starts, or the end of time until the runner has said. */
+    default long startUs() {
+        return Long.MAX_VALUE;
+    }
+
+    /** On such a machine: tells the runner what its processes used. */
+    default void report(Usage usage) {}
+
+    default boolean hasAllUsage() {
+        return true;
+    }
+
+    /** What the other machines have reported. */
+    default Usage usage() {
+        return Usage.getDefaultInstance();
+    }
 
     /** Whether every machine will hear of the start. */
     default boolean allFollow() {

@@ -2,6 +2,7 @@ package tv.tiercast.lab.run;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import tv.tiercast.checker.history.Usage;
 import tv.tiercast.lab.conduct.FaultPlayer;
 import tv.tiercast.lab.conduct.Leaders;
 import tv.tiercast.lab.conduct.RunLog;
@@ -31,28 +32,43 @@ final class FaultCue implements LinkHandler {
     private long labAheadUs;
     private boolean started;
     private int played;
+    private volatile long startsUs = Long.MAX_VALUE;
+    private volatile byte[] usage = {};
 
     private FaultCue(Scenario scenario, Stage stage, Loop loop) {
         log = new RunLog(loop, event -> played += event.hasFault() ? 1 : 0);
         faults = new FaultPlayer(scenario, stage, site -> Leaders.NONE, log);
     }
 
-    static void follow(Platform platform, Machines machines, Scenario scenario, Stage stage) {
+    static FaultCue follow(Platform platform, Machines machines, Scenario scenario, Stage stage) {
         int machine = machines.others().indexOf(machines.self());
         Loop loop = platform.newLoop("faults");
         FaultCue cue = new FaultCue(scenario, stage, loop);
         Redialer dialer = new Redialer(platform.network(), machines.timekeeperAddress(), loop, SILENCE_MS, cue);
         loop.every(ASK_MS, TimeUnit.MILLISECONDS, () -> {
             Link link = dialer.link();
+            byte[] usage = cue.usage;
             if (link != null) {
-                link.send(ByteBuffer.allocate(Timekeeper.QUESTION_BYTES)
+                link.send(ByteBuffer.allocate(Timekeeper.QUESTION_BYTES + usage.length)
                         .putLong(cue.runId)
                         .putInt(machine)
                         .putInt(cue.played)
                         .putLong(cue.log.nowUs())
+                        .put(usage)
                         .array());
             }
         });
+        return cue;
+    }
+
+    /** When the scenario starts, on this machine's clock. Any thread may ask. */
+    long startUs() {
+        return startsUs;
+    }
+
+    /** Any thread may call it. */
+    void report(Usage used) {
+        usage = used.toByteArray();
     }
 
     @Override
@@ -83,7 +99,8 @@ final class FaultCue implements LinkHandler {
         }
         if (!started && startUs != Timekeeper.NOT_STARTED) {
             started = true;
-            faults.play(startUs - labAheadUs);
+            startsUs = startUs - labAheadUs;
+            faults.play(startsUs);
         }
     }
 

@@ -16,6 +16,7 @@ import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.HistoryWriter;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.Usage;
 import tv.tiercast.lab.audience.AudienceCoordinator;
 import tv.tiercast.lab.audience.AudienceNews;
 import tv.tiercast.lab.audience.AudienceProgress;
@@ -35,6 +36,7 @@ public final class Run implements AutoCloseable {
     private static final Duration LOOK = Duration.ofMillis(100);
     private static final long PROGRESS_EVERY_US = 5_000_000;
     private static final long LEAD_US = 500_000;
+    private static final long USAGE_WITHIN_US = 3_000_000;
     private static final int START_LIMIT_S = 300;
 
     private final RunPlan plan;
@@ -90,12 +92,16 @@ public final class Run implements AutoCloseable {
         bed.startNodes(network);
         List<Child> viewers = bed.startViewers();
         cues.follow();
-        usage = new UsageMeter(bed.children, plan.folder().path());
+        UsageMeter meter = new UsageMeter(bed.children, plan.folder().path());
+        usage = meter;
         narrator.say("Running %s", bed.children.all().stream().map(Child::name).toList());
-        await(
-                "the run",
-                Integer.MAX_VALUE,
-                () -> !viewers.isEmpty() && viewers.stream().noneMatch(Child::isUp));
+        BooleanSupplier over = () -> !viewers.isEmpty() && viewers.stream().noneMatch(Child::isUp);
+        await("the start", Integer.MAX_VALUE, () -> over.getAsBoolean() || nowUs() >= cues.startUs());
+        meter.countFromNow();
+        await("the end", Integer.MAX_VALUE, () -> over.getAsBoolean() || nowUs() - cues.startUs() >= durationUs());
+        meter.finish();
+        cues.report(meter.usage());
+        await("the run", Integer.MAX_VALUE, over);
     }
 
     /**
@@ -168,10 +174,14 @@ public final class Run implements AutoCloseable {
         UsageMeter meter = new UsageMeter(bed.children, plan.folder().path());
         usage = meter;
         nextSampleUs = startUs + 1_000_000;
-        awaitTime(startUs + Math.round(scenario.durationS() * 1e6));
+        awaitTime(startUs + durationUs());
         meter.finish();
         usage = null;
-        loop.execute(() -> log.write(RunEvent.newBuilder().setUsage(meter.usage())));
+        // A machine that someone has switched off, or started again, never reports.
+        long lastCallUs = nowUs() + USAGE_WITHIN_US;
+        await("the machines' usage", START_LIMIT_S, () -> cues.hasAllUsage() || nowUs() > lastCallUs);
+        Usage used = UsageMeter.sum(meter.usage(), cues.usage());
+        loop.execute(() -> log.write(RunEvent.newBuilder().setUsage(used)));
         await("the system to settle", START_LIMIT_S, played::isDone);
         Conductor.Ending ending = played.join();
         if (!ending.allDeclared()) {
@@ -224,6 +234,10 @@ public final class Run implements AutoCloseable {
 
     private <T> T onLoop(Supplier<T> task) {
         return OperatorClient.await(CompletableFuture.supplyAsync(task, loop));
+    }
+
+    private long durationUs() {
+        return Math.round(scenario.durationS() * 1e6);
     }
 
     private long nowUs() {

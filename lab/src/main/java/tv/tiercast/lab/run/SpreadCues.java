@@ -1,8 +1,11 @@
 package tv.tiercast.lab.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.Usage;
 import tv.tiercast.lab.conduct.Conductor;
 import tv.tiercast.lab.conduct.FaultPlayer;
 import tv.tiercast.lab.conduct.Stage;
@@ -12,8 +15,8 @@ import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 
 /**
- * Across machines. If the scenario has faults, the runner keeps a {@link Timekeeper} and each other machine a
- * {@link FaultCue}. If it has none, someone else may fire some, and the runner writes down those that it notices.
+ * Across machines. The runner keeps a {@link Timekeeper} and each other machine a {@link FaultCue}. If the scenario has
+ * no faults, someone else may fire some, and the runner writes down those that it notices.
  */
 final class SpreadCues implements Cues {
     private final Machines machines;
@@ -23,6 +26,7 @@ final class SpreadCues implements Cues {
     private final Stage stage;
     private final int faults;
     private final @Nullable Timekeeper timekeeper;
+    private @Nullable FaultCue cue;
 
     SpreadCues(RunPlan.Spread spread, Scenario scenario, Platform platform, Stage stage) {
         this.machines = spread.machines();
@@ -31,21 +35,39 @@ final class SpreadCues implements Cues {
         this.platform = platform;
         this.stage = stage;
         this.faults = FaultPlayer.faultsOf(scenario).size();
-        this.timekeeper = machines.isRunner() && faults > 0
+        this.timekeeper = machines.isRunner()
                 ? Timekeeper.listen(platform, machines, new SecureRandom().nextLong(1, Long.MAX_VALUE))
                 : null;
     }
 
     @Override
     public void follow() {
-        if (faults > 0) {
-            FaultCue.follow(platform, machines, scenario, stage);
-        }
+        cue = FaultCue.follow(platform, machines, scenario, stage);
+    }
+
+    @Override
+    public long startUs() {
+        return requireNonNull(cue).startUs();
+    }
+
+    @Override
+    public void report(Usage usage) {
+        requireNonNull(cue).report(usage);
+    }
+
+    @Override
+    public boolean hasAllUsage() {
+        return requireNonNull(timekeeper).hasAllUsage();
+    }
+
+    @Override
+    public Usage usage() {
+        return requireNonNull(timekeeper).usage();
     }
 
     @Override
     public boolean allFollow() {
-        return timekeeper == null || timekeeper.laggards(0).isEmpty();
+        return requireNonNull(timekeeper).laggards(0).isEmpty();
     }
 
     @Override
@@ -55,16 +77,15 @@ final class SpreadCues implements Cues {
 
     @Override
     public void start(long startUs, Conductor conductor) {
-        if (timekeeper == null) {
+        if (faults == 0) {
             conductor.noteOutsideFaults();
-        } else {
-            timekeeper.start(startUs);
         }
+        requireNonNull(timekeeper).start(startUs);
     }
 
     @Override
     public void checkPlayed() {
-        List<String> laggards = timekeeper == null ? List.of() : timekeeper.laggards(faults);
+        List<String> laggards = requireNonNull(timekeeper).laggards(faults);
         if (!laggards.isEmpty()) {
             throw new OperationFailedException("not every fault fired on " + laggards);
         }

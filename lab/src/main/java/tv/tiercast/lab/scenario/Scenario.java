@@ -63,8 +63,10 @@ public record Scenario(
      * Shares of reports, but for {@code paced}.
      *
      * @param paced the share of viewers that cannot measure their link, and report only the rate that they receive
+     * @param bundled whether many viewers' datagrams go through the kernel together, which real viewers' cannot
      */
-    public record Reports(double lost, double duplicated, double late, double lateMaxS, double paced) {}
+    public record Reports(
+            double lost, double duplicated, double late, double lateMaxS, double paced, boolean bundled) {}
 
     public record Video(double keyFrameS) {}
 

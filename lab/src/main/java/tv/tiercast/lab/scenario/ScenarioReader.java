@@ -142,13 +142,14 @@ final class ScenarioReader {
     }
 
     private static Scenario.Reports reports(YamlMap reports) {
-        reports.allow("lost", "duplicated", "late", "late_max_s", "paced");
+        reports.allow("lost", "duplicated", "late", "late_max_s", "paced", "bundled");
         return new Scenario.Reports(
                 reports.number("lost", 0.01, 0, 1),
                 reports.number("duplicated", 0.01, 0, 1),
                 reports.number("late", 0.02, 0, 1),
                 reports.number("late_max_s", 12, 0, 3_600),
-                reports.number("paced", 0, 0, 1));
+                reports.number("paced", 0, 0, 1),
+                reports.bool("bundled", true));
     }
 
     private static Map<Priority, Double> priorities(YamlMap mix) {

@@ -37,6 +37,7 @@ final class Figures {
     long reportsSent;
     long reportsCounted;
     long datagramsDropped;
+    long droppedAtViewers;
     long coldStartLagUs;
     long firstWelcomeUs = Long.MAX_VALUE;
     long allJoinedUs = Long.MIN_VALUE;
@@ -48,6 +49,8 @@ final class Figures {
         final Waits timeToFitByLink = new Waits();
         final Waits timeToFitByOperator = new Waits();
         final Waits overBudget = new Waits();
+        final Waits overBudgetByLink = new Waits();
+        final Waits overBudgetByOperator = new Waits();
         final Waits overBudgetDisconnected = new Waits();
         int sites;
         int failedSites;
@@ -60,6 +63,8 @@ final class Figures {
             timeToFitByLink.add(other.timeToFitByLink);
             timeToFitByOperator.add(other.timeToFitByOperator);
             overBudget.add(other.overBudget);
+            overBudgetByLink.add(other.overBudgetByLink);
+            overBudgetByOperator.add(other.overBudgetByOperator);
             overBudgetDisconnected.add(other.overBudgetDisconnected);
             sites += other.sites;
             failedSites += other.failedSites;
@@ -86,6 +91,7 @@ final class Figures {
         reportsSent += tally.getReportsSent();
         reportsCounted += tally.getReportsCounted();
         datagramsDropped += tally.getDatagramsDropped();
+        droppedAtViewers += tally.getDroppedAtViewers();
         coldStartLagUs = Math.max(coldStartLagUs, tally.getColdStartLagUs());
         generatorLag.add(tally.getGeneratorLagUs());
         for (int second = 0; second < tally.getWorstLagUsCount(); second++) {

@@ -11,7 +11,7 @@ import tv.tiercast.protocol.ledger.Reason;
 
 /**
  * Times one site's budget cuts. A moved viewer has fitted once the forwarder's load is within the link and the viewer
- * has heard of its move.
+ * has heard of its move. The lab may get round to these in another order than they came.
  */
 final class FitMeter {
     private static final long NOT_YET = Long.MIN_VALUE;
@@ -23,6 +23,7 @@ final class FitMeter {
     private final Figures figures;
     private final DeliveryTable table;
     private final Long2LongOpenHashMap heardNumber = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap heardUs = new Long2LongOpenHashMap();
     private final List<Cut> cuts = new ArrayList<>();
     private final List<Cut> open = new ArrayList<>();
     private long capacityKbps = Long.MAX_VALUE;
@@ -34,8 +35,8 @@ final class FitMeter {
         final boolean byLink;
         /** For each viewer that it moved, the number of its last move before the site fitted. */
         final Long2LongOpenHashMap moves = new Long2LongOpenHashMap();
-        /** When viewers heard of such a move, for those that did so after the site fitted. */
-        final LongList heardLateUs = new LongArrayList();
+        /** When viewers heard of such a move. */
+        final LongList toldUs = new LongArrayList();
 
         long fittedUs = NOT_YET;
         int waiting;
@@ -98,11 +99,15 @@ final class FitMeter {
     void afterDelivery(long nowUs) {
         for (Cut cut : open) {
             if (cut.fittedUs == NOT_YET && table.loadKbps() <= Math.max(cut.kbps, capacityKbps)) {
-                cut.fittedUs = nowUs;
+                cut.fittedUs = Math.max(nowUs, cut.dueUs);
                 cut.viewers = cut.moves.size();
-                cut.moves
-                        .long2LongEntrySet()
-                        .removeIf(move -> heardNumber.get(move.getLongKey()) >= move.getLongValue());
+                cut.moves.long2LongEntrySet().removeIf(move -> {
+                    boolean told = heardNumber.get(move.getLongKey()) >= move.getLongValue();
+                    if (told) {
+                        cut.toldUs.add(heardUs.get(move.getLongKey()));
+                    }
+                    return told;
+                });
                 cut.waiting = cut.moves.size();
             }
         }
@@ -114,6 +119,9 @@ final class FitMeter {
             return;
         }
         heardNumber.put(viewer, number);
+        if (!open.isEmpty()) {
+            heardUs.put(viewer, nowUs);
+        }
         stopWaiting(viewer, number, nowUs);
     }
 
@@ -135,6 +143,7 @@ final class FitMeter {
             }
             moment.unfittedSites += cut.neverFitted ? 1 : 0;
             moment.overBudget.record(cut.overUs);
+            (cut.byLink ? moment.overBudgetByLink : moment.overBudgetByOperator).record(cut.overUs);
             record(cut, endUs, moment.timeToFit);
             record(cut, endUs, cut.byLink ? moment.timeToFitByLink : moment.timeToFitByOperator);
             if (run.outages().deciderFailedAround(site, cut.dueUs)) {
@@ -149,7 +158,7 @@ final class FitMeter {
             if (cut.waiting > 0 && cut.moves.containsKey(viewer) && cut.moves.get(viewer) <= number) {
                 cut.moves.remove(viewer);
                 cut.waiting--;
-                cut.heardLateUs.add(nowUs);
+                cut.toldUs.add(nowUs);
             }
         }
     }
@@ -162,8 +171,8 @@ final class FitMeter {
     }
 
     private static void record(Cut cut, long endUs, Waits waits) {
-        waits.record(cut.fittedUs - cut.dueUs, cut.viewers - cut.waiting - cut.heardLateUs.size());
-        cut.heardLateUs.forEach((long atUs) -> waits.record(atUs - cut.dueUs));
+        waits.record(cut.fittedUs - cut.dueUs, cut.viewers - cut.waiting - cut.toldUs.size());
+        cut.toldUs.forEach((long atUs) -> waits.record(Math.max(atUs, cut.fittedUs) - cut.dueUs));
         waits.record(endUs - cut.dueUs, cut.waiting);
     }
 }

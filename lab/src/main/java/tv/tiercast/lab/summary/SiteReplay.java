@@ -33,7 +33,7 @@ final class SiteReplay {
     }
 
     void accept(SiteEvent event) {
-        long nowUs = event.getAtUs();
+        long nowUs = event.getAtUs() - event.getWaitedUs();
         long viewer = event.getViewer();
         switch (event.getBodyCase()) {
             case REQUEST -> {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.Usage;
@@ -62,10 +63,24 @@ public final class Summary {
         putWaits(bySource, "link", all.timeToFitByLink, false);
         putWaits(bySource, "operator", all.timeToFitByOperator, false);
         putWaits(json, "over_budget_ms", all.overBudget, false);
+        ObjectNode overBySource = json.putObject("over_budget_by_source_ms");
+        putWaits(overBySource, "link", all.overBudgetByLink, false);
+        putWaits(overBySource, "operator", all.overBudgetByOperator, false);
+        ObjectNode first = json.putObject("first_time_to_fit_ms");
+        putWaits(first, "link", firstStorm(cut -> cut.timeToFitByLink), false);
+        putWaits(first, "operator", firstStorm(cut -> cut.timeToFitByOperator), false);
         putWaits(json, "over_budget_disconnected_ms", all.overBudgetDisconnected, false);
         json.putObject("fallbacks").put("sites", figures.fallbackSites).put("viewers", figures.fallbackViewers);
         json.put("recovery_s", round(figures.recovery.percentileMs(100) / 1_000, 3));
         json.putObject("recoveries").put("n", figures.recovery.count()).put("unfinished", figures.unfinishedRecoveries);
+    }
+
+    private Waits firstStorm(Function<Figures.Cut, Waits> ofSource) {
+        return figures.cutsByDueUs.values().stream()
+                .map(ofSource)
+                .filter(waits -> waits.count() > 0)
+                .findFirst()
+                .orElseGet(Waits::new);
     }
 
     private void putRequests() {
@@ -120,6 +135,7 @@ public final class Summary {
                 figures.reportsCounted == 0
                         ? null
                         : Double.valueOf(Math.min(1, share(figures.datagramsDropped, figures.reportsCounted))));
+        json.put("dropped_at_viewers", figures.droppedAtViewers);
         json.put("generator_lag_ms_p99", figures.generatorLag.percentileMs(99));
         json.put("generator_lag_ms_max", figures.generatorLag.percentileMs(100));
         json.put("cold_start_s", round(figures.coldStartUs() / 1e6, 2));

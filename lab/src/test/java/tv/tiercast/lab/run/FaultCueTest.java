@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.Usage;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.conduct.Stage;
 import tv.tiercast.lab.fleet.Machines;
@@ -53,6 +54,20 @@ class FaultCueTest implements Stage {
         Timekeeper next = newRunner(2);
         assertThat(next.laggards(0)).containsExactly(HOST);
         assertThat(next.laggards(1)).containsExactly(HOST);
+    }
+
+    @Test
+    void theRunnerLearnsWhatAHostUsed() {
+        Timekeeper keeper = newRunner(1);
+        FaultCue cue = FaultCue.follow(machine(HOST).boot(), machines(HOST), ONE_FAULT, this);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(keeper.hasAllUsage()).isFalse();
+
+        cue.report(Usage.newBuilder().setAgentCores(1.5).build());
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(keeper.hasAllUsage()).isTrue();
+        assertThat(keeper.usage().getAgentCores()).isEqualTo(1.5);
     }
 
     private void playsOnTime(Timekeeper keeper) {

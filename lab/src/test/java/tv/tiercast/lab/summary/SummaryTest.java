@@ -23,6 +23,7 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.Uplink;
+import tv.tiercast.protocol.viewer.Assignment;
 
 class SummaryTest {
     private final MadeHistory history = new MadeHistory();
@@ -41,6 +42,25 @@ class SummaryTest {
         expect(summary, "/over_budget_ms/max", 20);
         expect(summary, "/time_to_fit_failed_ms/n", 0);
         expect(summary, "/cuts/0/at_s", 1);
+    }
+
+    @Test
+    void timeThatADatagramLayUnreadInTheLabIsNoWaitButEndsNoneBeforeTheFit() {
+        JsonNode summary = history.uplink(1_000, 12_000)
+                .deliver(1_020, holding(1, 2, 400, BUDGET), holding(2, 2, 400, BUDGET))
+                .site(1_070, heardLate(1, 40_000))
+                .site(1_070, heardLate(2, 60_000))
+                .json();
+
+        expect(summary, "/time_to_fit_ms/p50", 20);
+        expect(summary, "/first_time_to_fit_ms/operator/max", 30);
+    }
+
+    private static SiteEvent.Builder heardLate(int viewer, int waitedUs) {
+        return SiteEvent.newBuilder()
+                .setViewer(viewer)
+                .setWaitedUs(waitedUs)
+                .setAssignment(Assignment.newBuilder().setNumber(2));
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.unix.UnixChannel;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -151,6 +152,11 @@ final class RealDatagramPort implements DatagramPort {
     @Override
     public void markAsControl() {
         channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
+    }
+
+    @Override
+    public int descriptor() {
+        return channel instanceof UnixChannel socket ? socket.fd().intValue() : NO_DESCRIPTOR;
     }
 
     @Override
