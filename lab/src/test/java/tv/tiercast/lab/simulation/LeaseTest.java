@@ -74,7 +74,8 @@ class LeaseTest {
                   - {at_s: 7, do: budget, sites: 0, to_share_of_need: 0.3, by: link}
                 """, world -> {});
 
-        assertThat(summary.at("/fallbacks/sites").asInt()).isZero();
+        // From the cut until the cut-off ends. Once it hears a controller again, the site may fall back.
+        assertThat(summary.at("/over_budget_disconnected_ms/max").asDouble()).isGreaterThan(4_150);
     }
 
     /** Once the sites have started, a presence gets through only in one tenth of each 1.3 s. */
