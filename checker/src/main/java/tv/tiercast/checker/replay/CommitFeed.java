@@ -57,8 +57,8 @@ final class CommitFeed {
                 budgetKbps = decision.getBudgetKbps();
                 onSnapshot(decision.getSnapshot());
             } else if (decision.getRecord().getVersion() == version + 1 && !hidden) {
-                if (version + 1 == answer && site.table().fallbackNumber() != 0) {
-                    startFromFallback(decision.getRecord(), held);
+                if (decision.getRecord().getMendId() != 0) {
+                    startFromFallback(decision.getRecord(), version + 1 == answer, held);
                 }
                 budgetKbps = decision.getBudgetKbps();
                 onRecord(decision.getRecord(), held);
@@ -85,20 +85,37 @@ final class CommitFeed {
         commit(kind, placements, List.of());
     }
 
-    /** A fallback never enters the ledger, but its answer is judged against what was delivered. Earlier mends were planned before it. */
-    private void startFromFallback(SiteRecord record, Function<Viewer, Place> held) {
-
-        List<Placement> fallen = new ArrayList<>();
-        for (Change change : record.getChangesList()) {
+    /**
+     * A fallback never enters the ledger, but its answer is judged against what was delivered. Earlier mends were planned
+     * before it. Any of them may withdraw an admission that was never delivered, which is no new admission: the viewer has
+     * been where it is all along.
+     */
+    private void startFromFallback(SiteRecord mend, boolean isAnswer, Function<Viewer, Place> held) {
+        boolean answersFallback = isAnswer && site.table().fallbackNumber() != 0;
+        List<Placement> starts = new ArrayList<>();
+        for (Change change : mend.getChangesList()) {
             Viewer viewer = site.table().viewer(change.getViewer());
             Place place = viewer.place();
-            if (place.number() > site.table().version()
+            boolean fallen = answersFallback
+                    && place.number() > site.table().version()
                     && place.channel() == viewer.committed().channel()
-                    && place.kbps() < viewer.committed().kbps()) {
-                fallen.add(place(viewer, place, held.apply(viewer), false));
+                    && place.kbps() < viewer.committed().kbps();
+            boolean withdrawn = isWithdrawn(mend, change) && place.channel() == channelOf(change);
+            if (fallen || withdrawn) {
+                starts.add(place(viewer, place, held.apply(viewer), withdrawn));
             }
         }
-        commit(Kind.FALLBACK, fallen, List.of());
+        if (answersFallback || !starts.isEmpty()) {
+            commit(Kind.FALLBACK, starts, List.of());
+        }
+    }
+
+    private static boolean isWithdrawn(SiteRecord record, Change change) {
+        return record.getWithdrawnList().contains(change.getViewer());
+    }
+
+    private static int channelOf(Change change) {
+        return change.getGone() ? 0 : change.getChannel();
     }
 
     private void onRecord(SiteRecord record, Function<Viewer, Place> held) {
@@ -110,9 +127,10 @@ final class CommitFeed {
         List<Placement> placements = new ArrayList<>(record.getChangesCount());
         for (Change change : record.getChangesList()) {
             Viewer viewer = site.table().viewer(change.getViewer());
-            int channel = change.getGone() ? 0 : change.getChannel();
+            int channel = channelOf(change);
             Place to = new Place(version, channel, channel == 0 ? 0 : change.getKbps(), change.getReason(), atUs);
-            boolean requested = change.getRequestKey() != 0 && noteRequest(viewer, channel);
+            boolean requested =
+                    change.getRequestKey() != 0 && !isWithdrawn(record, change) && noteRequest(viewer, channel);
             placements.add(place(viewer, to, held.apply(viewer), requested));
         }
         List<Refused> refusals = new ArrayList<>(0);
