@@ -204,7 +204,7 @@ final class FuzzedSite {
         new PriorityOracle().judge(held, held, fallen, record, List.of());
     }
 
-    /** Records that a fallback or the end of a cut has overtaken count for nothing, but for lowerings that a link needed. */
+    /** Records that a mend plans again count for nothing, but for lowerings that a link needed. */
     private SiteState standing(SiteState committed, SiteState held) {
         SiteState standing = committed;
         for (Watcher viewer : held.viewers()) {
@@ -264,7 +264,7 @@ final class FuzzedSite {
         SiteState shown = site.state();
         SiteState committed = shown;
         SiteState held = work.mend() == null ? committed : mended(committed);
-        if (work.mend() != null && (work.mend().getFallen() || work.mend().hasUnheardCut())) {
+        if (work.mend() != null) {
             committed = standing(committed, held);
         }
         if (work.budget() != null || work.mend() != null) {
