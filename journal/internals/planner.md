@@ -58,8 +58,8 @@ A record is of the first of these kinds that has something to do. The leader pla
 For a fit, `MenuSearch` lists each channel's sets of tiers from cheapest to best. `Knapsack` then goes level by level: each channel keeps what it
 has if that still fits, and the step with the most gain per kbit/s is taken until none fits.
 
-When a record expires on its way, the agent asks for a *mend*, which starts from what viewers really hold. Admissions stand. An unmeasured
-viewer gets no more than it holds, and no more than it was last assigned. Viewers of a withdrawn channel, or with a device that can play none
+When a record expires on its way, the agent asks for a *mend*, which starts from [what viewers really hold](site.md#the-mend). An unmeasured
+viewer gets no more than that, nor more than it was lowered to for its link. Viewers of a withdrawn channel, or with a device that can play none
 of it, are parked until it returns or they change channel.
 
 ## Room that is kept

@@ -14,7 +14,7 @@ that it may speak for. A site belongs to shard `site % shard count`, which has t
 | `Attach` | the leader | To claim the site. The owner repeats it to get ticket keys again. |
 | `Digest` | every replica | Every 500 ms, at one of ten moments that a lane's sites share, and at once when the link's capacity changes. It lists only link states that changed. |
 | `SiteRequest` | the leader | A join, channel change or departure. Numbered, and repeated until a record's `through_seq` covers it. |
-| `Mend` | the leader | A record expired on its way. The leader plans again from what viewers really hold. |
+| `Mend` | the leader | A record expired on its way, or the site has fallen back. It carries the whole table, from which the leader plans again. |
 | `have_version`, `installed_version` | with every message | What the agent has received, and what its forwarder has confirmed. |
 
 ## From a controller
@@ -67,7 +67,7 @@ A [standby](../../docs/standby.md) names the epoch that it saw fail, and is gran
 is granted the site once the owner has been silent for 3 s, through two of those claims. A `clock_id` is never granted twice.
 
 An agent whose `have_version` is ahead of the cluster's, as after a restore, is asked for its ledger by the leader, which it must reach
-directly. The cluster adopts it, and adds
+directly. Nothing is planned for the site meanwhile. The cluster adopts it, and adds
 the declarations that the site had not heard of. A ledger that has never had an owner is granted only to an agent that has read its
 forwarder's table.
 

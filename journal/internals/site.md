@@ -29,16 +29,30 @@ with a move to hear of, are served as usual, and the time does not count as any 
 A record reaches the forwarder only if it passes three checks, and a record that fails holds back those behind it.
 
 1. **Fresh.** The oldest measurement behind it is under 5 s old. A record from the time of an agent that this one did not stand by for, and any snapshot,
-   cannot show that and counts as expired. The agent tells the leader what the affected viewers really hold, and the leader
-   plans them again. If two answers in a row expire too, the third is planned without measurements, so it cannot.
+   cannot show that and counts as expired. The agent then asks for [a mend](#the-mend).
+   If two answers in a row expire too, the third is planned without measurements, so it cannot.
    The deadline travels with the install, on the forwarder's clock, in case either process is paused after the check.
-2. **Not a cut that is over.** A cut counts as expired if a later record or the link's reading allows more, or if it arrives just after a
-   silence. If it has ended, the leader's answer moves nobody and starts no hold.
+2. **Not a cut that is over.** A cut counts as expired if a later record or the link's reading allows more, if it arrives just after a
+   silence, or if it is 2 s old. Only the first applies to an answer, which is a cut if its budget is below the delivered load.
 3. **Within the link.** It does not raise the load past the link monitor's newest reading. The controllers have been sent
    that reading, and their refit is on its way.
 
 Held records are installed in one step with the record that mends them, so only their net effect is ever delivered. While the site is
 cut off they stay held, even if the link recovers or one of them would lower the load: its table stands still.
+
+## The mend
+
+The agent sends its whole table, the link's reading and, unless it has fallen back, the uplink's hold. The answer starts everyone from that table, and so
+plans every earlier record again. Only their requests stand. `TableTrust` says how far the table can be believed:
+
+| The table is | The site may have installed |
+|---|---|
+| `WITNESSED`: the forwarder has run ever since, or its owner installed it | nothing later |
+| `UNCONFIRMED`: a link closed over later installs | those too |
+| `FOLLOWED` by a standby until the forwarder restarted | anything before the next record with a budget, unless the leader knows that it missed one, or over 1 s |
+| `DISK_ONLY`, after 400 ms of `AWAITING_STANDBY` | the same if the last owner's reports end at it, and otherwise any record that no answer took back |
+
+An unmeasured viewer gets the lowest tier that it had in that span, by the history kept for `why`. Others start from their tiers before the first cut in it.
 
 ## When a standby takes over
 
@@ -106,9 +120,9 @@ site's whole table is appended again, 64 KiB at a time between other work, and t
 1. The agent runs the controllers' [planner](../../docs/planner.md) on the table that the forwarder delivers. It uses no measurement, so each viewer's ceiling is its present tier.
 2. The forwarder checks that the plan only lowers or parks. It saves the plan beside the committed table, delivers it and confirms.
 3. The agent tells the viewers. At table version v their assignments have the number v+1, and those of a second cut v+2.
-4. New requests wait, and committed records are held back. After 20 ms the agent sends the leader a `Mend` with the reading and the tiers that viewers hold. The waiting requests go with it.
+4. New requests wait, and committed records are held back. After 20 ms the agent sends the leader a `Mend` with the reading and the table. The waiting requests go with it, and those under way are repeated.
 5. The leader commits empty records until its version has reached the fallback's number. Its answer then commits the reading and those tiers. It moves someone
-   only to make room for a request that was admitted meanwhile, or because a link has changed.
+   only to make room for a request that was admitted meanwhile, or because a link has changed. It withdraws an admission that a higher priority would pay for, and the repeat is judged behind it.
 6. The forwarder installs the held records and the answer in one step, which ends the fallback. It refuses any install that would leave a
    fallen viewer in another group under a number that the viewer would ignore.
 

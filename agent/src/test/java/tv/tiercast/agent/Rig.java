@@ -54,6 +54,7 @@ final class Rig {
     final TicketKey master;
     final Machine cluster;
     final Machine forwarder;
+    final Machine homes;
     final Platform home;
     final Loop homeLoop;
     final ScriptedControllers controllers;
@@ -78,7 +79,8 @@ final class Rig {
         master = MasterKeys.generate(1, world.random()::nextLong);
         cluster = machine("controllers", Role.CONTROLLER);
         forwarder = machine("forwarder", Role.FORWARDER);
-        home = world.machine("home").boot();
+        homes = world.machine("home");
+        home = homes.boot();
         homeLoop = home.newLoop("viewers");
         List<Address> ports =
                 IntStream.range(7000, 7004).mapToObj(Address::loopback).toList();

@@ -71,6 +71,10 @@ final class ScriptedControllers {
     String replaced = "";
     boolean mendsAreStale;
     boolean takesFallbacks;
+    boolean served = true;
+    boolean answersMends = true;
+    boolean settlesRequests = true;
+    List<Integer> missedFallbacks = List.of();
     Digest lastDigest = Digest.getDefaultInstance();
     List<NodeVitals> vitals = List.of();
     final Set<Refusal> localRefusals = new HashSet<>();
@@ -116,6 +120,27 @@ final class ScriptedControllers {
         toOwner(ToSite.newBuilder().addRecords(record));
     }
 
+    /** Commits records so that they reach the owner in one message. */
+    void commitTogether(SiteRecord.Builder... drafts) {
+        int from = log.size();
+        withholding = true;
+        List.of(drafts).forEach(this::commit);
+        withholding = false;
+        toOwner(ToSite.newBuilder().addAllRecords(log.subList(from, log.size())));
+    }
+
+    /** An answer to the newest question, from a leader that reads its table. */
+    SiteRecord.Builder answering(SiteRecord.Builder draft) {
+        Mend question = mends.get(mends.size() - 1);
+        return draft.setMendId(question.getId()).setMendsFrom(question.getTableVersion() + 1);
+    }
+
+    /** From now on the site may fall back. */
+    void allowFallbacks() {
+        takesFallbacks = true;
+        commit(SiteRecord.newBuilder().setConfigVersion(BuiltIn.network(120).getVersion()));
+    }
+
     void toOwner(ToSite.Builder message) {
         toAgent(ledger.owner().getClockId(), message);
     }
@@ -135,6 +160,7 @@ final class ScriptedControllers {
         boolean owner = message.getClockId() == ledger.owner().getClockId();
         if (owner && message.hasDigest()) {
             lastDigest = message.getDigest();
+            missedFallbacks = message.getMissedFallbacksList();
             lastDigest.getLocalRefusalsList().forEach(local -> localRefusals.add(local.getRefusal()));
             vitals = lastDigest.getVitalsCount() == 0 ? vitals : lastDigest.getVitalsList();
             if (!measurements.accept(message.getClockId(), lastDigest)) {
@@ -199,7 +225,7 @@ final class ScriptedControllers {
     }
 
     private void settle(SiteRequest request) {
-        if (request.getSeq() != ledger.throughSeq() + 1) {
+        if (request.getSeq() != ledger.throughSeq() + 1 || !settlesRequests) {
             return;
         }
         SiteRecord.Builder record = SiteRecord.newBuilder().setThroughSeq(request.getSeq());
@@ -227,6 +253,12 @@ final class ScriptedControllers {
 
     private void mend(Mend mend) {
         mends.add(mend);
+        if (!answersMends) {
+            return;
+        }
+        while (ledger.version() < mend.getAboveVersion()) {
+            commit(SiteRecord.newBuilder());
+        }
         SiteRecord.Builder record = SiteRecord.newBuilder().setMendId(mend.getId());
         for (int i = 0; i < mend.getViewerCount(); i++) {
             long viewer = mend.getViewer(i);
@@ -279,7 +311,7 @@ final class ScriptedControllers {
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)
-                                .setServed(true)));
+                                .setServed(served)));
         if (takesFallbacks) {
             frame.getEchoBuilder().setAgentMs(siteNowMs());
         }

@@ -5,8 +5,6 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.simulator.SimNetwork;
 
 /** The forwarder's answers stop reaching the owner, and it comes back with an empty disk and a smaller link. */
@@ -16,9 +14,7 @@ class UnconfirmedInstallTest {
 
     UnconfirmedInstallTest() {
         rig.watching(1, 5);
-        rig.controllers.takesFallbacks = true;
-        rig.controllers.commit(
-                SiteRecord.newBuilder().setConfigVersion(BuiltIn.network(120).getVersion()));
+        rig.controllers.allowFallbacks();
         rig.run(300);
         deafness = rig.world.network().blockOneWay(List.of(rig.forwarder), List.of(rig.agent));
     }

@@ -46,6 +46,8 @@ final class TestAgent implements LinkHandler {
     long installedVersion;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean datesFrames = true;
+    Priority priority = Priority.STANDARD;
+    boolean measures = true;
     boolean offersLedger = true;
     boolean relays;
     boolean standby;
@@ -90,7 +92,7 @@ final class TestAgent implements LinkHandler {
                 .setViewer(viewer)
                 .setRequestKey(requests.size() + 1)
                 .setChannel(channel)
-                .setPriority(Priority.STANDARD)
+                .setPriority(priority)
                 .setDevice("tv")
                 .setLink(FAST_LINK)
                 .setOldestMeasurementMs(nowMs())
@@ -109,12 +111,11 @@ final class TestAgent implements LinkHandler {
             send(fenced ? header() : claim());
             return;
         }
-        Digest.Builder digest = Digest.newBuilder()
-                .setSeq(++digestSeq)
-                .setFull(true)
-                .setOldestMeasurementMs(nowMs())
-                .addAllViewer(linkStates.keySet())
-                .addAllLink(linkStates.values());
+        Digest.Builder digest =
+                Digest.newBuilder().setSeq(++digestSeq).setFull(true).setOldestMeasurementMs(nowMs());
+        if (measures) {
+            digest.addAllViewer(linkStates.keySet()).addAllLink(linkStates.values());
+        }
         if (vitals != null) {
             digest.addVitals(vitals);
         }

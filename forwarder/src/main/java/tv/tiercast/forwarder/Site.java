@@ -79,7 +79,7 @@ final class Site {
                 : List.of();
         LongList changed = delivered.deliver(sent, install, nowUs);
         long version = delivered.committed().version();
-        reloaded &= install.records().isEmpty();
+        reloaded &= install.records().isEmpty() && !sent.getWitnessed();
         intake.onApplied(delivered.committed(), install.records().size());
         outbox.add(
                 from,
@@ -122,6 +122,8 @@ final class Site {
                 .setSnapshot(snapshot)
                 .setCapacity(Readouts.capacity(fanout))
                 .setTakesFallbacks(true)
+                .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
+                .setTellsBudgets(true)
                 .setSteersVideo(fanout.plane().steersVideo())
                 .setReloaded(reloaded);
         FallbackOverlay fallback = delivered.fallback();

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Applied;
 import tv.tiercast.protocol.standby.Attendance;
@@ -79,8 +80,11 @@ final class SiteAgents {
             if (install.hasNote()) {
                 applied.setNote(install.getNote());
             }
-            // No controller has a copy of a fallback, so the others' must not wait.
-            tellOthers(from, event().setApplied(applied), install.hasFallback());
+            // No controller has a copy of a fallback, and a standby's table must prove which budgets were installed.
+            boolean urgent = install.hasFallback()
+                    || install.hasSnapshot()
+                    || install.getRecordsList().stream().anyMatch(SiteRecord::hasBudget);
+            tellOthers(from, event().setApplied(applied), urgent);
         }
     }
 

@@ -11,20 +11,24 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.standby.AgentRoster;
+import tv.tiercast.protocol.standby.FollowedTable;
 
 /** A site's ledger as the forwarder has confirmed it, and the committed steps that are not installed yet. */
 public final class Backlog {
     /** The promise is 5 s. The rest is for the forwarder's write and for drift between clocks. */
     static final long FRESH_FOR_MS = 4_950;
 
+    /** A cut that has taken longer may have ended, though news of that is still on its way. */
+    static final long CUT_FRESH_FOR_MS = 2_000;
+
     /** Past this, waiting steps are folded into one snapshot. */
     static final int MAX_STEPS = 2_048;
 
     private final List<Step> steps = new ArrayList<>();
+    private final TableWitness witness = new TableWitness();
     private Ledger installed;
     private @Nullable FallbackOverlay fallback;
-    private boolean tableDoubted;
-    private boolean followed;
     private long version;
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
@@ -102,20 +106,30 @@ public final class Backlog {
         return ledger;
     }
 
-    /** Whether the table is surely the last that was delivered: we installed it, or the forwarder has run ever since. */
-    public boolean isWitnessed(long ownClockId) {
-        return !tableDoubted || installed.owner().getClockId() == ownClockId;
+    public TableTrust trust() {
+        return witness.trust();
     }
 
-    /** Whether we had this table from the forwarder while it ran, and not just from its disk. */
-    boolean isFollowed() {
-        return followed;
+    /** What the site's other agents should know of this agent's table. */
+    public FollowedTable followed() {
+        return witness.followed(installed.version());
     }
 
-    /** @param news the table was ahead of the one that we knew */
-    void onTableRead(boolean reloaded, boolean news) {
-        followed = !reloaded || (followed && !news);
-        tableDoubted = reloaded;
+    /** Takes the same from them. */
+    public void onRoster(AgentRoster roster) {
+        witness.onRoster(roster);
+    }
+
+    TableWitness witness() {
+        return witness;
+    }
+
+    /**
+     * Whether viewers may have heard of a fallback that was lost with the forwarder's disk and the agent that made it. The
+     * waiting records could then bear its numbers, and those viewers would ignore them.
+     */
+    boolean mayHaveLostFallback() {
+        return !trust().isFirstHand() && newest().size() > 0;
     }
 
     /** From now on, the measurements behind that owner's records have an age that we can trust. */
@@ -139,11 +153,18 @@ public final class Backlog {
             setBudget(record.getBudget());
         }
         Step step = new Step(version, record, null, budgetKbps);
-        step.cut = record.hasBudget() && budgetKbps < installed.loadKbps();
+        // An answer starts from what is delivered, so it makes any cut that is in force.
+        step.cut = step.isAnswer()
+                ? budgetKbps < delivered().loadKbps()
+                : record.hasBudget() && budgetKbps < installed.loadKbps();
         if (record.hasOldestMeasurementMs()) {
             step.deadlineMs = record.hasOwner()
                     ? Step.EXPIRED
                     : onOurClock(record.getOldestMeasurementMs() + FRESH_FOR_MS, ownClockId);
+        }
+        if (step.cut && !step.isAnswer() && record.getHolds().hasSiteMs()) {
+            long staleMs = onOurClock(record.getHolds().getSiteMs() + CUT_FRESH_FOR_MS, ownClockId);
+            step.deadlineMs = Math.min(step.deadlineMs, staleMs);
         }
         steps.add(step);
         return step;
@@ -171,8 +192,6 @@ public final class Backlog {
         List<Step> head = steps.subList(0, countThrough(through));
         List<Step> done = List.copyOf(head);
         head.clear();
-        tableDoubted = false;
-        followed = true;
         fallback = null;
         SiteSnapshot snapshot = Step.lastSnapshot(done);
         if (snapshot != null) {

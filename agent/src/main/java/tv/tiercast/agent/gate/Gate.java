@@ -1,6 +1,7 @@
 package tv.tiercast.agent.gate;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -10,8 +11,8 @@ import tv.tiercast.protocol.site.Mend;
 /**
  * Decides which of a site's committed steps may take effect. A step that has expired waits for the record that answers
  * a {@link Mend}; one that would raise the load past the link's capacity waits for the refit. Each is then installed
- * together with what mends it, so that only their net effect is ever delivered. A cut that may be over by now counts as
- * expired. While a fallback stands, every step waits for the answer that takes it into the ledger.
+ * together with what mends it, so that only their net effect is ever delivered. A cut counts as expired if it has
+ * ended, follows a silence or is late. While a fallback stands, every step waits for the answer that takes it into the ledger.
  */
 public final class Gate {
     /** After this many answers in a row have expired too, the next is asked for without measurements. */
@@ -27,7 +28,6 @@ public final class Gate {
     private final Backlog backlog;
     private @Nullable Mend mend;
     private long lastMendId;
-    private long ownClockId;
     private int mendsInARow;
 
     /** Of the answer to the newest question; never, once that is out of date. */
@@ -38,19 +38,20 @@ public final class Gate {
     }
 
     public Receipt receive(SiteRecord record, long ownClockId) {
-        this.ownClockId = ownClockId;
         if (record.getVersion() != backlog.version() + 1) {
             return record.getVersion() <= backlog.version() ? Receipt.REPEAT : Receipt.GAP;
         }
         Step step = backlog.add(record, ownClockId);
-        if (record.getMendId() == 0) {
+        if (!step.isAnswer()) {
             return Receipt.TAKEN;
         }
         if (mend != null
                 && record.getMendId() == mend.getId()
                 && backlog.owner().getClockId() == ownClockId) {
+            // A leader of 0.3.0 plans again only the records that the question spoke of.
+            long mendedThrough = record.getMendsFrom() != 0 ? step.version - 1 : mend.getHeldThrough();
             backlog.steps()
-                    .subList(0, backlog.countThrough(mend.getHeldThrough()))
+                    .subList(0, backlog.countThrough(mendedThrough))
                     .forEach(held -> held.mendedBy = step.version);
             answerVersion = step.version;
             mend = null;
@@ -61,8 +62,7 @@ public final class Gate {
         return Receipt.TAKEN;
     }
 
-    public void receive(SiteSnapshot snapshot, long ownClockId) {
-        this.ownClockId = ownClockId;
+    public void receive(SiteSnapshot snapshot) {
         if (snapshot.getVersion() > backlog.version()) {
             backlog.add(snapshot);
             forgetMend(); // its answer may be inside the snapshot
@@ -71,7 +71,7 @@ public final class Gate {
 
     /** The steps after this version have come just after a silence, so the end of a cut may still be behind them. */
     public void doubtCutsAfter(long version) {
-        expireCuts(backlog.countThrough(version), Long.MAX_VALUE);
+        expireCuts(backlog.countThrough(version), step -> !step.isAnswer());
     }
 
     /** The question that the controllers have not answered yet. */
@@ -99,18 +99,15 @@ public final class Gate {
         List<Step> steps = backlog.steps();
         int from = backlog.countThrough(sentVersion);
         FallbackOverlay fallback = backlog.fallback();
-        if (from == 0
-                && mend == null
-                && answerVersion == Long.MAX_VALUE
-                && MendQuestions.mayHaveLostFallback(backlog, ownClockId)) {
+        if (mend != null || (fallback != null && from > 0)) {
+            return List.of();
+        }
+        if (from == 0 && answerVersion == Long.MAX_VALUE && backlog.mayHaveLostFallback()) {
             askForMend(capacityKbps);
             return List.of();
         }
-        if (fallback == null) {
-            expireCuts(from, backlog.budgetKbpsAt(capacityKbps));
-        } else if (from > 0 || mend != null) {
-            return List.of();
-        }
+        long newestKbps = backlog.budgetKbpsAt(capacityKbps);
+        expireCuts(from, step -> step.budgetKbps < newestKbps);
         int fresh = from; // the steps before this one are fresh, or come with their mend
         int withinLink = from; // and those before this one end on a budget that the link can carry
         long mustReach = 0;
@@ -132,13 +129,8 @@ public final class Gate {
             mendsInARow = next == steps.size() ? 0 : mendsInARow;
             return List.copyOf(steps.subList(from, to));
         }
-        boolean needsMend = (next < steps.size() || fallback != null) && from == 0 && mend == null;
+        boolean needsMend = (next < steps.size() || fallback != null) && from == 0;
         return needsMend && !askForMend(capacityKbps) ? release(sentVersion, nowMs, capacityKbps) : List.of();
-    }
-
-    /** Whether the site has viewers, and all that we know of what they hold comes from a disk that may be old. */
-    boolean knowsOnlyTheDisk() {
-        return !backlog.isFollowed() && MendQuestions.mayHaveLostFallback(backlog, ownClockId);
     }
 
     /** The forwarder found that steps which we had let through expired before it could apply them. */
@@ -149,11 +141,11 @@ public final class Gate {
     }
 
     /** Gives up once mends have failed too often, since a site that is really cut must not wait for ever. */
-    private void expireCuts(int from, long belowKbps) {
+    private void expireCuts(int from, Predicate<Step> mayBeOver) {
         List<Step> steps = backlog.steps();
         for (int i = from; i < steps.size() && !blind(); i++) {
             Step step = steps.get(i);
-            step.deadlineMs = step.cut && step.budgetKbps < belowKbps ? Step.EXPIRED : step.deadlineMs;
+            step.deadlineMs = step.cut && mayBeOver.test(step) ? Step.EXPIRED : step.deadlineMs;
         }
     }
 
@@ -164,14 +156,14 @@ public final class Gate {
 
     /** Returns false, and clears the way, if the waiting steps move nobody in the end. */
     private boolean askForMend(long capacityKbps) {
-        Mend.Builder question = MendQuestions.about(backlog, ownClockId, capacityKbps);
-        boolean needed = question.getViewerCount() > 0 || question.getAboveVersion() > 0;
+        Mend.Builder question = MendQuestions.about(backlog, capacityKbps);
+        boolean needed = question != null;
         for (Step step : backlog.steps()) {
             step.cut &= needed;
             step.deadlineMs = needed ? Step.EXPIRED : Step.NEVER;
             step.mendedBy = needed || step.version == backlog.version() ? 0 : backlog.version();
         }
-        if (needed) {
+        if (question != null) {
             mend = question.setId(++lastMendId).build();
             mendsInARow++;
         }

@@ -29,15 +29,6 @@ public final class Installer {
     private static final long RETRY_MS = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** Behind a slower disk a fallback is no sooner than the controllers' cut, and its extra syncs hold requests up. */
-    private static final long SLOW_DISK_MS = 400;
-
-    /** Telling a fallback's viewers goes before asking the controllers to take it in. */
-    private static final long TELLING_MS = 20;
-
-    /** Longer than another agent takes to dial a forwarder that has come back. */
-    private static final long STANDBYS_TURN_MS = 400;
-
     /** Refusals that a fresh look at the table sorts out. */
     private static final Set<Rejected.Cause> PASSING = Set.of(
             Rejected.Cause.EXPIRED,
@@ -63,7 +54,7 @@ public final class Installer {
 
     /** Hears of what the forwarder has saved and now delivers. */
     public interface Listener {
-        /** With {@code whole}, the ledger changed by more than these records. */
+        /** With {@code whole}, the ledger changed by more than these records. The trust is still the earlier table's. */
         void onInstalled(List<SiteRecord> records, boolean whole);
     }
 
@@ -74,20 +65,13 @@ public final class Installer {
     private final Gate gate;
     private final Forwarder forwarder;
     private final Listener listener;
+    private final ForwarderFitness fitness = new ForwarderFitness();
     private ByteString savedNote = ByteString.EMPTY;
     private boolean linked;
-    private long linkedSinceMs = NEVER;
     private int tablesAwaited;
     private long retryAtMs = NEVER;
     private long sentVersion;
-    private long unansweredVersion;
-    private long awaitedVersion;
-    private long awaitedSinceMs = NEVER;
-    private boolean slowDisk;
-    private boolean takesFallbacks;
     private @Nullable FallbackOverlay sentFallback;
-    private long fallbackRefusedUntilMs = Long.MIN_VALUE;
-    private long tellingUntilMs = Long.MIN_VALUE;
     private Versions heldBack = new Versions(0, 0);
 
     public Installer(int site, Backlog backlog, Gate gate, Forwarder forwarder, Listener listener) {
@@ -103,9 +87,8 @@ public final class Installer {
         return linked && tablesAwaited == 0 && retryAtMs == NEVER;
     }
 
-    /** False for a while after the forwarder has refused one that was rightly planned, or while its disk is slow. */
-    public boolean takesFallbacks(long nowMs) {
-        return linked && takesFallbacks && !slowDisk && nowMs >= fallbackRefusedUntilMs;
+    public ForwarderFitness fitness() {
+        return fitness;
     }
 
     /** Whether the forwarder has confirmed all that we sent, so that a fallback can be planned on what it delivers. */
@@ -113,11 +96,6 @@ public final class Installer {
         return inStep()
                 && sentFallback == null
                 && sentVersion == backlog.installed().version();
-    }
-
-    /** Whether a link closed over installs that are still unconfirmed. They may have been delivered, and lost with a disk. */
-    public boolean mayHaveDeliveredMore() {
-        return backlog.installed().version() < unansweredVersion;
     }
 
     public boolean awaitsFallback() {
@@ -137,15 +115,12 @@ public final class Installer {
                 .setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
         forwarder.sendNow(nowMs);
         sentFallback = new FallbackOverlay(backlog.installed(), fallback); // while the forwarder syncs
-        tellingUntilMs = nowMs + TELLING_MS;
     }
 
     public void onLink(boolean up, long epoch) {
-        awaitedSinceMs = NEVER;
-        unansweredVersion = Math.max(unansweredVersion, sentVersion);
+        backlog.witness().onLink(backlog.installed().version(), sentVersion);
+        fitness.onLink();
         linked = up;
-        linkedSinceMs = NEVER;
-        takesFallbacks = false;
         tablesAwaited = 0;
         readTable(epoch);
     }
@@ -174,7 +149,7 @@ public final class Installer {
      *
      * @param epoch under which to mend it; 0 to leave that to the owner
      */
-    public void onTable(Table table, long epoch, ByteString note) {
+    public void onTable(Table table, long epoch, long ownClockId, ByteString note) {
         if (tablesAwaited == 0 || --tablesAwaited > 0) {
             return;
         }
@@ -182,7 +157,8 @@ public final class Installer {
         SiteSnapshot held = table.getSnapshot();
         Ledger installed = backlog.installed();
         boolean news = held.getVersion() > installed.version();
-        takesFallbacks = table.getTakesFallbacks();
+        boolean newBudget = news && !held.getBudget().equals(installed.budget());
+        fitness.onTable(table);
         FallbackOverlay fallback = backlog.fallback();
         boolean lostFallback = held.getVersion() == installed.version()
                 && fallback != null
@@ -190,30 +166,30 @@ public final class Installer {
                 && !fallback.message().equals(table.getFallback());
         // An owner whose grant we never saw installed may be a new agent, which knows only what the disk says.
         long mendEpoch = epoch == 0 && table.getEpoch() > installed.owner().getEpoch() ? table.getEpoch() : epoch;
-        if ((held.getVersion() < installed.version() || lostFallback) && mendEpoch != 0) {
-            LOG.warn(
-                    "Site {}: the forwarder is back at version {}; restoring {}",
-                    site,
-                    held.getVersion(),
-                    installed.version());
-            savedNote = note;
-            Install.Builder restore = Install.newBuilder()
-                    .setEpoch(mendEpoch)
-                    .setRestores(true)
-                    .setSnapshot(installed.snapshot())
-                    .setNote(note);
-            send(fallback == null ? restore : restore.setFallback(fallback.message()));
-        } else if (news) {
+        boolean restores = (held.getVersion() < installed.version() || lostFallback) && mendEpoch != 0;
+        if (news) {
             gate.forgetMend();
             if (backlog.stepAt(held.getVersion()) != null) {
-                confirm(held.getVersion());
+                take(held.getVersion());
             } else {
                 backlog.adopt(held);
                 listener.onInstalled(List.of(), true);
             }
         }
         sentVersion = backlog.installed().version();
-        backlog.onTableRead(table.getReloaded(), news);
+        TableWitness.Reading reading = backlog.installed().owner().getClockId() == ownClockId
+                ? TableWitness.Reading.OWN
+                : newBudget ? TableWitness.Reading.NEWS : TableWitness.Reading.KNOWN;
+        backlog.witness().onTable(table, reading, sentVersion);
+        // The forwarder keeps the owner's word for its table, so that it outlasts the agents.
+        boolean vouches = table.getReloaded() && backlog.trust() == TableTrust.WITNESSED && epoch != 0;
+        if (restores) {
+            LOG.warn(
+                    "Site {}: the forwarder is back at version {}; restoring {}", site, held.getVersion(), sentVersion);
+            send(restoring(note).setEpoch(mendEpoch).setWitnessed(vouches));
+        } else if (vouches) {
+            send(Install.newBuilder().setEpoch(epoch).setWitnessed(true));
+        }
         follow(table.getFallback());
     }
 
@@ -272,7 +248,7 @@ public final class Installer {
         }
         if (sentFallback != null && cause != Rejected.Cause.WRONG_VERSION) {
             sentFallback = null;
-            fallbackRefusedUntilMs = nowMs + RETRY_MS;
+            fitness.onRefused(nowMs);
         }
         if (cause == Rejected.Cause.EXPIRED) {
             gate.expire(sentVersion);
@@ -290,16 +266,13 @@ public final class Installer {
      *
      * @param epoch ours; 0 if we do not own the site
      * @param note what the next agent should find
-     * @param fallingBack whether a fallback waits for the forwarder, so that no step may go
+     * @param fallingBack whether a fallback is being made or told, so that no step may go
      */
     public void advance(
             long epoch, ByteString note, long capacityKbps, boolean cutOff, boolean fallingBack, long nowMs) {
         backlog.fold(sentVersion);
-        linkedSinceMs = Math.min(linkedSinceMs, nowMs);
-        if (awaitedSinceMs != NEVER && backlog.installed().version() >= awaitedVersion) {
-            slowDisk = nowMs - awaitedSinceMs > SLOW_DISK_MS;
-            awaitedSinceMs = NEVER;
-        }
+        backlog.witness().advance(backlog.installed().version(), nowMs);
+        fitness.advance(backlog.installed().version(), nowMs);
         if (nowMs >= retryAtMs) {
             readTable(epoch);
         }
@@ -310,11 +283,11 @@ public final class Installer {
             send(Install.newBuilder().setEpoch(epoch).setNote(note));
             savedNote = note;
         }
-        if (fallingBack || (backlog.fallback() == null ? backlog.version() <= sentVersion : nowMs < tellingUntilMs)) {
+        if (fallingBack || (backlog.fallback() == null && backlog.version() <= sentVersion)) {
             return;
         }
-        if (nowMs - linkedSinceMs < STANDBYS_TURN_MS && gate.knowsOnlyTheDisk()) {
-            return; // a standby may be about to restore a later table, or a fallback
+        if (backlog.trust() == TableTrust.AWAITING_STANDBY && backlog.mayHaveLostFallback()) {
+            return;
         }
         Versions waiting = new Versions(sentVersion, backlog.version());
         // A cut-off site's table stands still, whatever becomes of the link or of the held steps' dates.
@@ -327,11 +300,18 @@ public final class Installer {
         } else {
             send(installOf(release).setEpoch(epoch));
             sentVersion = release.get(release.size() - 1).version;
-            if (awaitedSinceMs == NEVER) {
-                awaitedVersion = sentVersion;
-                awaitedSinceMs = nowMs;
-            }
+            fitness.onSent(sentVersion, nowMs);
         }
+    }
+
+    private Install.Builder restoring(ByteString note) {
+        savedNote = note;
+        Install.Builder restore = Install.newBuilder()
+                .setRestores(true)
+                .setSnapshot(backlog.installed().snapshot())
+                .setNote(note);
+        FallbackOverlay fallback = backlog.fallback();
+        return fallback == null ? restore : restore.setFallback(fallback.message());
     }
 
     /** The deadline goes along, since either of us may be paused before the forwarder applies it. */
@@ -370,6 +350,12 @@ public final class Installer {
     }
 
     private void confirm(long version) {
+        take(version);
+        backlog.witness().onInstalled(version);
+    }
+
+    /** Applies the steps up to a version that the forwarder has. */
+    private void take(long version) {
         List<SiteRecord> records = new ArrayList<>();
         boolean whole = false;
         for (Step step : backlog.confirm(version)) {

@@ -1,53 +1,48 @@
 package tv.tiercast.agent.gate;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.Mend;
 
-/** Describes to the leader how what a site delivers differs from its newest committed ledger. */
+/** Describes to the leader what a site delivers. */
 final class MendQuestions {
     private MendQuestions() {}
 
-    static Mend.Builder about(Backlog backlog, long ownClockId, long capacityKbps) {
-        Ledger held = backlog.installed();
-        Mend.Builder question = Mend.newBuilder()
-                .setHeldThrough(backlog.version())
-                .setTableVersion(held.version())
-                .setWitnessed(backlog.isWitnessed(ownClockId))
-                .setFollowed(backlog.isFollowed());
+    /** Null if there is nothing to ask, as the waiting steps move nobody in the end. */
+    static Mend.@Nullable Builder about(Backlog backlog, long capacityKbps) {
+        Ledger installed = backlog.installed();
+        Mend.Builder question =
+                Mend.newBuilder().setHeldThrough(backlog.version()).setTableVersion(installed.version());
+        backlog.witness().describeIn(question);
         listMoved(backlog, question);
         FallbackOverlay fallback = backlog.fallback();
-        if (fallback != null) {
+        long linkKbps = capacityKbps;
+        if (fallback == null) {
+            question.setUnheardCut(installed.uplink().setCutKbps(deepestCutKbps(backlog.steps())));
+        } else {
             question.setFallen(true).setAboveVersion(fallback.number());
             // A link that has returned is told of afterwards, so that damping sees the dip.
             Budget fitted = fallback.delivered().budget();
-            long linkKbps = Math.min(capacityKbps, fitted.hasLinkKbps() ? fitted.getLinkKbps() : Long.MAX_VALUE);
-            if (linkKbps != Long.MAX_VALUE) {
-                question.setLinkKbps(linkKbps);
-            }
+            linkKbps = fitted.hasLinkKbps() ? Math.min(linkKbps, fitted.getLinkKbps()) : linkKbps;
         }
-        if (mayHaveLostFallback(backlog, ownClockId)) {
+        if (linkKbps != Long.MAX_VALUE) {
+            question.setLinkKbps(linkKbps);
+        }
+        if (backlog.mayHaveLostFallback()) {
             question.setAboveVersion(backlog.version() + FallbackOverlay.MAX_RECORDS);
         }
-        backlog.steps().stream()
-                .filter(step -> step.cut)
-                .mapToLong(step -> step.budgetKbps)
-                .min()
-                .ifPresent(cutKbps -> question.getUnheardCutBuilder()
-                        .setCutKbps(cutKbps)
-                        .setBudgetKbps(held.budgetKbps())
-                        .setLoadKbps(held.loadKbps())
-                        .setHolds(held.holds().saved()));
-        return question;
+        boolean needed = question.getViewerCount() > 0 || question.getAboveVersion() > 0;
+        return needed ? question.setTable(backlog.delivered().snapshot()) : null;
     }
 
-    /**
-     * Whether viewers may have heard of a fallback that was lost with the forwarder's disk and the agent that made it. The
-     * waiting records could then bear its numbers, and those viewers would ignore them.
-     */
-    static boolean mayHaveLostFallback(Backlog backlog, long ownClockId) {
-        return !backlog.isWitnessed(ownClockId) && backlog.newest().size() > 0;
+    private static long deepestCutKbps(List<Step> waiting) {
+        return waiting.stream()
+                .filter(step -> step.cut)
+                .mapToLong(step -> step.budgetKbps)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     private static void listMoved(Backlog backlog, Mend.Builder question) {

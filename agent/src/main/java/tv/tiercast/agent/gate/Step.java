@@ -34,6 +34,10 @@ final class Step {
         this.budgetKbps = budgetKbps;
     }
 
+    boolean isAnswer() {
+        return record != null && record.getMendId() != 0;
+    }
+
     boolean mayGoAt(long nowMs) {
         return mendedBy != 0 || deadlineMs >= nowMs;
     }

@@ -102,12 +102,17 @@ public final class Shard {
 
     /** When a replica is last proved to have spoken; long ago if none has, or if one is of a release that knows no fallbacks. */
     public long leaseRenewedMs() {
+        return takesFallbacks() ? provedMs() : 0;
+    }
+
+    /** False if a replica is of a release that knows no fallbacks. */
+    public boolean takesFallbacks() {
         for (ControllerLink replica : replicas) {
             if (!replica.takesFallbacks) {
-                return 0;
+                return false;
             }
         }
-        return provedMs();
+        return true;
     }
 
     /** Whether what the replicas say now may have waited through a silence, theirs or our own. */

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.site;
 
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.fallback.SiteFallback;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Gate;
 import tv.tiercast.agent.link.ControllerLink;
@@ -123,6 +124,9 @@ final class Courier {
         Mend mend = gate.mend();
         boolean newMend = mend != null && mend.getId() != sentMendId;
         mendSinceMs = mend == null ? NEVER : newMend ? nowMs : mendSinceMs;
+        if (mend != null && newMend && mend.getFallen()) {
+            audience.repeatRequests(nowMs);
+        }
         boolean fallingBack = fallback.notice() != null;
         boolean overCapacity = !fallingBack && digests.capacityKbps() < backlog.budgetKbps();
         boolean newlyOver = overCapacity && overCapacitySinceMs == NEVER;
@@ -158,6 +162,7 @@ final class Courier {
                     nowMs,
                     (replica, digest) -> replica.send(header(nowMs)
                             .setDigest(digest)
+                            .addAllMissedFallbacks(fallback.missed())
                             .setRelay(replica.equals(usualRelay) || replica.equals(relay))
                             .build()));
         } else if (installedDue) {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.agent.fallback.SiteFallback;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Gate;
 import tv.tiercast.agent.gate.Installer;
@@ -74,8 +75,9 @@ public final class Site implements Standing {
         backlog = new Backlog(id);
         gate = new Gate(backlog);
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
-        fallback = new SiteFallback(lane, claim, takeover, backlog, installer);
         audience = new Audience(id, keyring, lane.viewers(), this);
+        fallback = new SiteFallback(
+                takeover, backlog, installer, audience, lane.viewers().ladders(), lane.fallbacks());
         briefings = new Briefings(id, audience.briefs(), backlog, lane.forwarder());
         concerns = new SiteConcerns(id, audience, lane.log());
         digests = new Digests(audience, backlog);
@@ -104,7 +106,7 @@ public final class Site implements Standing {
             keyring.onKeys(message.getKeys(), shard().isLedThrough(from));
         }
         if (message.hasSnapshot()) {
-            gate.receive(message.getSnapshot(), claim.clockId());
+            gate.receive(message.getSnapshot());
         }
         receive(message.getRecordsList(), nowMs);
         observe(backlog.owner());
@@ -112,7 +114,7 @@ public final class Site implements Standing {
             takeover.onAnswer(nowMs);
             observe(message.getFencedBy());
         }
-        message.getPassedOnList().forEach(cut -> fallback.onPassedOn(cut, shard(), this::wake, nowMs));
+        message.getPassedOnList().forEach(cut -> fallback.onPassedOn(cut, shard(), lane.clock(), this::wake));
         if (message.getWantFullDigest()) {
             digests.resendAllTo(from);
         }
@@ -180,7 +182,7 @@ public final class Site implements Standing {
                 keyring.note(),
                 digests.capacityKbps(),
                 shard.cutOff(nowMs),
-                fallback.isUnderWay(),
+                fallback.state().holdsGate(),
                 nowMs);
         // It looks at every viewer, so after a takeover the sites that nobody waits for take turns.
         boolean wanted = nowMs >= surveyAtMs || audience.hasUnsentRequests();
@@ -210,7 +212,7 @@ public final class Site implements Standing {
             audience.keepPriorities(backlog.installed(), nowMs);
         }
         audience.advance(nowMs);
-        takeover.advance(shard, nowMs);
+        takeover.advance(shard, backlog.followed(), nowMs);
         briefings.advance(takeover.listeners(), claim.clockId(), nowMs);
         // Without the table, a claim would be answered with a snapshot, which needs a mend.
         if ((tableSeen || forwarderDown)
@@ -262,7 +264,9 @@ public final class Site implements Standing {
         Mend mend = gate.mend();
         // Behind a fallback's question, a request is planned on top of the answer, and need not wait for its commit.
         return installer.inStep()
-                && (mend == null ? fallback.notice() == null : mend.getFallen() && !fallback.isUnderWay())
+                && (mend == null
+                        ? fallback.notice() == null
+                        : mend.getFallen() && !fallback.state().isUnderWay())
                 && shard().takesRequests(lane.clock().nowMs());
     }
 
@@ -277,14 +281,13 @@ public final class Site implements Standing {
     private void receive(List<SiteRecord> records, long nowMs) {
         long answeredSeq = backlog.throughSeq();
         long hadVersion = backlog.version();
-        boolean asking = gate.mend() != null;
         for (SiteRecord record : records) {
             if (gate.receive(record, claim.clockId()) == Gate.Receipt.GAP) {
                 courier.catchUp();
                 break;
             }
         }
-        if (!asking && shard().mayBeReadingBacklog(nowMs)) {
+        if (shard().mayBeReadingBacklog(nowMs)) {
             gate.doubtCutsAfter(hadVersion);
         }
         if (backlog.throughSeq() > answeredSeq && audience.lastSeq() > answeredSeq) {
@@ -293,6 +296,7 @@ public final class Site implements Standing {
     }
 
     private void onRoster(AgentRoster roster) {
+        backlog.onRoster(roster);
         takeover.onRoster(roster, lane.clock().nowMs());
         roster.getEntriesList()
                 .forEach(entry -> observeEpoch(entry.getAttendance().getEpoch()));
@@ -315,7 +319,7 @@ public final class Site implements Standing {
         digests.onCapacity(table.getCapacity());
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.
-        installer.onTable(table, takeover.ownerIsAlive() ? 0 : claim.highestEpoch(), keyring.note());
+        installer.onTable(table, takeover.ownerIsAlive() ? 0 : claim.highestEpoch(), claim.clockId(), keyring.note());
         ControllerLink adopter = offer.onTable(table.getEpoch());
         if (adopter != null) {
             adopter.send(courier.header(lane.clock().nowMs())
@@ -326,19 +330,9 @@ public final class Site implements Standing {
 
     private void onInstalled(List<SiteRecord> records, boolean whole) {
         long nowMs = lane.clock().nowMs();
-        audience.onInstalled(backlog.delivered(), records, whole, nowMs);
-        if (fallback.isStandbysOwn()) {
-            audience.tellInOwnersPlace(
-                    records.isEmpty()
-                            ? List.of()
-                            : records.get(records.size() - 1).getChangesList(),
-                    nowMs);
-        }
+        audience.onInstalled(
+                backlog.delivered(), records, whole, backlog.trust().restsOnDisk(), nowMs);
         fallback.onInstalled(nowMs);
-        // The uplink was over its link until a moment ago, which may have been too short for advance to see.
-        if (backlog.fallback() != null) {
-            audience.doubtUplink(nowMs);
-        }
         if (whole || records.stream().anyMatch(SiteRecord::hasBudget)) {
             courier.reportInstalled();
         }

@@ -1,13 +1,16 @@
 package tv.tiercast.agent.site;
 
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.fallback.SiteDuty;
 import tv.tiercast.agent.link.Hearing;
 import tv.tiercast.agent.link.Shard;
 import tv.tiercast.agent.viewer.Whereabouts;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.protocol.standby.FollowedTable;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.runtime.Release;
@@ -16,7 +19,7 @@ import tv.tiercast.runtime.Release;
  * Judges, from the forwarder's roster, whether a site's owner has failed, and keeps this agent's own entry there. A wrong
  * judgement costs a needless takeover and never safety, which rests on the epochs.
  */
-final class Takeover implements Whereabouts {
+final class Takeover implements Whereabouts, SiteDuty {
     /** For so long we must have heard the forwarder, and it us, before we blame another for a silence. */
     private static final long STEADY_MS = 1_000;
     /** An owner that we have never seen may still be dialling a forwarder that has just started. */
@@ -120,19 +123,22 @@ final class Takeover implements Whereabouts {
         standby = colleagues == null ? null : colleagues.notice(lane.id());
     }
 
-    void advance(Shard shard, long nowMs) {
+    void advance(Shard shard, FollowedTable followed, long nowMs) {
         hearing.look(shard, lane.forwarder(), nowMs);
         if (roster != null
                 && (attendance == null
                         || attendance.getEpoch() != claim.epoch()
-                        || attendance.getInTouch() != hearing.inTouch())) {
+                        || attendance.getInTouch() != hearing.inTouch()
+                        || !attendance.getFollowed().equals(followed))) {
             attendance = Attendance.newBuilder()
                     .setLaneId(lane.id())
                     .setViewerAddress(lane.viewerAddress())
                     .setEpoch(claim.epoch())
                     .setInTouch(hearing.inTouch())
                     .setVersion(Release.VERSION)
+                    .setFollowed(followed)
                     .setTakesFallbacks(true)
+                    .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                     .build();
             lane.forwarder()
                     .send(ForwarderCall.newBuilder()
@@ -189,24 +195,39 @@ final class Takeover implements Whereabouts {
         return !ownerIsAlive() || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS;
     }
 
-    long connectedForMs() {
+    @Override
+    public boolean ownsSite() {
+        return claim.owned();
+    }
+
+    @Override
+    public long highestEpoch() {
+        return claim.highestEpoch();
+    }
+
+    @Override
+    public long connectedForMs() {
         return hearing.connectedForMs();
     }
 
-    /** Whether this agent would be the one to take the site over. */
-    boolean isNextInLine() {
+    @Override
+    public boolean isNextInLine() {
         return epoch != 0 && colleagues != null && colleagues.isNextInLine(lane.id());
     }
 
-    /** Whether every agent that attends the site could take it over with a fallback standing. */
-    boolean allTakeFallbacks() {
-        return roster != null
-                && roster.getEntriesList().stream()
-                        .allMatch(entry -> entry.getAttendance().getTakesFallbacks());
+    @Override
+    public int maxFallbackRecords() {
+        return roster == null
+                ? 0
+                : roster.getEntriesList().stream()
+                        .map(AgentRoster.Entry::getAttendance)
+                        .mapToInt(agent -> FallbackOverlay.maxRecordsBeside(
+                                agent.getTakesFallbacks(), agent.getMaxFallbackRecords()))
+                        .reduce(FallbackOverlay.MAX_RECORDS, Math::min);
     }
 
-    /** Whether the forwarder hears another agent that owns the site. */
-    boolean ownerIsAlive() {
+    @Override
+    public boolean ownerIsAlive() {
         return colleagues != null && colleagues.owner() != null;
     }
 

@@ -46,6 +46,19 @@ final class Ask {
         return new Ask(member, request, priority, nowMs);
     }
 
+    /** The same request, to be sent under another sequence number. */
+    Ask repeat() {
+        Request request = Request.newBuilder()
+                .setMadeUnder(madeUnder)
+                .setId(id)
+                .setChannel(channel)
+                .setDevice(device)
+                .build();
+        Ask repeat = new Ask(session, request, priority, arrivedMs);
+        repeat.toldPending = toldPending;
+        return repeat;
+    }
+
     long key() {
         return madeUnder ^ id;
     }

@@ -59,10 +59,14 @@ public final class Audience {
         return silence;
     }
 
-    /** Answers the viewers whom these records concern, and begins to tell those that they move. */
-    public void onInstalled(Ledger ledger, List<SiteRecord> records, boolean whole, long nowMs) {
+    /**
+     * Answers the viewers whom these records concern, and begins to tell those that they move.
+     *
+     * @param fromDisk the ledger before came from a disk that may be old, so these need not be moves that anyone makes now
+     */
+    public void onInstalled(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
         reception.onInstalled(ledger.version());
-        sessions.follow(ledger, records, whole, nowMs);
+        sessions.follow(ledger, records, whole, fromDisk, nowMs);
         queue.onInstalled(ledger, records, nowMs);
         announcer.tell(nowMs);
     }
@@ -125,6 +129,11 @@ public final class Audience {
 
     public boolean hasUnsentRequests() {
         return queue.hasUnsent();
+    }
+
+    /** Call it when the leader is asked to take a fallback in, as its answer may withdraw admissions. */
+    public void repeatRequests(long nowMs) {
+        queue.repeatUnderWay(nowMs);
     }
 
     /** Moves requests along. */

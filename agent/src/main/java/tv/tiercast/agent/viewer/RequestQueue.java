@@ -110,6 +110,20 @@ final class RequestQueue {
         }
     }
 
+    /**
+     * Gives each join and channel change under way a second sequence number, at which it is then settled. The answer to a
+     * fallback may withdraw its admission, and the leader judges it anew right behind that answer. If the admission stands,
+     * the repeat changes nothing.
+     */
+    void repeatUnderWay(long nowMs) {
+        for (Ask first : List.copyOf(underWay)) {
+            if (!first.settled && !first.isOurs() && !first.isLeave() && underWay.size() < MAX_UNDER_WAY) {
+                first.settled = true;
+                start(first.repeat(), nowMs);
+            }
+        }
+    }
+
     /** Answers the requests that the installed ledger has settled. */
     void onInstalled(Ledger ledger, List<SiteRecord> records, long nowMs) {
         if (underWay.isEmpty()) {
@@ -119,6 +133,9 @@ final class RequestQueue {
         records.forEach(record -> record.getRefusalsList().forEach(no -> refusals.put(no.getViewer(), no)));
         while (!underWay.isEmpty() && underWay.getFirst().seq <= ledger.throughSeq()) {
             Ask ask = underWay.removeFirst();
+            if (ask.settled) {
+                continue; // its repeat has taken its place
+            }
             ask.session.requests.underWay = null;
             ask.session.requestUnderWay = false;
             ask.session.digestedLink = Session.UNDIGESTED;
@@ -175,12 +192,7 @@ final class RequestQueue {
             settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
         } else if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
             history.waiting = null;
-            history.underWay = ask;
-            ask.session.requestUnderWay = true;
-            ask.session.digestedLink = Session.UNDIGESTED;
-            ask.seq = ++lastSeq;
-            ask.sentMs = nowMs;
-            underWay.add(ask);
+            start(ask, nowMs);
         } else if (ask.isOurs()) {
             settle(ask, ask.pending(), nowMs); // it is made again later, if it is still called for
         } else if (!ask.isLeave() && (obstacle != null || nowMs - ask.arrivedMs > MAX_WAIT_MS)) {
@@ -189,6 +201,15 @@ final class RequestQueue {
             return false;
         }
         return true;
+    }
+
+    private void start(Ask ask, long nowMs) {
+        ask.session.requests.underWay = ask;
+        ask.session.requestUnderWay = true;
+        ask.session.digestedLink = Session.UNDIGESTED;
+        ask.seq = ++lastSeq;
+        ask.sentMs = nowMs;
+        underWay.add(ask);
     }
 
     /** A refusal that reached us only inside a snapshot has lost its reason. */

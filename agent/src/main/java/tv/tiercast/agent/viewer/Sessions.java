@@ -193,13 +193,13 @@ final class Sessions {
     }
 
     /** Brings sessions up to the ledger, which these records have changed. Only their net effect is announced. */
-    void follow(Ledger ledger, List<SiteRecord> records, boolean whole, long nowMs) {
+    void follow(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
         for (SiteRecord record : records) {
             for (Change change : record.getChangesList()) {
                 int slot = ledger.slotOf(change.getViewer());
                 if (slot != Ledger.NONE) {
-                    place(ledger, slot, nowMs);
-                } else if (change.getGone()) {
+                    place(ledger, slot, fromDisk, nowMs);
+                } else if (change.getGone() && !record.getWithdrawnList().contains(change.getViewer())) {
                     // It may have heard a fallback's number, which is above this record's.
                     end(findOrAdd(change.getViewer()), ledger.version(), change.getReason());
                 }
@@ -207,7 +207,7 @@ final class Sessions {
         }
         if (whole) {
             for (int slot = 0; slot < ledger.size(); slot++) {
-                place(ledger, slot, nowMs);
+                place(ledger, slot, fromDisk, nowMs);
             }
             for (Session session : all) {
                 if (session.isMember() && !ledger.contains(session.viewer)) {
@@ -218,7 +218,7 @@ final class Sessions {
         }
     }
 
-    private void place(Ledger ledger, int slot, long nowMs) {
+    private void place(Ledger ledger, int slot, boolean fromDisk, long nowMs) {
         Session session = findOrAdd(ledger.viewer(slot));
         session.rank = (byte) ledger.rank(slot);
         session.device = ledger.device(slot);
@@ -238,9 +238,10 @@ final class Sessions {
             }
             return;
         }
-        // A place that this agent sees for the first time is no move up, and so no try that could fail.
-        int fromKbps = session.isMember() ? session.kbps : ledger.kbps(slot);
-        session.filter.moved(fromKbps, ledger.kbps(slot), ledger.reason(slot), nowMs);
+        // Only a move from a tier of this channel that the viewer really had can be a try, or start a hold-down.
+        boolean arrives = session.channel != ledger.channel(slot);
+        int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : session.kbps;
+        session.filter.moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
         session.channel = ledger.channel(slot);
         session.kbps = ledger.kbps(slot);
         session.address = ledger.address(slot);

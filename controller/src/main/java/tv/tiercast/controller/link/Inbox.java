@@ -126,7 +126,10 @@ public final class Inbox {
         for (FromSite message : messages) {
             weight += 1
                     + message.getRequestsCount()
-                    + (message.getDigest().getViewerCount() + message.getMend().getViewerCount()) / STATES_PER_WEIGHT
+                    + (message.getDigest().getViewerCount()
+                                    + message.getMend().getViewerCount()
+                                    + message.getMend().getTable().getViewerCount())
+                            / STATES_PER_WEIGHT
                     + message.getAdopt().getViewerCount();
         }
         return weight;

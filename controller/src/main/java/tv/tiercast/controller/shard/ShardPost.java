@@ -15,6 +15,8 @@ import tv.tiercast.runtime.SiteLogLines;
 
 /** Gives a shard's sites the time of the present turn, and sends what they say when it ends. */
 final class ShardPost implements SiteHost {
+    private static final long ELECTION_MS = 750;
+
     private final Replica replica;
     private final NodeContext node;
     private final Outbox outbox = new Outbox();
@@ -22,6 +24,7 @@ final class ShardPost implements SiteHost {
     private final SiteLogLines siteLog;
     private long nowMs;
     private boolean leading;
+    private long quorumUntilMs = Long.MIN_VALUE;
 
     ShardPost(Replica replica, NodeContext node) {
         this.replica = replica;
@@ -39,6 +42,7 @@ final class ShardPost implements SiteHost {
     }
 
     void endTurn() {
+        quorumUntilMs = replica.served() ? nowMs + ELECTION_MS : quorumUntilMs;
         outbox.flush();
         if (!answers.isEmpty()) {
             answers.forEach((caller, items) -> node.peers()
@@ -63,6 +67,11 @@ final class ShardPost implements SiteHost {
     @Override
     public boolean isLeading() {
         return leading;
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return replica.served() || nowMs < quorumUntilMs;
     }
 
     @Override

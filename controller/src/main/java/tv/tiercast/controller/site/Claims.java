@@ -19,6 +19,9 @@ final class Claims {
     /** A claimant repeats itself, so one that has fallen silent is forgotten. */
     private static final long HOLD_MS = 1000;
 
+    /** Longer than any agent that holds a site's table leaves between two messages. */
+    private static final long AHEAD_FOR_MS = 3_000;
+
     private static final long LONGEST_BID_GAP_MS = 2_500;
     private static final int MAX_ADDRESS_CHARS = 300;
 
@@ -30,6 +33,8 @@ final class Claims {
     private @Nullable Claim claim;
     private @Nullable SiteSnapshot offered;
     private boolean ownerIsOfEarlierRelease;
+    private long aheadVersion;
+    private long aheadUntilMs = Long.MIN_VALUE;
     private long nextAskMs = Long.MIN_VALUE;
     private long firstBidMs = Long.MIN_VALUE / 2;
     private long lastBidMs = Long.MIN_VALUE / 2;
@@ -78,7 +83,15 @@ final class Claims {
      * Asks for, and takes, the ledger of a site that holds records unknown here. A leader that has merely been
      * deposed asks too, but can commit nothing.
      */
-    void checkForLostState(Site.Origin origin, FromSite message) {
+    void checkForLostState(Site.Origin origin, FromSite message, boolean ownerIsHeard) {
+        // A standby offers no ledger beside a living owner, so there is nothing to wait for.
+        if (isAhead(message)
+                && host.isLeading()
+                && (!ownerIsHeard || log.isOwner(message.getClockId()))
+                && isPossible(message.getHaveVersion(), log.ledger().version())) {
+            aheadVersion = message.getHaveVersion();
+            aheadUntilMs = host.nowMs() + AHEAD_FOR_MS;
+        }
         if (!isAhead(message) || !host.isLeading() || (origin.link() == null && !message.hasAdopt())) {
             return;
         }
@@ -103,6 +116,11 @@ final class Claims {
         standbys.stream()
                 .filter(AgentLink::isOpen)
                 .forEach(link -> host.outbox().add(link, message));
+    }
+
+    /** Whether an agent has lately shown records that this ledger has lost. One that never had an owner has sent none. */
+    boolean isSiteAhead() {
+        return log.isOwned() && isAhead(aheadVersion) && host.nowMs() < aheadUntilMs;
     }
 
     boolean hasWork() {

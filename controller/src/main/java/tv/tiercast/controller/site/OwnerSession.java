@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.site.FromSite;
@@ -22,6 +23,7 @@ final class OwnerSession {
     private final SiteLog log;
     private final SiteHost host;
     private final long startedAtMs;
+    private final int[] missedFallbacks = new int[Counters.FALLBACK_OBSTACLES];
     private @Nullable Mend mend;
 
     OwnerSession(SiteLog log, SiteHost host) {
@@ -44,6 +46,7 @@ final class OwnerSession {
         }
         boolean newCapacity = message.hasDigest() && takeDigest(message, withStates, link != null);
         requests.addAll(message.getRequestsList());
+        countMissedFallbacks(message);
         if (message.hasMend() && (mend == null || message.getMend().getId() > mend.getId())) {
             mend = message.getMend();
         }
@@ -89,6 +92,15 @@ final class OwnerSession {
         boolean news = contact.onDigest(message.getDigest());
         OptionalLong capacityKbps = contact.capacityKbps();
         return news && capacityKbps != null && !capacityKbps.equals(log.capacityKbps());
+    }
+
+    private void countMissedFallbacks(FromSite message) {
+        for (int i = 0; i < Math.min(missedFallbacks.length, message.getMissedFallbacksCount()); i++) {
+            if (message.getMissedFallbacks(i) > missedFallbacks[i]) {
+                host.node().counters().addMissedFallbacks(i, message.getMissedFallbacks(i) - missedFallbacks[i]);
+                missedFallbacks[i] = message.getMissedFallbacks(i);
+            }
+        }
     }
 
     private void reply(FromSite message) {

@@ -32,7 +32,7 @@ public final class Site implements SiteView {
     final SiteHost host;
     final HeldDeclarations declarations = new HeldDeclarations();
     final Claims claims;
-    final InstalledTiers installedTiers = new InstalledTiers();
+    final InstalledVersions installedVersions = new InstalledVersions();
 
     /** Replaced when the site gets a new owner. */
     OwnerSession session;
@@ -61,7 +61,7 @@ public final class Site implements SiteView {
 
     /** Takes a message from an agent, which may or may not be the owner. */
     public void onMessage(Origin origin, FromSite message, boolean withStates) {
-        claims.checkForLostState(origin, message);
+        claims.checkForLostState(origin, message, isConnected());
         if (message.hasAttach()) {
             reports.onAttach(message.getAttach(), host.node().fleet().settings().getRestoredTokensList());
         }
@@ -86,7 +86,9 @@ public final class Site implements SiteView {
     public void onDeclaration(int caller, long call, Declare.Item item) {
         declarations.hold(caller, call, item, host.nowMs());
         Declaration declaration = item.getDeclaration().getDeclaration();
+        // Without a quorum the cut may never be committed, and the site would have fallen back for nothing.
         if (isConnected()
+                && host.hasQuorum()
                 && Budgets.effectiveKbps(Budgets.take(ledger().budget(), declaration)) < ledger().loadKbps()) {
             ToSite.Builder cut = ToSite.newBuilder().setSite(id()).addPassedOn(declaration);
             session.feed.send(cut.build());
@@ -99,12 +101,12 @@ public final class Site implements SiteView {
     public void apply(long index, Step step) {
         OptionalLong capacityBefore = log.capacityKbps();
         keepIfItMayPend(step.record());
+        installedVersions.note(step.record(), ledger());
         if (!log.apply(index, step)) {
             return;
         }
         SiteRecord record = step.record();
         count(record);
-        installedTiers.onApplied(record);
         if (step.encoded().hasAdopted()) {
             declarations.onAdopted();
         }
@@ -275,7 +277,7 @@ public final class Site implements SiteView {
     }
 
     private void changeOwner() {
-        installedTiers.onOwnerReplaced(session.contact.installedVersion(), session.firstVersion);
+        installedVersions.onOwnerReplaced(session.contact.installedVersion(), session.firstVersion);
         session = new OwnerSession(log, host);
         Claims.Claim granted = claims.onOwnerChanged();
         if (granted != null) {

@@ -16,6 +16,9 @@ public interface SiteHost {
     /** Whether this replica leads and has applied all that came before. */
     boolean isLeading();
 
+    /** Whether the shard is served, or was until a moment ago, as it is during a change of leader. */
+    boolean hasQuorum();
+
     SiteLogLines siteLog();
 
     /** Flushed at the end of the turn. */

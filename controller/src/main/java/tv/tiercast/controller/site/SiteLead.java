@@ -73,6 +73,11 @@ public final class SiteLead {
         if (host.nowMs() < retryAtMs || inFlight.endsSession() || !hasRoom(MAX_IN_FLIGHT, CUTS_GO_AHEAD_MS, commitMs)) {
             return Urgency.NONE;
         }
+        // A record would take a version that the site already has for another. Only its ledger, or a new owner, can
+        // help.
+        if (site.claims.isSiteAhead()) {
+            return site.claims.hasWork() ? Urgency.BUDGET : Urgency.NONE;
+        }
         Budget budget = inFlight.budget();
         OptionalLong capacity = site.session.contact.capacityKbps();
         if (site.claims.hasWork()
@@ -220,27 +225,29 @@ public final class SiteLead {
     private SiteRecord.@Nullable Builder plan(List<SiteRequest> requests, long wallMs, long commitMs) {
         Fleet fleet = host.node().fleet();
         Budget budget = wantedBudget(fleet, wallMs);
-        Mend mend = openMend();
-        if (mend != null) {
-            if (inFlight.version()
-                    < Math.min(mend.getAboveVersion(), mend.getHeldThrough() + FallbackOverlay.MAX_RECORDS)) {
-                return emptyRecord();
-            }
-            host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, mend.getFallen() ? 1 : 0);
-            if (mend.hasLinkKbps() && mend.getLinkKbps() >= 0) {
-                budget = Budgets.withLink(budget, OptionalLong.of(mend.getLinkKbps()));
-            }
-            host.node().counters().count(Counter.MENDS_PLANNED);
-            mend = site.installedTiers.bound(mend, site.ledger(), site.log.history(), Budgets.effectiveKbps(budget));
+        Mend question = openMend();
+        if (question == null) {
+            return plan(inFlight.ledger(), requests, budget, null, commitMs);
         }
-        Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
-        long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
-        SiteRecord.Builder record =
-                planner.plan(inFlight.ledger(), fleet.lineup(), measurements(commitMs), work, siteNowMs);
-        if (mend != null && record != null) {
-            InstalledTiers.renumber(mend, inFlight.ledger(), record);
+        if (inFlight.version()
+                < Math.min(question.getAboveVersion(), question.getHeldThrough() + FallbackOverlay.MAX_RECORDS)) {
+            return emptyRecord();
+        }
+        host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, question.getFallen() ? 1 : 0);
+        host.node().counters().count(Counter.MENDS_PLANNED);
+        MendAnswer answer = new MendAnswer(question, site, inFlight.ledger(), fleet.lineup(), budget);
+        SiteRecord.Builder record = plan(answer.ledger(), requests, answer.budget(), answer.forPlanner(), commitMs);
+        if (record != null) {
+            answer.complete(record);
         }
         return record;
+    }
+
+    private SiteRecord.@Nullable Builder plan(
+            Ledger ledger, List<SiteRequest> requests, Budget budget, @Nullable Mend mend, long commitMs) {
+        Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
+        long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
+        return planner.plan(ledger, host.node().fleet().lineup(), measurements(commitMs), work, siteNowMs);
     }
 
     private Budget wantedBudget(Fleet fleet, long wallMs) {
@@ -300,7 +307,7 @@ public final class SiteLead {
     private Step step(SiteRecord.Builder record) {
         long installedVersion = site.session.contact.installedVersion();
         if (installedVersion >= site.session.firstVersion && installedVersion < record.getVersion()) {
-            record.setInstalledVersion(installedVersion);
+            record.setInstalledVersion(Math.max(installedVersion, record.getInstalledVersion()));
         }
         return Step.of(record.setWallMs(host.node().wallMs().getAsLong()).build());
     }

@@ -2,7 +2,6 @@ package tv.tiercast.controller.site;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,7 @@ public final class SiteLog {
         Ledger target = step.hasAdopted() ? Ledger.fromSnapshot(step.getAdopted()) : ledger;
         long clockIdBefore = target.owner().getClockId();
         Budget budgetBefore = ledger.budget();
-        LongSet reranked = ViewerHistory.reranked(record, target);
+        int[] notes = ViewerHistory.notesOn(record, target);
         target.apply(record);
         ledger = target;
         if (step.hasAdopted()) {
@@ -69,7 +68,7 @@ public final class SiteLog {
         }
         mendId = Math.max(mendId, record.getMendId());
         tail.add(step.getRecord());
-        history.add(record, reranked, ledger.size());
+        history.add(record, notes, ledger.size());
         return true;
     }
 

@@ -1,13 +1,7 @@
 package tv.tiercast.controller.site;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongToIntFunction;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Ledger;
@@ -39,41 +33,63 @@ final class ViewerHistory {
     // Notes are above any real ceiling, where an earlier release takes them for no measurement.
     private static final int RATIONED = 1 << 30;
     private static final int NEW_PRIORITY = 1 << 29;
-    private static final int CEILING_MASK = NEW_PRIORITY - 1;
+    private static final int WITH_BUDGET = 1 << 28;
+    private static final int NO_RISE = 1 << 31;
+    private static final int CEILING_MASK = WITH_BUDGET - 1;
 
-    private static final int NOTE_BITS = 3;
+    private static final int NOTE_BITS = 4;
     private static final int SAVED_PER_PLACING = 4;
+
+    /**
+     * One viewer's new place. A viewer that has gone has channel 0.
+     *
+     * @param noRise it is known to have had at least this rate of the channel before
+     * @param withBudget its record changed the budget
+     */
+    record Move(
+            long viewer,
+            long version,
+            long wallMs,
+            int channel,
+            int kbps,
+            boolean requested,
+            boolean noRise,
+            boolean withBudget) {}
 
     private final RowRing rows = new RowRing();
     private Placings placings = new Placings();
 
-    /** The viewers that a record, not yet applied, ranks anew. An agent asks for that under the key of the last request. */
-    static LongSet reranked(SiteRecord record, Ledger before) {
-        LongSet viewers = LongSets.emptySet();
-        for (int i = 0; i < record.getChangesCount(); i++) {
+    /** What the rows of a record's changes will note of the ledger before it, so call it before the record is applied. */
+    static int[] notesOn(SiteRecord record, Ledger before) {
+        int[] notes = new int[record.getChangesCount()];
+        for (int i = 0; i < notes.length; i++) {
             Change change = record.getChanges(i);
-            int slot = change.getPriorityValue() == 0 ? Ledger.NONE : before.slotOf(change.getViewer());
-            if (slot != Ledger.NONE
-                    && before.requestKey(slot) == change.getRequestKey()
-                    && before.priority(slot) != change.getPriority()) {
-                viewers = viewers.isEmpty() ? new LongOpenHashSet() : viewers;
-                viewers.add(change.getViewer());
+            int slot = before.slotOf(change.getViewer());
+            if (slot == Ledger.NONE) {
+                continue;
             }
+            // An agent asks for a new priority under the key of the last request.
+            boolean reranked = change.getPriorityValue() != 0
+                    && before.requestKey(slot) == change.getRequestKey()
+                    && before.priority(slot) != change.getPriority();
+            boolean noRise = before.channel(slot) == change.getChannel() && change.getKbps() <= before.kbps(slot);
+            notes[i] = (reranked ? NEW_PRIORITY : 0) | (noRise ? NO_RISE : 0);
         }
-        return viewers;
+        return notes;
     }
 
-    void add(SiteRecord record, LongSet reranked, int viewers) {
+    void add(SiteRecord record, int[] earlierNotes, int viewers) {
         int kept = Math.max(MIN_ROWS, ROWS_PER_VIEWER * viewers);
         long when = record.getWallMs() << WALL_SHIFT;
         for (int i = 0; i < record.getChangesCount(); i++) {
             Change change = record.getChanges(i);
             int notes =
-                    (change.getRationed() ? RATIONED : 0) | (reranked.contains(change.getViewer()) ? NEW_PRIORITY : 0);
+                    earlierNotes[i] | (change.getRationed() ? RATIONED : 0) | (record.hasBudget() ? WITH_BUDGET : 0);
             long what = what(
                     record.getVersion(), change.getGone() ? GONE : 0, change.getReasonValue(), change.getChannel());
             long whenAndLoss = when | (change.getLossPpm() & LOSS_MASK);
-            long rates = RowRing.pair(unsigned(change.getKbps()), notes | (change.getCeilingKbps() & CEILING_MASK));
+            long rates = RowRing.pair(
+                    unsigned(change.getKbps()), unsigned(notes | (change.getCeilingKbps() & CEILING_MASK)));
             rows.add(kept, change.getViewer(), what, whenAndLoss, rates);
             place(change.getViewer(), what, whenAndLoss, rates);
         }
@@ -171,7 +187,7 @@ final class ViewerHistory {
                         ledger.getViewer(i),
                         what(ledger, i) + image.getPlacings(at),
                         wallMs << WALL_SHIFT | image.getPlacings(at + 2),
-                        RowRing.pair(unsigned(ledger.getKbps(i)), notes));
+                        RowRing.pair(unsigned(ledger.getKbps(i)), unsigned(notes)));
             }
         } else {
             adopt(ledger);
@@ -233,26 +249,23 @@ final class ViewerHistory {
         return Integer.toUnsignedLong(value);
     }
 
-    /**
-     * For each viewer with a move after a version, the lowest rate that it has been assigned from then on, or since its last
-     * request. Where the history no longer says what a viewer had at that version, {@code earlierKbps} does.
-     */
-    Long2IntMap lowestKbpsSince(long version, LongToIntFunction earlierKbps) {
-        Long2IntMap before = new Long2IntOpenHashMap();
-        Long2IntMap lowest = new Long2IntOpenHashMap();
+    /** The moves after a version that are still remembered, oldest first. */
+    List<Move> movesAfter(long version) {
+        List<Move> moves = new ArrayList<>();
         rows.forNewest(Integer.MAX_VALUE, (who, what, when, rates) -> {
-            int kbps = (int) RowRing.high(rates);
-            if ((what & REFUSED) != 0) {
-                return;
-            } else if (what >>> VERSION_SHIFT <= version) {
-                before.put(who, kbps);
-            } else if ((what >>> REASON_SHIFT & REASON_MASK) == Reason.REQUESTED_VALUE) {
-                lowest.put(who, kbps);
-            } else {
-                int earlier = lowest.getOrDefault(who, before.getOrDefault(who, earlierKbps.applyAsInt(who)));
-                lowest.put(who, Math.min(earlier, kbps));
+            if (what >>> VERSION_SHIFT > version && (what & REFUSED) == 0) {
+                int notes = (int) RowRing.low(rates);
+                moves.add(new Move(
+                        who,
+                        what >>> VERSION_SHIFT,
+                        when >>> WALL_SHIFT,
+                        (what & GONE) != 0 ? 0 : channel(what),
+                        (int) RowRing.high(rates),
+                        (what >>> REASON_SHIFT & REASON_MASK) == Reason.REQUESTED_VALUE,
+                        (notes & NO_RISE) != 0,
+                        (notes & WITH_BUDGET) != 0));
             }
         });
-        return lowest;
+        return moves;
     }
 }

@@ -10,8 +10,13 @@ import tv.tiercast.protocol.ledger.SiteRecord;
  * what a fallback may do, and what ends it.
  */
 public final class FallbackOverlay {
-    /** A site whose link is cut more often than this before the controllers answer waits for them. */
-    public static final int MAX_RECORDS = 8;
+    /**
+     * A site whose link is cut more often than this before the controllers answer waits for them. It is also how many
+     * versions a ledger skips when a fallback may have been lost.
+     */
+    public static final int MAX_RECORDS = 64;
+
+    private static final int MAX_RECORDS_IF_UNSTATED = 8;
 
     private final Fallback message;
     private final Ledger delivered;
@@ -31,6 +36,11 @@ public final class FallbackOverlay {
             checkOnlyLowers(record);
             delivered.apply(record);
         }
+    }
+
+    /** How many records a fallback may have beside a node that says this of itself. */
+    public static int maxRecordsBeside(boolean takesFallbacks, int statedMax) {
+        return !takesFallbacks ? 0 : statedMax <= 0 ? MAX_RECORDS_IF_UNSTATED : Math.min(statedMax, MAX_RECORDS);
     }
 
     public Fallback message() {

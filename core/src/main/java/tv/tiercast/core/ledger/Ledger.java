@@ -11,6 +11,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.UnheardCut;
 
 /**
  * A site's state: who is in which group, under which budget. It changes only by applying records in
@@ -109,6 +110,13 @@ public final class Ledger {
     public void applyAll(List<SiteRecord> records) {
         check(records);
         records.forEach(this::applyChecked);
+    }
+
+    /** A copy to plan from, with these changes made under the same version. It alone may be over its budget. */
+    public Ledger amendedBy(List<Change> changes) {
+        Ledger copy = new Ledger(this);
+        changes.forEach(change -> copy.applyChange(change, 0));
+        return copy;
     }
 
     /** Throws what {@link #applyAll} would, and changes nothing. */
@@ -219,6 +227,14 @@ public final class Ledger {
 
     public SavedHolds holds() {
         return holds;
+    }
+
+    /** What a mend needs to take the uplink's hold back to this version. */
+    public UnheardCut.Builder uplink() {
+        return UnheardCut.newBuilder()
+                .setBudgetKbps(budgetKbps)
+                .setLoadKbps(loadKbps())
+                .setHolds(holds.saved());
     }
 
     public Departures departures() {

@@ -132,7 +132,7 @@ public final class SitePlanner {
         Draft draft = now.draft(cut);
         noteChanges(draft, holds, now.changed);
         if (cut || now.work.upsets(ledger, now.lineup)) {
-            return refit(now, draft, holds, cut);
+            return refit(now, draft, holds, cut || now.work.mendsCut(holds.budgetKbps()));
         }
         if (!holds.wasScarce() && ledger.parked() == 0) {
             int settled = AmplePlan.plan(draft, now.changed, now.work.requests(), holds.placingCapKbps(LOWEST_RANK));
@@ -164,7 +164,7 @@ public final class SitePlanner {
             if (mend.hasUnheardCut()) {
                 holds.forget(mend.getUnheardCut());
             }
-            Upheavals.mend(draft, mend, holds.wasScarce());
+            Upheavals.mend(draft, mend);
         }
         if (draft.hasNewLineup()) {
             Upheavals.followLineup(draft);

@@ -53,6 +53,11 @@ public record Work(
         return mend != null || ledger.configVersion() != lineup.version();
     }
 
+    /** Whether a mend starts from a table that this budget cuts. */
+    boolean mendsCut(long budgetKbps) {
+        return mend != null && mend.getUnheardCut().getLoadKbps() > budgetKbps;
+    }
+
     Work withFirstRequests(int count) {
         return count == requests.size() ? this : new Work(requests.subList(0, count), budget, mend);
     }

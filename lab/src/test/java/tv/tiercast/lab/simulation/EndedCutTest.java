@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.FromSite;
 
 /** Site 0 is cut off from second 4 to second 14, and its budget changes meanwhile. */
 class EndedCutTest {
@@ -50,12 +53,63 @@ class EndedCutTest {
     }
 
     @Test
+    void norDoSoManyCutsThatTheSiteIsSentASnapshot() {
+        assertThat(lowerings(CUT.formatted("at_s: 6, for_s: 0.005, every_s: 0.01, times: 600")))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "empty"})
+    void norWhenTheAgentsAndControllersRestartAfterTheOwnerHasPutALostTableBack(String disk) {
+        assertThat(lowerings(CUT.formatted("at_s: 7, for_s: 3") + """
+                          - {at_s: 5, do: kill, node: forwarder-of-site-0, disk: %s, for_s: 0.5}
+                          - {at_s: 5, do: kill, node: all-controllers, for_s: 0.1}
+                          - {at_s: 12, do: kill, node: agent-of-site-0, for_s: 2}
+                          - {at_s: 12, do: kill, node: standby-of-site-0, for_s: 2}
+                        """.formatted(disk)))
+                .isZero();
+    }
+
+    @Test
+    void norWhenAStandbyPutsALostTableBackForAnOwnerThatRestarts() {
+        assertThat(lowerings(CUT.formatted("at_s: 7, for_s: 3") + """
+                          - {at_s: 5, do: kill, node: forwarder-of-site-0, disk: empty, for_s: 0.5}
+                          - {at_s: 5, do: kill, node: agent-of-site-0, for_s: 0.2}
+                          - {at_s: 5, do: delay_reports, by_s: 20}
+                          - {at_s: 12, do: kill, node: all-controllers, for_s: 0.1}
+                        """)).isZero();
+    }
+
+    @Test
+    void norWithAnAgentOfTheLastReleaseWhichSendsNoTable() {
+        assertThat(lowerings(
+                        CUT.formatted("at_s: 7, for_s: 3"),
+                        tampering -> tampering.frames(
+                                "agent",
+                                "controller",
+                                AgentFrame::newBuilder,
+                                frame -> frame.getMessagesBuilderList().stream()
+                                        .filter(FromSite.Builder::hasMend)
+                                        .forEach(message ->
+                                                message.getMendBuilder().clearTable()))))
+                .isZero();
+    }
+
+    @Test
     void aCutThatStillStandsIsApplied() {
         assertThat(lowerings(CUT.formatted("at_s: 7"))).isGreaterThan(30);
     }
 
     private static int lowerings(String events) {
-        History history = SimulatedRun.of(1, SCENARIO + events).history();
+        return lowerings(events, tampering -> {});
+    }
+
+    private static int lowerings(String events, Consumer<Tampering> setUp) {
+        HistoryStore store = HistoryStore.inMemory();
+        Simulation simulation = new Simulation(Plot.of(1, SCENARIO + events), store);
+        setUp.accept(new Tampering(simulation, SCENARIO + events));
+        assertThat(simulation.run().problems()).isEmpty();
+        History history = History.open(store);
         long fromUs = history.window().getStartUs() + 4_000_000;
         Map<Long, Integer> kbps = new HashMap<>();
         AtomicInteger lowerings = new AtomicInteger();

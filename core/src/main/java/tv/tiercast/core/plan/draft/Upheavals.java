@@ -2,7 +2,6 @@ package tv.tiercast.core.plan.draft;
 
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
-import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Mend;
 
@@ -11,60 +10,43 @@ public final class Upheavals {
     private Upheavals() {}
 
     /**
-     * Starts the viewers of records that the agent holds back from what they really hold. Their admissions stand. Without a
-     * fresh measurement, a viewer gets no more than it holds and no more than it was last assigned. At a {@code scarce} site it has no right to more than that either, since the room may be owed to another.
-     * When the held records are a cut that has ended, they count for nothing, and each viewer stays where it is.
+     * Starts each viewer that a mend lists from the tier that it is due, which is the one that it holds unless the mend says
+     * otherwise. The records that the agent holds back count only for their admissions.
      */
-    public static void mend(Draft draft, Mend mend, boolean scarce) {
-        Ledger ledger = draft.ledger;
+    public static void mend(Draft draft, Mend mend) {
         int count = Math.min(mend.getViewerCount(), Math.min(mend.getChannelCount(), mend.getKbpsCount()));
-        for (int i = 0; i < count; i++) {
-            int slot = ledger.slotOf(mend.getViewer(i));
-            if (slot == Ledger.NONE) {
-                continue;
+        for (int row = 0; row < count; row++) {
+            int slot = draft.ledger.slotOf(mend.getViewer(row));
+            if (slot != Ledger.NONE) {
+                draft.reseat(mendedSeat(draft, slot, mend, row));
             }
-            int committedKbps = ledger.kbps(slot);
-            boolean arriving = mend.getChannel(i) != ledger.channel(slot) || mend.getKbps(i) < 0;
-            boolean fallen = mend.getFallen() && !arriving && mend.getKbps(i) <= committedKbps;
-            // A viewer that holds nothing of its channel has never been surveyed on its committed tier.
-            int link = arriving
-                    ? draft.links.linkOf(mend.getViewer(i), Long.MAX_VALUE, committedKbps)
-                    : draft.links.linkOf(
-                            mend.getViewer(i), fallen ? Long.MAX_VALUE : ledger.number(slot), mend.getKbps(i));
-            Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : mend.getKbps(i), link);
-            // Only a fresh measurement undoes a lowering that was made for the viewer's own link.
-            boolean forLink = committedKbps < seat.heldKbps
-                    && (ledger.reason(slot) == Reason.OWN_LINK || ledger.reason(slot) == Reason.LOSS);
-            boolean stays = (mend.hasUnheardCut() || mend.getFallen()) && !arriving && (seat.isMeasured() || !forLink);
-            if (!seat.isMeasured()) {
-                seat.ceilingKbps = Math.min(
-                        i < mend.getMostKbpsCount() ? mend.getMostKbps(i) : Integer.MAX_VALUE,
-                        arriving ? committedKbps : stays ? seat.heldKbps : Math.min(seat.heldKbps, committedKbps));
-            }
-            if (stays) {
-                seat.fallen = fallen;
-                seat.cause =
-                        fallen ? Seat.Cause.BUDGET : seat.heldKbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
-            } else {
-                seat.kbps = !scarce && seat.isMeasured() && committedKbps > 0 && seat.heldKbps > 0
-                        ? seat.heldKbps
-                        : committedKbps;
-                seat.entitledKbps = scarce ? committedKbps : betterOf(draft, seat, committedKbps);
-            }
-            draft.reseat(seat);
         }
     }
 
-    /** A viewer has a right both to what it holds and to what it was last assigned, as far as they are options. */
-    private static int betterOf(Draft draft, Seat seat, int committedKbps) {
+    private static Seat mendedSeat(Draft draft, int slot, Mend mend, int row) {
+        Ledger ledger = draft.ledger;
+        int committedKbps = ledger.kbps(slot);
+        boolean arriving = mend.getChannel(row) != ledger.channel(slot) || mend.getKbps(row) < 0;
+        int presentKbps = arriving ? committedKbps : mend.getKbps(row);
+        boolean fallen = mend.getFallen() && !arriving && presentKbps <= committedKbps;
+        // No survey has seen a viewer on a tier that it fell to, or on a channel that it does not have yet.
+        long number = arriving || fallen ? Long.MAX_VALUE : ledger.number(slot);
+        int link = draft.links.linkOf(ledger.viewer(slot), number, presentKbps);
+        Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : presentKbps, link);
+
+        int dueKbps = row < mend.getDueKbpsCount() ? mend.getDueKbps(row) : presentKbps;
+        int mostKbps = row < mend.getMostKbpsCount() ? mend.getMostKbps(row) : dueKbps;
         Ladder ladder = draft.lineup.ladder(seat.channel);
-        if (ladder == null || seat.heldKbps <= 0) {
-            return committedKbps;
-        }
-        draft.classify(seat, ladder);
-        Preference wish = seat.wish();
-        boolean committedIsBetter = wish.penalty(ladder.tierOf(committedKbps)) < wish.penalty(seat.heldTier());
-        return committedIsBetter && wish.accepts(seat.heldTier()) ? committedKbps : seat.heldKbps;
+        boolean tierIsGone = ladder == null || (dueKbps > 0 && ladder.tierOf(dueKbps) < 0);
+        // Only a fresh measurement undoes a lowering that was made for the viewer's own link.
+        boolean loweredForLink = committedKbps < dueKbps
+                && (ledger.reason(slot) == Reason.OWN_LINK || ledger.reason(slot) == Reason.LOSS);
+        seat.kbps = tierIsGone || (loweredForLink && !seat.isMeasured()) ? committedKbps : dueKbps;
+        seat.entitledKbps = seat.kbps;
+        seat.ceilingKbps = seat.isMeasured() ? seat.ceilingKbps : Math.min(mostKbps, seat.kbps);
+        seat.fallen = fallen;
+        seat.cause = fallen ? Seat.Cause.BUDGET : seat.kbps > committedKbps ? Seat.Cause.GRANT : Seat.Cause.OWN;
+        return seat;
     }
 
     /** Counts as edited everyone whose group has a new address, and parks the viewers of withdrawn channels. */

@@ -67,7 +67,7 @@ public final class SiteHolds {
     public void forget(UnheardCut cut) {
         long budgetKbps = damper.budgetKbps();
         restoreDamper(cut.getHolds(), cut.getBudgetKbps());
-        damper.observe(budgetKbps, cut.getLoadKbps(), scarce, nowMs);
+        wave |= damper.observe(budgetKbps, cut.getLoadKbps(), scarce, nowMs);
     }
 
     private void restoreDamper(Holds saved, long budgetKbps) {

@@ -1,4 +1,4 @@
-package tv.tiercast.agent.site;
+package tv.tiercast.agent.fallback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

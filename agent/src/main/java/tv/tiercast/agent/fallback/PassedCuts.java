@@ -1,4 +1,4 @@
-package tv.tiercast.agent.site;
+package tv.tiercast.agent.fallback;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;

@@ -1,0 +1,21 @@
+package tv.tiercast.agent.fallback;
+
+/** One agent's part among the agents of a site. */
+public interface SiteDuty {
+    boolean ownsSite();
+
+    /** The highest epoch that this agent knows of. */
+    long highestEpoch();
+
+    /** Whether the forwarder hears another agent that owns the site. */
+    boolean ownerIsAlive();
+
+    /** Whether this agent would be the one to take the site over. */
+    boolean isNextInLine();
+
+    /** How many records a fallback may have, if any of the site's agents is to take it over; 0 if one knows no fallbacks. */
+    int maxFallbackRecords();
+
+    /** For how long the site has not been cut off. */
+    long connectedForMs();
+}

@@ -1,0 +1,68 @@
+package tv.tiercast.agent.gate;
+
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.site.FallbackObstacle;
+
+/** Whether the forwarder can take a fallback now, by what it says of itself and how it has answered. */
+public final class ForwarderFitness {
+    /** Behind a slower disk a fallback is no sooner than the controllers' cut, and its extra syncs hold requests up. */
+    private static final long SLOW_DISK_MS = 400;
+
+    private static final long REFUSAL_LASTS_MS = 1_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private boolean known;
+    private int maxRecords;
+    private long awaitedVersion;
+    private long awaitedSinceMs = NEVER;
+    private boolean slowDisk;
+    private long refusedUntilMs = Long.MIN_VALUE;
+
+    ForwarderFitness() {}
+
+    public FallbackObstacle obstacle(long nowMs) {
+        if (!known) {
+            return FallbackObstacle.FORWARDER_AWAY;
+        }
+        if (slowDisk) {
+            return FallbackObstacle.SLOW_DISK;
+        }
+        return nowMs < refusedUntilMs ? FallbackObstacle.FORWARDER_REFUSED : FallbackObstacle.NO_OBSTACLE;
+    }
+
+    /** How many records it takes in one fallback; 0 if it knows no fallbacks. */
+    public int maxRecords() {
+        return maxRecords;
+    }
+
+    void onLink() {
+        known = false;
+        awaitedSinceMs = NEVER;
+    }
+
+    void onTable(Table table) {
+        known = true;
+        maxRecords = FallbackOverlay.maxRecordsBeside(table.getTakesFallbacks(), table.getMaxFallbackRecords());
+    }
+
+    /** One install at a time is timed. */
+    void onSent(long version, long nowMs) {
+        if (awaitedSinceMs == NEVER) {
+            awaitedVersion = version;
+            awaitedSinceMs = nowMs;
+        }
+    }
+
+    void advance(long installedVersion, long nowMs) {
+        if (awaitedSinceMs != NEVER && installedVersion >= awaitedVersion) {
+            slowDisk = nowMs - awaitedSinceMs > SLOW_DISK_MS;
+            awaitedSinceMs = NEVER;
+        }
+    }
+
+    /** It has refused a fallback that was rightly planned. */
+    void onRefused(long nowMs) {
+        refusedUntilMs = nowMs + REFUSAL_LASTS_MS;
+    }
+}

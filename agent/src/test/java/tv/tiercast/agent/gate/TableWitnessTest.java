@@ -1,0 +1,64 @@
+package tv.tiercast.agent.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.site.Mend;
+
+class TableWitnessTest {
+    private static final Table RUNNING =
+            Table.newBuilder().setTellsBudgets(true).build();
+    private static final Table RELOADED = RUNNING.toBuilder().setReloaded(true).build();
+
+    private final TableWitness witness = new TableWitness();
+
+    @Test
+    void anAgentThatKnowsOnlyADiskGivesAStandbyItsTurn() {
+        witness.onTable(RELOADED, TableWitness.Reading.KNOWN, 5);
+        witness.advance(5, 1_000);
+        witness.advance(5, 1_399);
+        assertThat(witness.trust()).isEqualTo(TableTrust.AWAITING_STANDBY);
+        witness.advance(5, 1_400);
+        assertThat(witness.trust()).isEqualTo(TableTrust.DISK_ONLY);
+    }
+
+    @Test
+    void aStandbyStillFollowsATableThatWasRestoredUnlessItMissedABudget() {
+        witness.onTable(RUNNING, TableWitness.Reading.NEWS, 5);
+        witness.onTable(RELOADED, TableWitness.Reading.KNOWN, 5);
+        witness.onTable(RELOADED, TableWitness.Reading.KNOWN, 6);
+        assertThat(witness.trust()).isEqualTo(TableTrust.FOLLOWED);
+        assertThat(question().getFollowedBudgets()).isTrue();
+
+        witness.onTable(RELOADED, TableWitness.Reading.NEWS, 7);
+        assertThat(question().getFollowed()).isFalse();
+    }
+
+    @Test
+    void aStandbyProvesNothingOfBudgetsIfTheForwarderThatItFollowedWasOfAnEarlierRelease() {
+        witness.onTable(Table.getDefaultInstance(), TableWitness.Reading.NEWS, 5);
+        witness.onTable(RELOADED, TableWitness.Reading.KNOWN, 5);
+
+        assertThat(question().getFollowed()).isTrue();
+        assertThat(question().getFollowedBudgets()).isFalse();
+    }
+
+    @Test
+    void anInstallThatALinkClosedOverIsUnconfirmedUntilTheTableHasIt() {
+        witness.onInstalled(5);
+        witness.onLink(5, 7);
+        witness.onTable(RELOADED, TableWitness.Reading.OWN, 5);
+        assertThat(witness.trust()).isEqualTo(TableTrust.UNCONFIRMED);
+        assertThat(question().getUnconfirmedVersion()).isEqualTo(7);
+
+        witness.onInstalled(7);
+        assertThat(witness.trust()).isEqualTo(TableTrust.WITNESSED);
+    }
+
+    private Mend question() {
+        Mend.Builder question = Mend.newBuilder();
+        witness.describeIn(question);
+        return question.build();
+    }
+}

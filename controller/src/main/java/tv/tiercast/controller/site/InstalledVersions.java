@@ -1,0 +1,113 @@
+package tv.tiercast.controller.site;
+
+import com.google.common.collect.Range;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.site.UnheardCut;
+
+/**
+ * Works out which version a site may have installed last. Without a measurement nobody goes above the last assignment that
+ * the site installed, but a new agent may have read its table from an old disk, and then does not know what that was.
+ */
+final class InstalledVersions {
+    /** A standby hears of ordinary installs late, but by far less than this. */
+    private static final long LONGEST_LAG_MS = 1_000;
+
+    /** The site stopped at one of the first, so later ones are of no use. */
+    private static final int MOST_UPLINKS_KEPT = 4;
+
+    private record Uplink(long version, UnheardCut before) {}
+
+    /**
+     * The site has surely installed {@code least}, and nothing after {@code most}.
+     *
+     * @param due the version between them whose tiers viewers start from: the last before any cut that may be unheard of
+     * @param witnessed no viewer has been told of anything after {@code least}
+     * @param takenBack versions that an earlier answer planned again, which were never delivered by themselves
+     */
+    record Span(long least, long due, long most, boolean witnessed, Range<Long> takenBack) {
+        boolean mayHaveDelivered(long version) {
+            return version <= most && !takenBack.contains(version);
+        }
+    }
+
+    /** The newest version that an earlier owner is known to have installed; 0 if this replica heard none. */
+    private long formerVersion;
+
+    /** The same by the log, which is older but survives a restart. */
+    private long loggedVersion;
+
+    /** The uplink as it was before each new budget that the site is not known to have installed. */
+    private final ArrayDeque<Uplink> uplinks = new ArrayDeque<>(0);
+
+    private Range<Long> takenBack = Range.closedOpen(0L, 0L);
+
+    /** Call it just before the record is applied to the ledger. */
+    void note(SiteRecord record, Ledger ledger) {
+        if (record.getVersion() != ledger.version() + 1) {
+            return;
+        }
+        loggedVersion = Math.max(loggedVersion, record.getInstalledVersion());
+        while (!uplinks.isEmpty() && uplinks.getFirst().version <= loggedVersion) {
+            uplinks.removeFirst();
+        }
+        if (record.hasBudget() && uplinks.size() < MOST_UPLINKS_KEPT) {
+            uplinks.add(new Uplink(record.getVersion(), ledger.uplink().build()));
+        }
+        if (record.getMendsFrom() > 0 && record.getMendsFrom() <= record.getVersion()) {
+            takenBack = Range.closedOpen(record.getMendsFrom(), record.getVersion());
+        }
+    }
+
+    /** An owner that never installed its own grant has only repeated what its forwarder's disk said. */
+    void onOwnerReplaced(long installedVersion, long grantedVersion) {
+        if (installedVersion >= grantedVersion) {
+            formerVersion = Math.max(formerVersion, installedVersion);
+        }
+    }
+
+    /**
+     * @param moves those after the question's table
+     * @param grantedVersion no earlier than the asker's grant, which it cannot have installed without witnessing it
+     */
+    Span spanOf(Mend question, List<ViewerHistory.Move> moves, long grantedVersion) {
+        long table = question.getTableVersion();
+        long sent = question.getUnconfirmedVersion();
+        if (question.getWitnessed()) {
+            return new Span(table, table, Math.max(table, sent), true, takenBack);
+        }
+        long least = Math.max(table, Math.max(formerVersion, loggedVersion));
+        long most = Math.max(least, grantedVersion);
+        long beforeBudget = moves.stream()
+                .filter(move -> move.withBudget() && move.version() > least)
+                .mapToLong(move -> move.version() - 1)
+                .reduce(most, Math::min);
+        // An owner reports an install with a budget at once, and a standby hears of it at once.
+        boolean wouldKnowOfBudget = least == table
+                ? formerVersion > 0 || question.getFollowed()
+                : question.getFollowedBudgets() && missedOnlyMoments(moves, least);
+        // Under a fallback, no record is installed but with an answer.
+        long due = question.getFallen() && least == table ? table : beforeBudget;
+        return new Span(least, due, Math.max(sent, wouldKnowOfBudget ? beforeBudget : most), false, takenBack);
+    }
+
+    /** The uplink at a version, if the budget has changed since and this replica saw that. */
+    Optional<UnheardCut> uplinkAt(long version) {
+        return uplinks.stream()
+                .filter(uplink -> uplink.version > version)
+                .findFirst()
+                .map(Uplink::before);
+    }
+
+    /** Whether a standby that lacks these moves up to {@code installed} can have been in touch with the forwarder. */
+    private static boolean missedOnlyMoments(List<ViewerHistory.Move> moves, long installed) {
+        return moves.stream()
+                .filter(move -> move.version() <= installed)
+                .noneMatch(move ->
+                        move.withBudget() || move.wallMs() - moves.get(0).wallMs() > LONGEST_LAG_MS);
+    }
+}
