@@ -71,7 +71,7 @@ class LeaseTest {
                   - {at_s: 6, do: pause, node: agent-of-site-0, for_s: 2}
                   - {at_s: 6, do: pause, node: standby-of-site-0, for_s: 2}
                   - {at_s: 6.15, do: cut_off, sites: 0, for_s: 5}
-                  - {at_s: 7, do: budget, sites: 0, to_share_of_need: 0.3, by: link, for_s: 4.1}
+                  - {at_s: 7, do: budget, sites: 0, to_share_of_need: 0.3, by: link}
                 """, world -> {});
 
         // From the cut until the cut-off ends. Once it hears a controller again, the site may fall back.
