@@ -25,6 +25,11 @@ the real fault. Each allowance was removed outright first, and narrowed only if 
 | Requests' clocks start again at each fallback | See below |
 | Any wait for a core stops all the outside check's clocks | See below |
 
+### Pinned seeds
+
+`SimulationTest` replayed ten seeds that had once failed. Any change of timing gives a seed another history, and three of them passed without their fixes. Two of their safeguards already had scripted tests.
+`FallbackSafeguardsTest` and `ContinuityTest` now script five more, and each of those failed with its safeguard taken out. The last, that the leader uses no measurements under a fallback, went with the redesign of the mend.
+
 ### Requests behind slow syncs
 
 The first limit was two syncs at the 99th percentile, or 1,550 ms with syncs of 500 ms. **The product misses it:** seeds 1 to 8 give 1,266 to 1,789 ms, and four are over. The forwarder takes no record

@@ -26,27 +26,10 @@ class SimulationTest {
         }
     }
 
-    @Test
-    void theFallbacksHardCasesKeepEveryPromise() {
-        assertThat(Campaign.run(Mix.FALLBACK, 1, 20, 2, (outcome, done) -> {}).failures())
-                .isEmpty();
-    }
-
-    /** Each of these once broke a promise, or never recovered. */
     @ParameterizedTest
-    @CsvSource({
-        "FALLBACK, 45",
-        "FALLBACK, 108",
-        "FALLBACK, 175",
-        "FALLBACK, 260",
-        "FALLBACK, 289",
-        "FALLBACK, 374",
-        "FALLBACK, 810240",
-        "DEFAULT, 353",
-        "DEFAULT, 5822",
-        "DEFAULT, 5868"
-    })
-    void aSeedThatFoundAFaultInTheFallbackPasses(Mix mix, long seed) {
-        assertThat(Simulation.run(seed, mix).problems()).isEmpty();
+    @CsvSource({"FALLBACK, 20", "UNHEARD, 10", "STALLS, 4"})
+    void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
+        assertThat(Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {}).failures())
+                .isEmpty();
     }
 }
