@@ -29,7 +29,7 @@ final class PriorityOracle {
     /** {@code lackedKbps} is what was missing for it beside everyone's lowest tiers. */
     private record Refused(Watcher viewer, long neededKbps, long lackedKbps, long atMs) {}
 
-    /** Since when a viewer has been passed over, and the budget then. */
+    /** Since when a viewer has been passed over, and the lowest budget since. */
     private record Wait(long sinceMs, long budgetKbps) {}
 
     private final Map<Long, Refused> refused = new HashMap<>();
@@ -86,8 +86,8 @@ final class PriorityOracle {
                 if (wait == null
                         || (wait.budgetKbps < site.budgetKbps() && !isOwed(site.withBudget(wait.budgetKbps), viewer))) {
                     wait = new Wait(nowMs, site.budgetKbps());
-                    waits.put(viewer.id(), wait);
                 }
+                waits.put(viewer.id(), new Wait(wait.sinceMs, Math.min(wait.budgetKbps, site.budgetKbps())));
                 long waitedMs = nowMs - wait.sinceMs;
                 long allowedMs = 2_000 + (viewer.kbps() == 0 ? 0 : holdMs + (viewer.rank() < 2 ? 0 : 3_000));
                 require(waitedMs <= allowedMs, "not raised in time", List.of(viewer, nowMs));
