@@ -23,6 +23,8 @@ where the draft has them. If they do not, that priority and all below it get no 
 the same design made a second one 76 times in 4.1 million records. The limit on the offer stays, since without it most drafts beside a claim would be thrown away.
 
 The price is that a whole priority waits for the next review when one of its raises overreaches. The oracle's limit on late raises has not caught that.
+Its one finding in 62,000 seeds, `silence` 206992, is also 0.3.0's, and was its own mistake. A dip came while a viewer waited, an equal took the room that the dip had left, and the rest
+came with the rise, which is held. The oracle allowed for that only if the wait had begun under the lower budget.
 
 ## Smaller answers mended with it
 
