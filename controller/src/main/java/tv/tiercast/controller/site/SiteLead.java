@@ -258,13 +258,17 @@ public final class SiteLead {
         }
         if (fleet.lineup().version() >= ledger.configVersion()) {
             budget = Budgets.withBase(budget, fleet.baseKbps(site.id()));
-            budget = Budgets.withTvShare(budget, fleet.tvShare(site.id()));
         }
         OptionalLong capacity = site.session.contact.capacityKbps();
         if (capacity != null) {
             budget = Budgets.withLink(budget, capacity);
         }
         budget = Budgets.expire(site.declarations.addTo(budget), wallMs);
+        // Only a monitor's readings need the share, so it starts no record at a site that has none.
+        if (fleet.lineup().version() >= ledger.configVersion()
+                && (budget.hasLinkKbps() || !budget.equals(inFlight.budget()))) {
+            budget = Budgets.withTvShare(budget, fleet.tvShare(site.id()));
+        }
         // Settings that trail the ledger's may name the wrong uplink, but a new declaration must not go without one.
         boolean mayCap = fleet.lineup().version() >= ledger.configVersion() || !budget.equals(ledger.budget());
         return mayCap ? Budgets.withUplink(budget, fleet.uplinkKbps(site.id())) : budget;
