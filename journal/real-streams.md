@@ -6,10 +6,10 @@ The receiver had met only ffmpeg's plain output. Eight trials with what broadcas
 
 | The stream | Before | After | What mends it |
 |---|---|---|---|
-| One packet in 200 sent twice | 161 of 200 pictures damaged | At most the last, which the end of the recording cuts | `PacketReader` |
+| One packet in 200 sent twice | 161 of 200 pictures damaged | At most one | `PacketReader` |
 | Datagrams of 1,472 bytes | 31% loss on a clean cable | No loss; 234 pictures in 10 s | `PacketReader` |
 | Two programs' maps on one PID | Nothing plays | 183 pictures in 8 s | `ProgramFinder` |
-| Every picture marked for random access | 43 of 200 damaged | At most the last | `VideoSyntax` |
+| Every picture marked for random access | 43 of 200 damaged | At most one | `VideoSyntax` |
 | Open-GOP HEVC from two encoders | 66 of 204 out of order | 0 of 207 | `VideoSyntax.breakLink` |
 | Radio with a clock every 20 ms | Gaps of 190 ms | 35 ms, as sent | `ClockReading` |
 | SCTE 35, HbbTV and programme information | Dropped | Passed on | `Cue`, `Opaque` |
