@@ -50,7 +50,7 @@ plans every earlier record again. Only their requests stand. `TableTrust` says h
 | `WITNESSED`: the forwarder has run ever since, or its owner installed it | nothing later |
 | `UNCONFIRMED`: a link closed over later installs | those too |
 | `FOLLOWED` by a standby until the forwarder restarted | anything before the next record with a budget, unless the leader knows that it missed one, or over 1 s |
-| `DISK_ONLY`, after 400 ms of `AWAITING_STANDBY` | the same if the last owner's reports end at it, and otherwise any record that no answer took back |
+| `DISK_ONLY`, after 400 ms of `AWAITING_STANDBY` | the same if the last owner's reports, heard or logged after that record, end at it, and otherwise any record that no answer took back |
 
 An unmeasured viewer gets the lowest tier that it had in that span, by the history kept for `why`. Others start from their tiers before the first cut in it.
 

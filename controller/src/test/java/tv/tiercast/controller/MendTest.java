@@ -199,6 +199,27 @@ class MendTest {
     }
 
     @Test
+    void anOldDiskIsNotBelievedOfViewersWhoseInstalledMovesTheHistoryHasForgotten() {
+        agent.installs = true;
+        declare(20_000);
+        int installedKbps = ratesOf(agent.ledger).get(1L);
+        for (int i = 0; i < 1_200; i++) {
+            agent.request(21, 1);
+            cluster.run(5);
+        }
+        agent.installs = false;
+        declare(CUT_KBPS);
+        declare(TestCluster.BASE_KBPS);
+        takeOver();
+
+        answerTo(unwitnessed(table));
+
+        assertThat(ratesOf(agent.ledger).get(1L))
+                .isLessThanOrEqualTo(installedKbps)
+                .isLessThan(ratesOf(table).get(1L));
+    }
+
+    @Test
     void nothingIsPlannedForASiteThatIsAheadOfTheLedger() {
         long version = agent.ledger.version();
         agent.machine.pause();

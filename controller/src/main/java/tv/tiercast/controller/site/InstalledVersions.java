@@ -41,6 +41,9 @@ final class InstalledVersions {
     /** The same by the log, which is older but survives a restart. */
     private long loggedVersion;
 
+    /** The newest record that has logged an owner's report. */
+    private long reportingVersion;
+
     /** The uplink as it was before each new budget that the site is not known to have installed. */
     private final ArrayDeque<Uplink> uplinks = new ArrayDeque<>(0);
 
@@ -52,6 +55,9 @@ final class InstalledVersions {
             return;
         }
         loggedVersion = Math.max(loggedVersion, record.getInstalledVersion());
+        if (record.getInstalledVersion() > 0 && record.getMendId() == 0) {
+            reportingVersion = record.getVersion();
+        }
         while (!uplinks.isEmpty() && uplinks.getFirst().version <= loggedVersion) {
             uplinks.removeFirst();
         }
@@ -86,9 +92,11 @@ final class InstalledVersions {
                 .filter(move -> move.withBudget() && move.version() > least)
                 .mapToLong(move -> move.version() - 1)
                 .reduce(most, Math::min);
-        // An owner reports an install with a budget at once, and a standby hears of it at once.
+        // An owner reports an install with a budget at once, to this replica or to the leader of a later record. A
+        // standby
+        // hears of it at once.
         boolean wouldKnowOfBudget = least == table
-                ? formerVersion > 0 || question.getFollowed()
+                ? formerVersion > 0 || reportingVersion > beforeBudget + 1 || question.getFollowed()
                 : question.getFollowedBudgets() && missedOnlyMoments(moves, least);
         // Under a fallback, no record is installed but with an answer.
         long due = question.getFallen() && least == table ? table : beforeBudget;

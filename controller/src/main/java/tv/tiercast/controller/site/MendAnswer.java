@@ -27,6 +27,9 @@ final class MendAnswer {
     private final Ledger ledger;
     private final Budget budget;
 
+    /** False if installs have overtaken the table, and the history no longer says whom they moved. */
+    private final boolean tableCounts;
+
     /** @param newest the site's ledger with every record that is in flight */
     MendAnswer(Mend question, Site site, Ledger newest, Lineup lineup, Budget wanted) {
         this.question = question;
@@ -34,6 +37,7 @@ final class MendAnswer {
         installed = site.installedVersions;
         span = installed.spanOf(question, moves, site.session.firstVersion);
         table = question.hasTable() ? Ledger.fromSnapshot(question.getTable()) : null;
+        tableCounts = !isOutdated() || site.log.history().reachesBackTo(question.getTableVersion());
         budget = withReading(wanted);
         boolean surelyUndelivered = question.getWitnessed() && span.most() == question.getTableVersion();
         withdrawals = table != null && question.getFallen() && surelyUndelivered
@@ -125,7 +129,7 @@ final class MendAnswer {
                     || kbps != ledger.kbps(slot)
                     || delivered.number(held) > tableVersion
                     || (span.most() > tableVersion && ledger.number(slot) > tableVersion)) {
-                listed.put(ledger.viewer(slot), new HeldTier(ledger.channel(slot), channel, kbps, span));
+                listed.put(ledger.viewer(slot), heldTier(slot, channel, kbps));
             }
         }
         return listed;
@@ -139,12 +143,14 @@ final class MendAnswer {
             int slot = ledger.slotOf(question.getViewer(row));
             if (slot != Ledger.NONE) {
                 int channel = question.getKbps(row) < 0 ? 0 : question.getChannel(row);
-                listed.put(
-                        question.getViewer(row),
-                        new HeldTier(ledger.channel(slot), channel, question.getKbps(row), span));
+                listed.put(question.getViewer(row), heldTier(slot, channel, question.getKbps(row)));
             }
         }
         return listed;
+    }
+
+    private HeldTier heldTier(int slot, int tableChannel, int tableKbps) {
+        return new HeldTier(ledger.channel(slot), tableCounts ? tableChannel : 0, tableKbps, span);
     }
 
     private ViewerHistory.Move lastMove(int slot) {

@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Ledger;
@@ -247,6 +248,13 @@ final class ViewerHistory {
 
     private static long unsigned(int value) {
         return Integer.toUnsignedLong(value);
+    }
+
+    /** Whether no move after a version has been forgotten. */
+    boolean reachesBackTo(long version) {
+        LongSummaryStatistics versions = new LongSummaryStatistics();
+        rows.forNewest(Integer.MAX_VALUE, (who, what, when, rates) -> versions.accept(what >>> VERSION_SHIFT));
+        return versions.getMin() <= version || versions.getCount() < SAVED_ROWS;
     }
 
     /** The moves after a version that are still remembered, oldest first. */
