@@ -212,6 +212,19 @@ class LoweringTest {
                 .containsExactly("priority");
     }
 
+    @Test
+    void anAgentThatFailsLongAfterItCouldHavePutTheTableBackExcusesNothing() {
+        for (int failsS : new int[] {17, 19}) {
+            Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
+            story.at(5).delivers(holds(2, 1, 4_500, RECOVERY)).fallsSilent(2).waitsUntil(15);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(failsS);
+            story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).at(20);
+            story.shows(story.delivery().setWhole(true).setVersion(0)).mends(holds(2, 1, 1_500, Reason.HOLD_DOWN));
+            assertThat(story.broken()).isEqualTo(failsS == 17 ? List.of() : List.of("priority"));
+        }
+    }
+
     private static Story mendedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {
         Story story =
                 new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500).at(5).delivers(holds(2, 1, 4_500, RECOVERY));

@@ -30,6 +30,9 @@ public final class Site {
     /** Time enough for an agent to start, and to read its forwarder's table. */
     private static final long READ_TABLE_US = 4_000_000;
 
+    /** Time enough for an agent to put a lost table back, once the forwarder runs. */
+    private static final long PUT_BACK_US = 2_000_000;
+
     private static final long STANDBY_HEARS_US = 100_000;
 
     private static final int EVENTS_SHOWN = 24;
@@ -186,8 +189,13 @@ public final class Site {
 
     /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
     public boolean forgotTable(long fromUs, long untilUs) {
-        return outages().any(fromUs, untilUs, span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())
-                && outages().lostAgents(run.agentsPerSite(), fromUs, untilUs);
+        List<FaultSpan> faults = outages().during(fromUs, untilUs).stream()
+                .filter(span -> span.hits(Fault.Target.FORWARDER))
+                .toList();
+        long backUs = faults.stream().mapToLong(FaultSpan::untilUs).reduce(fromUs, Math::max);
+        return faults.stream().anyMatch(FaultSpan::spoiledDisk)
+                && outages()
+                        .lostAgents(run.agentsPerSite(), fromUs, Math.min(untilUs - PUT_BACK_US, backUs) + PUT_BACK_US);
     }
 
     /** Counts a case that could have been a violation. */
