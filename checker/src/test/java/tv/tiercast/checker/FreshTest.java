@@ -186,6 +186,25 @@ class FreshTest {
                 .containsExactly("fresh");
     }
 
+    @Test
+    void aMendMayGiveBackARequestsGuessThatASnapshotHides() {
+        Story changing =
+                new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
+        assertThat(changing.commitsSnapshot(holds(4, 3, 400, BUDGET).setNumber(2))
+                        .mends(holds(4, 3, 4_500, RECOVERY))
+                        .broken())
+                .isEmpty();
+        assertThat(snapshotWhileAsking(2, 400)
+                        .mends(holds(4, 2, 1_500, RECOVERY))
+                        .broken())
+                .isEmpty();
+        assertThat(snapshotWhileAsking(2, 400)
+                        .mends(holds(4, 2, 4_500, RECOVERY))
+                        .broken())
+                .as("it holds the channel, so there is no guess left")
+                .contains("fresh");
+    }
+
     /** A silent viewer on 1,500 of channel 2 asks for a channel, and a snapshot then has it on another tier. */
     private static Story snapshotWhileAsking(int channel, int kbps) {
         Story story = new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, channel);

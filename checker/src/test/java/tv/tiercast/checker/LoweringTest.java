@@ -19,6 +19,7 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Answer;
 
 /** No record lowers or parks a viewer so that it is passed over. In each test the last story is not allowed. */
 class LoweringTest {
@@ -222,6 +223,22 @@ class LoweringTest {
             story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).at(20);
             story.shows(story.delivery().setWhole(true).setVersion(0)).mends(holds(2, 1, 1_500, Reason.HOLD_DOWN));
             assertThat(story.broken()).isEqualTo(failsS == 17 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
+    void aSiteThatHasForgottenItsTableCannotKnowThatARequestAndARiseWereInstalledAsOne() {
+        for (int kbps : new int[] {1_500, 400}) {
+            Story story = new Story().at(1).measures(2, 50_000).asks(2, 1);
+            story.commits(holds(2, 1, 1_500, Reason.REQUESTED)).delivers(holds(2, 1, 4_500, RECOVERY));
+            story.hears(2, Answer.Outcome.ADMITTED, Reason.REQUESTED)
+                    .fallsSilent(2)
+                    .waitsUntil(15);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
+                    .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(16);
+            story.shows(story.delivery().setWhole(true).setVersion(0)).mends(holds(2, 1, kbps, Reason.HOLD_DOWN));
+            assertThat(story.broken()).isEqualTo(kbps == 1_500 ? List.of() : List.of("priority"));
         }
     }
 

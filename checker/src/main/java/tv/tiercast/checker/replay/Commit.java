@@ -2,6 +2,7 @@ package tv.tiercast.checker.replay;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ledger.Reason;
 
 /**
  * One change of a site's committed ledger, already applied. An install may deliver several as one {@link Step}.
@@ -86,6 +87,18 @@ public record Commit(
         return kind == Kind.MEND
                 ? Math.max(move.from.kbps(), Math.max(move.heldKbps, heldWhenPlannedKbps(move)))
                 : move.from.kbps();
+    }
+
+    /**
+     * The most that a mend may give back of what a snapshot hides: the tier that the viewer holds or, if it holds none of that
+     * channel yet, whatever guess its request was given. Otherwise 0.
+     */
+    public int hiddenKbps(Placement move) {
+        if (kind != Kind.MEND || move.from.reason() != Reason.REASON_UNSPECIFIED) {
+            return 0;
+        }
+        boolean asked = move.settledKbps != Placement.NOT_HELD;
+        return move.heldKbps == Placement.NOT_HELD && asked ? Integer.MAX_VALUE : Math.max(0, move.heldKbps);
     }
 
     /** A mend that was overtaken on its way started from what the viewer held then, which is at most this. Otherwise 0. */

@@ -153,9 +153,9 @@ public final class Viewer {
         return delivered;
     }
 
-    /** The lowest tier that it has held since it came to the channel that it is committed to. */
+    /** The lowest tier that it has held since it came to the channel that it is committed to, or that its request was given. */
     public int lowestKbpsOnChannel() {
-        int kbps = Integer.MAX_VALUE;
+        int kbps = requested.channel() == committed.channel() ? requested.kbps() : Integer.MAX_VALUE;
         for (int i = delivered.size() - 1; i >= 0 && delivered.get(i).channel() == committed.channel(); i--) {
             kbps = Math.min(kbps, delivered.get(i).kbps());
         }

@@ -53,8 +53,11 @@ final class FreshRule implements Rule {
     private @Nullable String flaw(Commit commit, Placement move) {
         Place to = move.to();
         // A cut that the site never installed may be taken back.
-        boolean takenBack =
-                !move.from().isForLink() && to.kbps() <= Math.max(move.settledKbps(), commit.heldWhenPlannedKbps(move));
+        boolean takenBack = !move.from().isForLink()
+                && to.kbps()
+                        <= Math.max(
+                                move.settledKbps(),
+                                Math.max(commit.heldWhenPlannedKbps(move), commit.hiddenKbps(move)));
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
                 && !site.mayBeLowestTier(to, move.viewer().device());
