@@ -9,6 +9,7 @@ final class HeldTier {
     private final int channel;
     private final InstalledVersions.Span span;
     private boolean holdsChannel;
+    private int firstKbps;
     private int dueKbps;
     private int mostKbps;
     private long lastVersion;
@@ -37,10 +38,13 @@ final class HeldTier {
         } else if (dueKbps == UNKNOWN) {
             // The move before this one is forgotten. After a witnessed table it was a request, so this is a guess too.
             dueKbps = move.kbps();
-            mostKbps = move.noRise() || span.witnessed() ? move.kbps() : 0;
+            mostKbps = move.noRise() || span.evidence() == InstalledVersions.Evidence.WITNESSED ? move.kbps() : 0;
+            firstKbps = mostKbps;
         } else if (delivered) {
             dueKbps = move.version() <= span.due() ? move.kbps() : dueKbps;
-            mostKbps = Math.min(mostKbps, move.kbps());
+            // Where the last moments are all that is in doubt, a dip that a later record undid counts for nothing.
+            boolean vouched = span.evidence() == InstalledVersions.Evidence.VOUCHED;
+            mostKbps = Math.min(vouched ? firstKbps : mostKbps, move.kbps());
         }
     }
 
@@ -58,5 +62,6 @@ final class HeldTier {
         holdsChannel = holds;
         dueKbps = kbps;
         mostKbps = kbps;
+        firstKbps = kbps;
     }
 }

@@ -22,14 +22,22 @@ final class InstalledVersions {
 
     private record Uplink(long version, UnheardCut before) {}
 
+    /** What says that the site has installed no more than is known. */
+    enum Evidence {
+        /** No viewer has been told of anything later. */
+        WITNESSED,
+        /** An owner's reports or a standby, which can have missed only the last moments. */
+        VOUCHED,
+        NONE
+    }
+
     /**
      * The site has surely installed {@code least}, and nothing after {@code most}.
      *
      * @param due the version between them whose tiers viewers start from: the last before any cut that may be unheard of
-     * @param witnessed no viewer has been told of anything after {@code least}
      * @param takenBack versions that an earlier answer planned again, which were never delivered by themselves
      */
-    record Span(long least, long due, long most, boolean witnessed, Range<Long> takenBack) {
+    record Span(long least, long due, long most, Evidence evidence, Range<Long> takenBack) {
         boolean mayHaveDelivered(long version) {
             return version <= most && !takenBack.contains(version);
         }
@@ -84,7 +92,7 @@ final class InstalledVersions {
         long table = question.getTableVersion();
         long sent = question.getUnconfirmedVersion();
         if (question.getWitnessed()) {
-            return new Span(table, table, Math.max(table, sent), true, takenBack);
+            return new Span(table, table, Math.max(table, sent), Evidence.WITNESSED, takenBack);
         }
         long least = Math.max(table, Math.max(formerVersion, loggedVersion));
         long most = Math.max(least, grantedVersion);
@@ -100,7 +108,9 @@ final class InstalledVersions {
                 : question.getFollowedBudgets() && missedOnlyMoments(moves, least);
         // Under a fallback, no record is installed but with an answer.
         long due = question.getFallen() && least == table ? table : beforeBudget;
-        return new Span(least, due, Math.max(sent, wouldKnowOfBudget ? beforeBudget : most), false, takenBack);
+        return wouldKnowOfBudget && sent <= beforeBudget
+                ? new Span(least, due, beforeBudget, Evidence.VOUCHED, takenBack)
+                : new Span(least, due, Math.max(sent, most), Evidence.NONE, takenBack);
     }
 
     /** The uplink at a version, if the budget has changed since and this replica saw that. */
