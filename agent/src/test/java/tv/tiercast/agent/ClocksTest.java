@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Request;
@@ -83,6 +84,22 @@ class ClocksTest {
     }
 
     /** A new reading sets the viewer's estimate back, so an id can come twice. */
+    @Test
+    void aRequestMadeUnderAnotherClockOfTheSameEpochIsSettled() {
+        rig.agent.restart();
+        rig.run(3_000);
+        long clockId = clockIdInUse();
+        viewer.answers.clear();
+
+        viewer.sendSealed(FromViewer.newBuilder()
+                .setClockId(clockId)
+                .setRequest(Request.newBuilder().setMadeUnder(clockId ^ 1 << 20).setId(1L << 40))
+                .build());
+        rig.run(100);
+
+        assertThat(viewer.answers).extracting(Answer::getReason).containsExactly(Reason.AGENT_CHANGED);
+    }
+
     @Test
     void aRequestDoesNotGetTheAnswerToItsIdUnderAnotherReading() {
         Answer first = viewer.tune(6);

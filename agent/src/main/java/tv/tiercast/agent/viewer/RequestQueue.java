@@ -240,7 +240,9 @@ final class RequestQueue {
         if (!ViewerClock.ofAnOwner(ask.madeUnder)) {
             return ask.refused(Reason.AGENT_CHANGED);
         }
-        if (!ViewerClock.isEarlier(ask.madeUnder, site.clockId())) {
+        // Another clock of our own epoch is an earlier owner's, whose grant was lost in a restore and with the
+        // forwarder's disk.
+        if (ViewerClock.isEarlier(site.clockId(), ask.madeUnder)) {
             return ask.pending(); // we have been replaced, and do not know it yet
         }
         RequestHistory history = ask.session.requests;
