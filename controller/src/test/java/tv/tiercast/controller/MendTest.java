@@ -208,15 +208,15 @@ class MendTest {
             cluster.run(5);
         }
         agent.installs = false;
-        declare(CUT_KBPS);
+        agent.measures = true;
         declare(TestCluster.BASE_KBPS);
+        cluster.await(
+                "a rise that is not installed", () -> ratesOf(agent.ledger).get(1L) > installedKbps);
         takeOver();
 
         answerTo(unwitnessed(table));
 
-        assertThat(ratesOf(agent.ledger).get(1L))
-                .isLessThanOrEqualTo(installedKbps)
-                .isLessThan(ratesOf(table).get(1L));
+        assertThat(ratesOf(agent.ledger).get(1L)).isLessThanOrEqualTo(installedKbps);
     }
 
     @Test

@@ -3,8 +3,11 @@ package tv.tiercast.agent.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.standby.AgentRoster;
 
 class TableWitnessTest {
     private static final Table RUNNING =
@@ -21,6 +24,20 @@ class TableWitnessTest {
         assertThat(witness.trust()).isEqualTo(TableTrust.AWAITING_STANDBY);
         witness.advance(5, 1_400);
         assertThat(witness.trust()).isEqualTo(TableTrust.DISK_ONLY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, FOLLOWED", "4, DISK_ONLY"})
+    void anotherAgentThatFollowedTheSameTableSpeaksForIt(long followedVersion, TableTrust trust) {
+        AgentRoster.Builder roster = AgentRoster.newBuilder();
+        roster.addEntriesBuilder().getAttendanceBuilder().getFollowedBuilder().setVersion(followedVersion);
+        witness.onTable(RELOADED, TableWitness.Reading.NEWS, 5);
+        witness.onRoster(roster.build());
+
+        witness.advance(5, 0);
+        witness.advance(5, 400);
+
+        assertThat(witness.trust()).isEqualTo(trust);
     }
 
     @Test
