@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Follows the changelog's steps from the last release to this build, and back, while the lab loads the cluster, cuts
-# links and checks the promises. Sites must fall back while all their nodes are new, and at no other time.
+# links and checks the promises. Sites must go on falling back beside nodes of either release.
 # Usage: tools/rolling-upgrade.sh OLD_DISTRIBUTION NEW_FOLDER. It needs jq, and takes five minutes.
 set -euo pipefail
 old=$(realpath "$1")
 new=$(realpath "${DISTRIBUTION:-$(dirname "$0")/../cli/target/tiercast}")
 mkdir "$2"
 work=$(realpath "$2")
-sites=32 all_new_s=130 all_old_s=270
+sites=32 all_new_s=130 all_old_s=260
 trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 
 # The lab starts its nodes with the bin/tiercast beside it. This one starts each from the release that nodes/NAME
@@ -63,20 +63,19 @@ stop() {
   await is_gone "$(cat "$work/nodes/$1.pid")"
 }
 start() {
-  local release=$1 node before=()
-  shift
-  for node; do
-    step "$node starts on $("$release/bin/tiercast" --version)"
-    before+=("$(starts "$node")")
-    ln -sfn "$release" "$work/nodes/$node"
-    rm "$work/nodes/$node.hold"
-  done
-  for node; do
-    await has_started "$node" "${before[0]}"
-    before=("${before[@]:1}")
-  done
+  local before
+  step "$2 starts on $("$1/bin/tiercast" --version)"
+  before=$(starts "$2")
+  ln -sfn "$1" "$work/nodes/$2"
+  rm "$work/nodes/$2.hold"
+  await has_started "$2" "$before"
 }
-restart() { stop "$2"; start "$1" "$2"; }
+restart() {
+  [ "${2%-*}" = controller ] || site_restarts_s+=("$SECONDS")
+  stop "$2"
+  start "$1" "$2"
+}
+site_restarts_s=()
 
 "$old/bin/tiercast" backup "$work/before.json"
 await is_calm "$old"
@@ -90,49 +89,42 @@ ask controller 1
 restart "$new" controller-1
 ask controller 2
 restart "$new" controller-2
-new_plans_from_s=$SECONDS
 ask forwarder 0-$((sites - 1))
 restart "$new" forwarder-0
 ask agent 0-$((sites - 1))
 restart "$new" agent-0
 sleep 15
 ask agent 0-$((sites - 1))
-last_old_s=$SECONDS
 restart "$new" agent-1
 [ $SECONDS -lt $((all_new_s - 5)) ] || fail "this machine was too slow for the scenario"
 sleep $((all_new_s + 5 - SECONDS))
 
 step "roll back"
-"$new/bin/tiercast" backup "$work/after.json"
 ask agent 0-$((sites - 1))
 restart "$old" agent-0
-first_old_s=$((SECONDS + 2))
 sleep 15
 ask agent 0-$((sites - 1))
 restart "$old" agent-1
 ask forwarder 0-$((sites - 1))
 restart "$old" forwarder-0
-for n in 0 1 2; do stop controller-$n; done
-new_plans_until_s=$SECONDS
 for n in 0 1 2; do
-  mv "$work/run/data/controller-$n" "$work/controller-$n.aside"
-  "$old/bin/tiercast" restore "$work/after.json" --keys "$work/run/keys/controller-$n" --data "$work/run/data/controller-$n"
+  ask controller $n
+  restart "$old" controller-$n
 done
-start "$old" controller-{0,1,2}
 await is_calm "$old"
 [ $SECONDS -lt $((all_old_s - 5)) ] || fail "this machine was too slow for the scenario"
 step "rolled back"
 
 wait $run || true
 cat "$work/summary.txt"
-# 0.2.0 lets lower priorities take a site's last 1%, so its plans are not held to today's rule of priority.
+# The checker is not told of these restarts, so it gives a raise that falls due during one no more time.
 "$new/bin/tiercast" check "$work/run" --json >"$work/verdict.json" || true
-jq -e "(.doubts == []) and (.violations | add) == ([.details[] | select(.promise == \"priority\"
-  and (.at_s < $new_plans_from_s or .at_s > $new_plans_until_s))] | length)" "$work/verdict.json" >/dev/null ||
-  fail "a promise was broken"
+jq -e --argjson restarts "[$(IFS=,; echo "${site_restarts_s[*]}")]" '(.doubts == []) and (.violations | add) == ([.details[]
+  | select(.promise == "priority" and (.what | test("could have had")) and (.at_s as $at | any($restarts[]; . <= $at + 1 and $at <= . + 10)))]
+  | length)' "$work/verdict.json" >/dev/null || fail "a promise was broken"
 TIERCAST_MAIN=tv.tiercast.cli.lab.FallbackTimes "$new/bin/tiercast" "$work/run" >"$work/fallbacks.txt"
-mixed=$(awk "\$1 < $last_old_s || \$1 > $first_old_s" "$work/fallbacks.txt")
-[ -z "$mixed" ] || fail "beside an old node, sites fell back (second, site): $mixed"
-fallen=$(cut -d' ' -f2 "$work/fallbacks.txt" | sort -u | wc -l)
-[ "$fallen" = $sites ] || fail "only $fallen of $sites sites fell back"
-step "all $sites sites fell back, and only between $last_old_s and $first_old_s s"
+for at in $all_new_s $all_old_s; do
+  fallen=$(awk -v at="$at" '$1 >= at && $1 < at + 3 {print $2}' "$work/fallbacks.txt" | sort -u | wc -l)
+  [ "$fallen" = $sites ] || fail "only $fallen of $sites sites fell back at $at s"
+done
+step "all $sites sites fell back after the upgrade, and after the roll-back"
