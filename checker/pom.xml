@@ -5,7 +5,7 @@
   <parent>
     <groupId>tv.tiercast</groupId>
     <artifactId>tiercast</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tiercast-checker</artifactId>
   <description>Judges a recorded history against the promises, without the product's logic.</description>

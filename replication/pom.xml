@@ -5,7 +5,7 @@
   <parent>
     <groupId>tv.tiercast</groupId>
     <artifactId>tiercast</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tiercast-replication</artifactId>
   <description>Replicated shards on MicroRaft, their succession, and the cluster directory.</description>
