@@ -24,3 +24,12 @@ Each direction between an agent and a controller stalls every 0 to 3 s for 200 m
 
 Our first guess was that long stalls would need an excuse. They did not, so the checker is told of none. The second guess was that more viewers would do.
 But raises are held back only while someone is waited for, which at an ample budget takes a silent viewer. And the checker is sure that a raise is due only on a clean link, so cellular links hid them.
+
+## What they found after the fixes
+
+`stalls` failed none of 1,400 seeds, and `unheard` 2 of 800. In both, a cut that had ended unheard lowered nobody but counted as a recovery, so the next real cut earned the hold of 30 s.
+
+In one, the cut lay behind a fallback, whose question did not say what the uplink's hold had been, since the fallback's own hold must apply. It now says that, with the fallback's budget, and the leader replays
+the one dip. It has a field of its own, since a leader of 0.3.0 would forget the fallback too.
+
+In the other, the cut was too shallow to move anyone (8,000 to 7,950 kbit/s), so the site asked no question. That remains. Asking after every ended dip would mend it, at one more round trip after each cut-off.

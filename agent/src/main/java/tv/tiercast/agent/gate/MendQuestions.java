@@ -24,6 +24,8 @@ final class MendQuestions {
             question.setUnheardCut(installed.uplink().setCutKbps(deepestCutKbps(backlog.steps())));
         } else {
             question.setFallen(true).setAboveVersion(fallback.number());
+            question.setBeforeFallback(
+                    installed.uplink().setCutKbps(fallback.delivered().budgetKbps()));
             // A link that has returned is told of afterwards, so that damping sees the dip.
             Budget fitted = fallback.delivered().budget();
             linkKbps = fitted.hasLinkKbps() ? Math.min(linkKbps, fitted.getLinkKbps()) : linkKbps;

@@ -63,6 +63,8 @@ final class MendAnswer {
             installed.uplinkAt(span.least()).ifPresent(mend::setUnheardCut);
         } else if (question.hasUnheardCut()) {
             mend.setUnheardCut(question.getUnheardCut());
+        } else if (question.hasBeforeFallback()) {
+            mend.setBeforeFallback(question.getBeforeFallback());
         }
         Long2ObjectMap<HeldTier> listed = table == null ? listedByAgent() : differing(table);
         for (ViewerHistory.Move move : moves) {

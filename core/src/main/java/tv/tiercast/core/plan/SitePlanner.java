@@ -163,6 +163,8 @@ public final class SitePlanner {
             }
             if (mend.hasUnheardCut()) {
                 holds.forget(mend.getUnheardCut());
+            } else if (mend.hasBeforeFallback()) {
+                holds.forgetAllButFallback(mend.getBeforeFallback());
             }
             Upheavals.mend(draft, mend);
         }

@@ -95,6 +95,19 @@ class EndedCutTest {
                 .isZero();
     }
 
+    /** The checker demands that the last cut is followed by the shortest hold. */
+    @Test
+    void norDoesOneBehindAFallbackLengthenTheNextHold() {
+        String events = """
+                  - {at_s: 4.1, do: budget, sites: 0, to_share_of_need: 0.6, by: link, for_s: 21}
+                  - {at_s: 6, do: budget, sites: 0, to_share_of_need: 0.05, for_s: 1}
+                  - {at_s: 23, do: budget, sites: 0, to_share_of_need: 0.2, for_s: 0.5}
+                """;
+        SimulatedRun run = SimulatedRun.of(1, SCENARIO.replace("duration_s: 30", "duration_s: 40") + events);
+
+        assertThat(run.figure("/fallbacks/sites")).isPositive();
+    }
+
     @Test
     void aCutThatStillStandsIsApplied() {
         assertThat(lowerings(CUT.formatted("at_s: 7"))).isGreaterThan(30);

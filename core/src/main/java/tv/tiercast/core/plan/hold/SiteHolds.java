@@ -70,6 +70,14 @@ public final class SiteHolds {
         wave |= damper.observe(budgetKbps, cut.getLoadKbps(), scarce, nowMs);
     }
 
+    /** The same, but the budget went by way of the one that the site fell back to. */
+    public void forgetAllButFallback(UnheardCut before) {
+        long budgetKbps = damper.budgetKbps();
+        restoreDamper(before.getHolds(), before.getBudgetKbps());
+        damper.observe(before.getCutKbps(), before.getLoadKbps(), scarce, nowMs);
+        wave |= damper.observe(budgetKbps, before.getLoadKbps(), scarce, nowMs);
+    }
+
     private void restoreDamper(Holds saved, long budgetKbps) {
         damper = new UplinkDamper(phase);
         if (saved.hasUplink()) {
