@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
@@ -39,6 +40,33 @@ class FallbackSafeguardsTest {
         rig.run(500);
 
         assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+    }
+
+    /** The rig's monitor says nothing unless a test makes it. */
+    @Test
+    void noneIsMadeForAReadingFromAnOldDiskUntilAMonitorRepeatsIt() {
+        commitReading(3_000);
+        var oldDisk = rig.forwarder.disk().copy();
+        commitReading(9_000);
+        controllers.move(1, 4_500, 0);
+        rig.run(100);
+        rig.forwarder.kill();
+        rig.forwarder.disk().restore(oldDisk);
+        rig.forwarder.restart();
+        rig.run(3_000);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(4_500);
+        assertThat(controllers.lastDigest.getLinkCapacityKbps()).isEqualTo(9_000);
+
+        rig.setCapacity(3_000);
+
+        rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == JOIN_KBPS);
+    }
+
+    private void commitReading(long kbps) {
+        rig.setCapacity(kbps);
+        controllers.commit(SiteRecord.newBuilder()
+                .setBudget(Budgets.withLink(controllers.ledger.budget(), OptionalLong.of(kbps))));
+        rig.run(100);
     }
 
     @Test

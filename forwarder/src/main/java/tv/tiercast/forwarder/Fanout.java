@@ -28,14 +28,12 @@ final class Fanout implements Holdings {
     private final Handoffs handoffs = new Handoffs();
     private final DataPlane plane;
     private Ledger ledger;
-    private OptionalLong capacityKbps;
+    private OptionalLong capacityKbps = OptionalLong.empty();
+    private boolean capacityIsAssumed = true;
 
     Fanout(Ledger saved, DataPlane plane, long nowUs) {
         this.plane = plane;
         ledger = new Ledger(saved.site());
-        // Until the link monitor speaks again, its last reading stands.
-        capacityKbps =
-                saved.budget().hasLinkKbps() ? OptionalLong.of(saved.budget().getLinkKbps()) : OptionalLong.empty();
         replace(saved, nowUs);
     }
 
@@ -45,6 +43,11 @@ final class Fanout implements Holdings {
         LongList changed = new LongArrayList();
         Ledger old = ledger;
         ledger = next;
+        // Until the link monitor speaks, the table's reading stands. One from an old disk goes with its table.
+        if (capacityIsAssumed) {
+            capacityKbps =
+                    next.budget().hasLinkKbps() ? OptionalLong.of(next.budget().getLinkKbps()) : OptionalLong.empty();
+        }
         for (int slot = 0; slot < old.size(); slot++) {
             if (!next.contains(old.viewer(slot))) {
                 changed.add(old.viewer(slot));
@@ -106,6 +109,7 @@ final class Fanout implements Holdings {
     LongList setCapacity(OptionalLong kbps, long nowUs) {
         traffic.advance(nowUs);
         capacityKbps = kbps;
+        capacityIsAssumed = false;
         LongList changed = new LongArrayList();
         makeRoom(changed);
         return deliver(changed, nowUs);
@@ -148,6 +152,10 @@ final class Fanout implements Holdings {
 
     OptionalLong capacityKbps() {
         return capacityKbps;
+    }
+
+    boolean isCapacityAssumed() {
+        return capacityIsAssumed;
     }
 
     @Override

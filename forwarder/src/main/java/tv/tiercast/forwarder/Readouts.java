@@ -101,7 +101,7 @@ final class Readouts {
     }
 
     static LinkCapacity capacity(Fanout fanout) {
-        LinkCapacity.Builder capacity = LinkCapacity.newBuilder();
+        LinkCapacity.Builder capacity = LinkCapacity.newBuilder().setAssumed(fanout.isCapacityAssumed());
         fanout.capacityKbps().ifPresent(capacity::setKbps);
         return capacity.build();
     }

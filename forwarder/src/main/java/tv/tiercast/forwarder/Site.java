@@ -77,7 +77,11 @@ final class Site {
         List<Decision> decisions = watchers.stream().anyMatch(watcher -> watcher.wants.getDecisions())
                 ? delivered.decisions(sent, install)
                 : List.of();
+        OptionalLong capacityBefore = fanout.capacityKbps();
         LongList changed = delivered.deliver(sent, install, nowUs);
+        if (!capacityBefore.equals(fanout.capacityKbps())) {
+            tellCapacity();
+        }
         long version = delivered.committed().version();
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
         intake.onApplied(delivered.committed(), install.records().size());
@@ -158,13 +162,17 @@ final class Site {
             kbps = OptionalLong.of(shareKbps);
             outbox.add(monitor, event().setCapacity(reading.toBuilder().setKbps(shareKbps)));
         }
-        if (!kbps.equals(fanout.capacityKbps())) {
+        if (fanout.isCapacityAssumed() || !kbps.equals(fanout.capacityKbps())) {
             LongList changed = fanout.setCapacity(kbps, nowUs);
-            agents.forEach(agent -> outbox.add(agent, event().setCapacity(Readouts.capacity(fanout))));
+            tellCapacity();
             if (!changed.isEmpty()) {
                 announce(changed, List.of(), nowUs, 0);
             }
         }
+    }
+
+    private void tellCapacity() {
+        agents.forEach(agent -> outbox.add(agent, event().setCapacity(Readouts.capacity(fanout))));
     }
 
     void endDueHandoffs(long nowUs) {

@@ -316,7 +316,11 @@ public final class Site implements Standing {
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
         keyring.onNote(table.getNote(), claim.owned());
-        digests.onCapacity(table.getCapacity());
+        // A reading from an old disk may be that of a cut which ended long ago.
+        if (!table.getCapacity().getAssumed()
+                || table.getSnapshot().getVersion() >= backlog.installed().version()) {
+            digests.onCapacity(table.getCapacity());
+        }
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.
         installer.onTable(table, takeover.ownerIsAlive() ? 0 : claim.highestEpoch(), claim.clockId(), keyring.note());
