@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of 0.3.0's checks found three false alarms, and several allowances that were wider than the case that they were made for. Each false alarm now has a test in which the same rule still catches
+A review of 0.3.0's checks found false alarms, and several allowances that were wider than the case that they were made for. Each false alarm now has a test in which the same rule still catches
 the real fault. Each allowance was removed outright first, and narrowed only if the product then failed by design. All figures are measured.
 
 ## False alarms
@@ -12,6 +12,7 @@ the real fault. Each allowance was removed outright first, and narrowed only if 
 | A mend rises unmeasured | A cut inside a snapshot was credited to the viewer's open request to leave | Only a request for that channel counts. This also catches rises that passed before |
 | A refused request took effect | When a fallback was lost, a viewer was put back on its former channel | It stays on its channel |
 | A lower priority takes kept room; in the outside check, a mend rises unmeasured | A fallback overtook the mend, which had started from the tiers before it | Those tiers count, for a mend that a later record of its install replaces |
+| An ended cut lowered a viewer | The mend had lowered it for a higher priority's request, and a leave in the same install freed the room | The mend is judged by the room that it had |
 
 ## Allowances
 

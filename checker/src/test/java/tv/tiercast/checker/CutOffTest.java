@@ -52,6 +52,21 @@ class CutOffTest {
     }
 
     @Test
+    void itsMendMayLowerAViewerForANewcomerWhoseRoomComesFreeInTheSameInstall() {
+        for (int newcomerKbps : new int[] {4_500, 400}) {
+            Story story = returnsFromAnEndedCut()
+                    .budget(10_000)
+                    .asks(11, 3)
+                    .commits(Story.holds(11, 3, newcomerKbps, Reason.REQUESTED))
+                    .commitsMend(Story.holds(4, 2, 400, Reason.BUDGET))
+                    .asks(1, 0)
+                    .delivers(Story.holds(1, 0, 0, Reason.REQUESTED));
+            assertThat(story.broken().stream().distinct().toList())
+                    .isEqualTo(newcomerKbps == 400 ? List.of("priority") : List.of());
+        }
+    }
+
+    @Test
     void aCutThatEndedUnheardStartsNoHold() {
         Story story =
                 Story.twoViewers().measures(4, 50_000).budget(5_000).delivers(Story.holds(4, 2, 400, Reason.BUDGET));

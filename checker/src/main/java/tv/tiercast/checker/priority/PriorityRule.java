@@ -94,14 +94,7 @@ public final class PriorityRule implements Rule {
             raising.forgetWaits();
             return;
         }
-        OptionalLong uncutKbps = EndedCuts.leastBudgetKbps(site, commit.acceptedUs());
-        if (commit.kind() == Commit.Kind.RECORD
-                && uncutKbps.isPresent()
-                && commit.budgetKbps() >= uncutKbps.getAsLong()) {
-            commit.placements().stream()
-                    .filter(move -> move.to().kbps() < move.from().kbps())
-                    .forEach(move -> loweredAnyway.add(move.viewer()));
-        }
+        noteLoweredAnyway(commit, after);
         boolean refit = before == null || !sameCatalog || commit.budgetKbps() < before.budgetKbps();
         checkLowerings(commit, refit ? after.holdingBack() : after);
         if (commit.kind().isOneRecord()) {
@@ -126,6 +119,23 @@ public final class PriorityRule implements Rule {
         }
         checkEndedCuts(step);
         loweredAnyway.clear();
+    }
+
+    private void noteLoweredAnyway(Commit commit, PassedOver after) {
+        OptionalLong uncutKbps = EndedCuts.leastBudgetKbps(site, commit.acceptedUs());
+        if (!commit.kind().isOneRecord() || uncutKbps.isEmpty() || commit.budgetKbps() < uncutKbps.getAsLong()) {
+            return;
+        }
+        for (Placement move : commit.placements()) {
+            // A mend has not been judged against the tier that was held, and a later record may free the room for it.
+            boolean anyway = commit.kind() == Commit.Kind.RECORD
+                    ? move.to().kbps() < move.from().kbps()
+                    : move.to().kbps() < move.heldKbps()
+                            && after.holdingBack().tierKbps(move.viewer(), new Ceiling(move.heldKbps(), 0)) == 0;
+            if (anyway) {
+                loweredAnyway.add(move.viewer());
+            }
+        }
     }
 
     /** A fallback uses no measurement, so each viewer's ceiling is the tier that it had. */
