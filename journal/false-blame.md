@@ -16,7 +16,7 @@ looks like a viewer on a narrow line, and is lowered and held down. The loss the
 | Let the controller count held-down viewers | Lost. It never sees light shared loss, and cannot tell viewers that failed together from ones that failed an hour apart. |
 | **The agent remembers spells of shared loss** | Chosen. They travel with the `shared_loss` alarm, and `why` matches them to the time of the viewer's last move down. |
 
-A spell needs three viewers, and three in four, for 0.9 s across a site or 5 s on a channel. A cut ends its own evidence
+A spell needs three viewers on different ports, and three in four, for 0.9 s across a site or 5 s on a channel. A cut ends its own evidence
 in two reports, while a channel's few viewers can fade together by chance. Loss is not counted while a reading or a budget explains it, or
 every reported cut would leave an alarm for 15 minutes. That time covers the longest hold-down after a failed try.
 

@@ -67,7 +67,7 @@ A [standby](../../docs/standby.md) names the epoch that it saw fail, and is gran
 is granted the site once the owner has been silent for 3 s, through two of those claims. A `clock_id` is never granted twice.
 
 An agent whose `have_version` is ahead of the cluster's, as after a restore, is asked for its ledger by the leader, which it must reach
-directly. Nothing is planned for the site meanwhile. The cluster adopts it, and adds
+directly. Nothing is planned for the site meanwhile. The cluster first takes back [the catalog](../restoring-the-catalog.md) that an agent kept. It then adopts the ledger, and adds
 the declarations that the site had not heard of. A ledger that has never had an owner is granted only to an agent that has read its
 forwarder's table.
 

@@ -10,7 +10,10 @@ import tv.tiercast.core.link.SharedLoss;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
 
@@ -49,6 +52,19 @@ class SiteConcernsTest {
                 .extracting(Concern::getDetail)
                 .asString()
                 .contains("channel 7 are losing");
+    }
+
+    @Test
+    void theScreensOfOneHouseholdShareOnlyItsLine() {
+        for (int viewer = 1; viewer <= 4; viewer++) {
+            Player screen = new Player(
+                    rig,
+                    SiteKey.derive(rig.master, ScriptedControllers.SITE).issue(viewer, Priority.STANDARD, 0, "line1"));
+            screen.lossPpm = 10_000;
+            assertThat(screen.tune(7).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        }
+        rig.run(15_000);
+        assertThat(concerns("shared_loss")).isEmpty();
     }
 
     @Test

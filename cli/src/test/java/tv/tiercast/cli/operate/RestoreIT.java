@@ -21,7 +21,7 @@ class RestoreIT {
               - {number: 1, name: old, tiers: [{kbps: 900, height: 540, fps: 25, codec: h264, address: "239.9.1.%d:5004"}]}
             """;
     private static final String ADDED =
-            "  - {number: 2, name: new, tiers: [{kbps: 700, height: 540, fps: 25, codec: h264}]}";
+            "  - {number: 2, name: new, tiers: [{kbps: 700, height: 540, fps: 25, codec: h264, scores: {tv: 4, phone: 5, tablet: 4.5}}]}";
 
     @Test
     void channelsThatChangedAfterTheBackupKeepTheirViewersWhereTheyAre(@TempDir Path home) throws Exception {

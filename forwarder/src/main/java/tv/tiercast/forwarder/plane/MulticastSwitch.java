@@ -1,11 +1,10 @@
 package tv.tiercast.forwarder.plane;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import tv.tiercast.protocol.Concerns;
 
 /** A site's switch, with one uplink and a port for each line. What it has been told outlives the forwarder. */
 public interface MulticastSwitch {
@@ -47,11 +46,8 @@ public interface MulticastSwitch {
 
     /** Adds a fault that names the first few of its culprits, if there are any. */
     static void name(List<String> faults, String what, List<?> culprits) {
-        int named = 3;
         if (!culprits.isEmpty()) {
-            faults.add(what + ": "
-                    + culprits.stream().limit(named).map(String::valueOf).collect(joining(", "))
-                    + (culprits.size() > named ? " and " + (culprits.size() - named) + " more" : ""));
+            faults.add(what + ": " + Concerns.few(culprits));
         }
     }
 }
