@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -106,30 +105,6 @@ class OverloadTest {
         stayBehind(10_000);
 
         assertThat(viewer.hints).isEmpty();
-    }
-
-    @Test
-    void aLaneThatIsBehindSoonAsksForTheHellosThatLetPromptReportsCountAgain() {
-        List<Player> crowd = new ArrayList<>();
-        while (crowd.size() < 3_000) {
-            Player player = rig.player(10 + crowd.size());
-            crowd.add(player);
-            player.ask(5);
-            rig.run(player.id % 3 == 0 ? 1 : 0); // their reports are spread over a second
-        }
-        rig.run(1_000);
-        crowd.forEach(player -> player.reportDelayMs = 1_500);
-        rig.run(17_000);
-        stayBehind(400);
-        for (Player player : crowd) {
-            player.reportDelayMs = 0;
-            player.hints.clear();
-        }
-        stayBehind(3_000);
-
-        assertThat(crowd.stream().filter(player -> player.hints.isEmpty()).count())
-                .as("not yet asked for a Hello")
-                .isZero();
     }
 
     @Test

@@ -113,7 +113,7 @@ public final class DatagramDoor implements ViewerLane.Door {
             if (taken) {
                 boolean resync = session.isOutOfStep()
                         && !message.hasConfirm()
-                        && (session.clock.isDoubted() ? triage.mayRecallDoubted(nowMs) : triage.mayResync(nowMs));
+                        && (session.clock.isDoubted() ? triage.mayRecall(nowMs) : triage.mayResync(nowMs));
                 return resync ? Cause.WRONG_CLOCK : null;
             }
         }

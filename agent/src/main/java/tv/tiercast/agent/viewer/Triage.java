@@ -96,14 +96,6 @@ final class Triage {
         return (isBehind(nowMs) ? recallsWhenBehind : recalls).draw(1, nowMs);
     }
 
-    /**
-     * The same for one whose clock is in doubt. Its reports, which the lane reads anyway, count for less each second until
-     * it says Hello, so being behind is no reason to wait.
-     */
-    boolean mayRecallDoubted(long nowMs) {
-        return recalls.draw(1, nowMs);
-    }
-
     /** Whether to ask for a Hello from a viewer whose reports are late, though they can be taken. */
     boolean mayResync(long nowMs) {
         return !isBehind(nowMs) && resyncs.draw(1, nowMs);
