@@ -65,6 +65,20 @@ class MendTest {
     }
 
     @Test
+    void norDoesAnEarlierAnswerThatCarriedOutTheCut() {
+        agent.request(1, 15);
+        cluster.await("the change", () -> agent.ledger.throughSeq() == 21);
+        int givenKbps = ratesOf(agent.ledger).get(1L);
+        answerTo(witnessed().setLinkKbps(CUT_KBPS));
+        answerTo(witnessed().setId(2).setLinkKbps(CUT_KBPS));
+        assertThat(ratesOf(agent.ledger).get(1L)).isLessThan(givenKbps);
+
+        answerTo(witnessed().setId(3));
+
+        assertThat(ratesOf(agent.ledger)).containsEntry(1L, givenKbps);
+    }
+
+    @Test
     void aQuestionWithoutAReadingWithdrawsTheLedgers() {
         agent.capacityKbps = CUT_KBPS;
         cluster.await("the cut", () -> agent.ledger.budgetKbps() == CUT_KBPS);

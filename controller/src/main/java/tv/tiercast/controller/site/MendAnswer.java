@@ -30,10 +30,11 @@ final class MendAnswer {
     /** False if installs have overtaken the table, and the history no longer says whom they moved. */
     private final boolean tableCounts;
 
-    /** @param newest the site's ledger with every record that is in flight */
-    MendAnswer(Mend question, Site site, Ledger newest, Lineup lineup, Budget wanted) {
+    MendAnswer(Mend question, Site site, RecordsInFlight inFlight, Lineup lineup, Budget wanted) {
         this.question = question;
         moves = site.log.history().movesAfter(question.getTableVersion());
+        moves.addAll(inFlight.moves());
+        Ledger newest = inFlight.ledger();
         installed = site.installedVersions;
         span = installed.spanOf(question, moves, site.session.firstVersion);
         table = question.hasTable() ? Ledger.fromSnapshot(question.getTable()) : null;
@@ -76,7 +77,7 @@ final class MendAnswer {
         listed.forEach((viewer, tier) -> {
             int slot = ledger.slotOf(viewer);
             if (ledger.number(slot) > question.getTableVersion()) {
-                tier.take(lastMove(slot)); // the history lacks it if it is old, or still in flight
+                tier.take(lastMove(slot)); // the history lacks it if it is old
             }
             tier.listIn(mend, viewer, ledger.kbps(slot));
         });

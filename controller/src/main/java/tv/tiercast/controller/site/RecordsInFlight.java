@@ -73,6 +73,12 @@ final class RecordsInFlight {
         return seq;
     }
 
+    List<ViewerHistory.Move> moves() {
+        return steps.stream()
+                .flatMap(step -> ViewerHistory.movesOf(step.record()))
+                .toList();
+    }
+
     boolean answersMend(long id) {
         return steps.stream().anyMatch(step -> step.record().getMendId() >= id);
     }

@@ -235,7 +235,7 @@ public final class SiteLead {
         }
         host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, question.getFallen() ? 1 : 0);
         host.node().counters().count(Counter.MENDS_PLANNED);
-        MendAnswer answer = new MendAnswer(question, site, inFlight.ledger(), fleet.lineup(), budget);
+        MendAnswer answer = new MendAnswer(question, site, inFlight, fleet.lineup(), budget);
         SiteRecord.Builder record = plan(answer.ledger(), requests, answer.budget(), answer.forPlanner(), commitMs);
         if (record != null) {
             answer.complete(record);

@@ -3,6 +3,7 @@ package tv.tiercast.controller.site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Ledger;
@@ -35,10 +36,11 @@ final class ViewerHistory {
     private static final int RATIONED = 1 << 30;
     private static final int NEW_PRIORITY = 1 << 29;
     private static final int WITH_BUDGET = 1 << 28;
+    private static final int NO_REQUEST = 1 << 27;
     private static final int NO_RISE = 1 << 31;
-    private static final int CEILING_MASK = WITH_BUDGET - 1;
+    private static final int CEILING_MASK = NO_REQUEST - 1;
 
-    private static final int NOTE_BITS = 4;
+    private static final int NOTE_BITS = 5;
     private static final int SAVED_PER_PLACING = 4;
 
     /**
@@ -74,9 +76,29 @@ final class ViewerHistory {
                     && before.requestKey(slot) == change.getRequestKey()
                     && before.priority(slot) != change.getPriority();
             boolean noRise = before.channel(slot) == change.getChannel() && change.getKbps() <= before.kbps(slot);
-            notes[i] = (reranked ? NEW_PRIORITY : 0) | (noRise ? NO_RISE : 0);
+            notes[i] =
+                    (reranked ? NEW_PRIORITY : 0) | (noRise ? NO_RISE : 0) | (onlyKeepsReason(change) ? NO_REQUEST : 0);
         }
         return notes;
+    }
+
+    /** The moves of a record that is not applied yet. */
+    static Stream<Move> movesOf(SiteRecord record) {
+        return record.getChangesList().stream()
+                .map(change -> new Move(
+                        change.getViewer(),
+                        record.getVersion(),
+                        record.getWallMs(),
+                        change.getGone() ? 0 : change.getChannel(),
+                        change.getKbps(),
+                        change.getReason() == Reason.REQUESTED && !onlyKeepsReason(change),
+                        false,
+                        record.hasBudget()));
+    }
+
+    /** A mend that names a viewer again keeps its reason, but carries out no request. */
+    private static boolean onlyKeepsReason(Change change) {
+        return change.getReason() == Reason.REQUESTED && change.getPriorityValue() == 0;
     }
 
     void add(SiteRecord record, int[] earlierNotes, int viewers) {
@@ -269,7 +291,7 @@ final class ViewerHistory {
                         when >>> WALL_SHIFT,
                         (what & GONE) != 0 ? 0 : channel(what),
                         (int) RowRing.high(rates),
-                        (what >>> REASON_SHIFT & REASON_MASK) == Reason.REQUESTED_VALUE,
+                        (what >>> REASON_SHIFT & REASON_MASK) == Reason.REQUESTED_VALUE && (notes & NO_REQUEST) == 0,
                         (notes & NO_RISE) != 0,
                         (notes & WITH_BUDGET) != 0));
             }
