@@ -2,7 +2,9 @@ package tv.tiercast.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.FromSite;
 
@@ -95,7 +98,7 @@ class EndedCutTest {
                 .isZero();
     }
 
-    /** The checker demands that the last cut is followed by the shortest hold. */
+    /** After a first recovery, the hold would be 30 s. */
     @Test
     void norDoesOneBehindAFallbackLengthenTheNextHold() {
         String events = """
@@ -105,7 +108,18 @@ class EndedCutTest {
                 """;
         SimulatedRun run = SimulatedRun.of(1, SCENARIO.replace("duration_s: 30", "duration_s: 40") + events);
 
+        History history = run.history();
+        List<Long> raisedUs = new ArrayList<>();
+        history.parts()
+                .forEach(part -> history.readPart(part, event -> {
+                    if (event.getSite() == 0
+                            && event.getDelivery().getHoldingsList().stream()
+                                    .anyMatch(holding -> holding.getReason() == Reason.RECOVERY)) {
+                        raisedUs.add(event.getAtUs() - history.window().getStartUs());
+                    }
+                }));
         assertThat(run.figure("/fallbacks/sites")).isPositive();
+        assertThat(raisedUs).anyMatch(atUs -> atUs > 25_000_000 && atUs < 36_000_000);
     }
 
     @Test
