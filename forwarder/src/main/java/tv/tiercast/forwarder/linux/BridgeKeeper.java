@@ -61,12 +61,17 @@ final class BridgeKeeper implements AutoCloseable {
         Set<Entry> entries = table.read(now);
         table.change(now, missingPasses(now, entries), List.of());
         Map<Flow, Long> arrived = arrivedBytes();
+        Set<NftSets.Served> served = sets.served();
         List<String> faults = new ArrayList<>(now.faults());
         MulticastSwitch.name(
                 faults,
                 "a firewall on this host drops video inside " + bridge + " (let multicast from " + uplink
                         + " through its forward chains), on the way to",
-                delivery.starvedPorts(now, entries, arrived.keySet(), sets.served()));
+                delivery.starvedPorts(now, entries, arrived.keySet(), served));
+        MulticastSwitch.name(
+                faults,
+                bridge + " ignores its table, as it does for a while after hearing a new querier, and floods",
+                delivery.floodedPorts(now.ports(), entries, served));
         cure.check(arrived);
         return faults;
     }

@@ -49,7 +49,7 @@ final class NftTable {
               chain leaving {
                 type filter hook postrouting priority 300;
                 oifname "%2$s" goto upstream
-                ip daddr 224.0.1.0-239.255.255.255 update @served { ip daddr . oif }
+                oifname @lines ip daddr 224.0.1.0-239.255.255.255 update @served { ip daddr . oif }
               }
               chain querying {
                 type filter hook output priority -200;

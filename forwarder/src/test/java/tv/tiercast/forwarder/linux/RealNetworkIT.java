@@ -35,6 +35,7 @@ class RealNetworkIT {
                 "leavingOneFlowSparesTheOthersOfItsGroup",
                 "otherMulticastPasses",
                 "aFirewallIsNamed",
+                "aBridgeThatIgnoresItsTableIsNamed",
                 "whatVanishesIsServedAgain",
                 "aReleasedBridgeIsPlain"
             })
@@ -161,6 +162,15 @@ class RealNetworkIT {
                 assertThat(bridge.faults()).singleElement().asString().matches("a firewall .* on the way to: p1");
                 sh("nft delete table bridge host");
                 await("its end", () -> bridge.faults().isEmpty());
+            }
+        }
+
+        static void aBridgeThatIgnoresItsTableIsNamed(TestSite site) throws Exception {
+            sh("ip link set core type bridge mcast_query_response_interval 2500");
+            site.query();
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                await("the alarm", () -> bridge.faults().toString().endsWith("and floods: p1]"));
             }
         }
 
