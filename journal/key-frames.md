@@ -28,6 +28,25 @@ Each was found in decoded frames, and each now has a test in `MulticastPlaneTest
 Still open: on a full site, a viewer that has been put off once can force others or miss its frame, and a forwarder that restarts makes waiting swaps at once. Putting off a lowering may prolong
 a weak line's trouble, which the lab cannot show, since it does not shape lines.
 
+## Tiers that are not in step on the wire
+
+Key frames with the same timestamp can arrive 200 ms apart, since each multiplexer buffers in its own way. A swap timed by the old tier then missed the new one's key frame.
+Pictures lost in a site's first raise, with room for one tier only, at 25 a second, in one run each on a busy machine:
+
+| The new tier comes | together | 100 ms early | 220 ms early |
+|---|---|---|---|
+| Timed by the old tier | 2 | 27 | 27 |
+| With `TierSkews`, knowing nothing yet | 4 | 4, and 5 in another run | 30 |
+
+`TierSkews` measures each pair of tiers that the site carries together or in turn, and gives an unseen pair the 90th percentile of the others. In the simulator the next swap then comes 20 ms before
+the new key frame, at 220 ms too. Only a forwarder that has seen no pair guesses, at 110 ms. That is a compromise, chosen to cover the 100 ms case for two or three pictures.
+
+Not built, and only reckoned:
+
+- **A fixed lead of 240 ms** never misses, but costs seven pictures at every swap, even behind a head-end whose tiers come together.
+- **Joining the new tier for a moment, to read its timestamps,** would make the first swap exact. But it overspends the budget, for 2 s without fast leave.
+- **Going back to the old tier** when the new one's first timestamp shows a miss would bound the loss at about a dozen pictures. It needs a further stage in the switcher, for one swap in a forwarder's life.
+
 ## Measuring
 
 `tiercast run scenarios/video-1s.yaml --seed N` and `video-2s.yaml`, seeds 1 to 5, with the site fallback, on four cores of a machine whose load was 35 to 150. Mean / worst seconds, and cases:

@@ -44,7 +44,7 @@ Not built: drop precedence, which works only at the upstream end of the uplink, 
 A handoff outlasts its 2 s while the forwarder is paused or dead. The idea was to make the old group's entry a temporary one. It was tried by hand on a real bridge, and dropped:
 
 - **An entry has no lifetime of its own.** A temporary one lives for the bridge's `mcast_membership_interval`, 260 s by default. With that set to 1.8 s, a temporary entry was there after 1.6 s and gone after 1.95 s.
-  But IPv6 shares the setting: the port's solicited-node groups, which neighbour discovery needs, were gone within 5 s, and the bridge asks for them only every 125 s. The ports are closed to flooding, so nothing else would carry them.
+  But IPv6 shares the setting: the port's solicited-node groups, which neighbour discovery needs, were gone within 5 s, and the bridge asks for them only every 125 s. Nothing else would carry them.
 - **The viewer is told after the bridge has changed.** If the forwarder dies before its confirmation is out, the viewer still listens to the old group, and a timer would take its picture until the forwarder is back.
   The same holds if the new group's join is lost or still waits for room. A long handoff costs only room that was already counted.
 
