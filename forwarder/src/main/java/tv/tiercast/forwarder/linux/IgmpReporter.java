@@ -36,7 +36,8 @@ final class IgmpReporter {
     private final PacketSocket socket;
     private final ByteBuffer packet = ByteBuffer.allocateDirect(1 << 16);
     private volatile int ownAddress;
-    private volatile IgmpVersion version = IgmpVersion.UNKNOWN;
+    private IgmpVersion version = IgmpVersion.UNKNOWN;
+    private boolean justQueried;
 
     IgmpReporter(PacketSocket socket) {
         this.socket = socket;
@@ -47,8 +48,20 @@ final class IgmpReporter {
         ownAddress = address;
     }
 
-    void setVersion(IgmpVersion heard) {
-        version = heard;
+    /** What the kernel remembers. It may have been read just before a query, and then waits for the next reading. */
+    synchronized void setVersion(IgmpVersion remembered) {
+        if (!justQueried) {
+            version = remembered;
+        }
+        justQueried = false;
+    }
+
+    /** The answer to this very query must be in its version. Queries have 8 bytes before version 3. */
+    synchronized void onQuery(int igmpBytes) {
+        if (igmpBytes == 8 ? version != IgmpVersion.V2 : version == IgmpVersion.UNKNOWN) {
+            version = igmpBytes == 8 ? IgmpVersion.V2 : IgmpVersion.V3;
+            justQueried = true;
+        }
     }
 
     /**
@@ -56,8 +69,7 @@ final class IgmpReporter {
      * with a source gets it only once version 3 has brought nothing.
      */
     synchronized void join(Collection<Flow> flows, boolean areSilent) {
-        IgmpVersion speaks = version;
-        if (speaks != IgmpVersion.V2) {
+        if (version != IgmpVersion.V2) {
             sendVersion3(flows.stream()
                     .map(flow -> flow.source() == 0
                             ? new GroupRecord(TO_EXCLUDE, flow.group(), List.of())
@@ -65,7 +77,7 @@ final class IgmpReporter {
                     .toList());
         }
         for (Flow flow : flows) {
-            if (speaks == IgmpVersion.V2 || (speaks == IgmpVersion.UNKNOWN && (areSilent || flow.source() == 0))) {
+            if (version == IgmpVersion.V2 || (version == IgmpVersion.UNKNOWN && (areSilent || flow.source() == 0))) {
                 begin(V2_REPORT).putInt(flow.group());
                 send(flow.group());
             }
@@ -74,8 +86,7 @@ final class IgmpReporter {
 
     /** Says nothing that would also stop one of the kept flows, even if that leaves an unwanted sender flowing. */
     synchronized void leave(Collection<Flow> flows, Set<Flow> kept) {
-        IgmpVersion speaks = version;
-        if (speaks != IgmpVersion.V2) {
+        if (version != IgmpVersion.V2) {
             List<GroupRecord> records = new ArrayList<>();
             for (Flow flow : flows) {
                 if (flow.source() == 0) {
@@ -90,7 +101,7 @@ final class IgmpReporter {
             }
             sendVersion3(records);
         }
-        if (speaks != IgmpVersion.V3) {
+        if (version != IgmpVersion.V3) {
             Set<Integer> keptGroups = kept.stream().map(Flow::group).collect(toSet());
             flows.stream().map(Flow::group).distinct().forEach(group -> {
                 if (!keptGroups.contains(group)) {

@@ -61,6 +61,7 @@ final class UplinkTap implements AutoCloseable {
         int bytes = Math.min(packet.limit(), Short.toUnsignedInt(packet.getShort(2))) - at;
         if (packet.get(9) == IGMP) {
             if (bytes >= IGMP_HEADER_BYTES && packet.get(at) == QUERY) {
+                reporter.onQuery(bytes);
                 hearer.onQuery(packet.getInt(at + 4));
             }
         } else if (bytes > UDP_HEADER_BYTES) {

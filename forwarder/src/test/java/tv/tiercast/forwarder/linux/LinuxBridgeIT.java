@@ -143,12 +143,10 @@ class LinuxBridgeIT {
                 heard.clear();
                 run("ip", "link", "set", "core", "up", "type", "bridge", "mcast_querier", "1");
                 assertThat(heard.poll(1, MINUTES)).isEqualTo(0);
+                bridge.join(List.of(ANY_SOURCE, ONE_SOURCE));
                 String source = version.equals("3") ? " src 192.0.2.1" : " temp";
-                await(() -> {
-                    bridge.join(List.of(ANY_SOURCE, ONE_SOURCE));
-                    return upstream().contains("port feed grp 239.1.1.1")
-                            && upstream().contains("232.1.1.1" + source);
-                });
+                await(() -> upstream().contains("port feed grp 239.1.1.1")
+                        && upstream().contains("232.1.1.1" + source));
                 bridge.leave(List.of(ANY_SOURCE, ONE_SOURCE), Set.of());
                 await(() -> !upstream().contains(".1.1.1"));
             }
