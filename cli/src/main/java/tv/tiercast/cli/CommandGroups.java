@@ -11,6 +11,7 @@ import tv.tiercast.cli.lab.CompareCommand;
 import tv.tiercast.cli.lab.DemoCommand;
 import tv.tiercast.cli.lab.RunCommand;
 import tv.tiercast.cli.lab.SimulateCommand;
+import tv.tiercast.cli.lab.StagesCommand;
 import tv.tiercast.cli.lab.SyntheticCommand;
 import tv.tiercast.cli.lab.ViewersCommand;
 import tv.tiercast.cli.monitor.MonitorCommand;
@@ -84,6 +85,7 @@ final class CommandGroups {
                     List.of(
                             RunCommand.class,
                             CheckCommand.class,
+                            StagesCommand.class,
                             SimulateCommand.class,
                             SyntheticCommand.class,
                             ViewersCommand.class)));

@@ -16,6 +16,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.SleepWatch;
@@ -157,6 +158,7 @@ final class Lane {
         Intake.Outcome outcome =
                 site.intake().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE, wallMs.getAsLong());
         if (outcome instanceof Intake.Accepted accepted) {
+            site.mark(CutStage.ACCEPTED, install);
             // A site's first entry is whole, so that reading the log can always start from a snapshot.
             entries.add(TableLog.entry(
                     site.id(), wholeInLog.add(site.id()) ? site.intake().checkpoint() : install));

@@ -20,6 +20,7 @@ import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Link;
 
 /** One site's table, and the links that are told what becomes of it. */
@@ -73,6 +74,7 @@ final class Site {
 
     /** Delivers and confirms an install that is now on the disk, or that the disk has failed to take. */
     void onSaved(Link from, Install sent, Intake.Accepted install, long acceptedUs, long nowUs) {
+        mark(CutStage.SAVED, sent);
         long numberBefore = fanout.ledger().version();
         List<Decision> decisions = watchers.stream().anyMatch(watcher -> watcher.wants.getDecisions())
                 ? delivered.decisions(sent, install)
@@ -82,6 +84,7 @@ final class Site {
         if (!capacityBefore.equals(fanout.capacityKbps())) {
             tellCapacity();
         }
+        mark(CutStage.DELIVERED, sent);
         long version = delivered.committed().version();
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
         intake.onApplied(delivered.committed(), install.records().size());
@@ -97,6 +100,12 @@ final class Site {
         colleagues.onSaved(from, sent, version);
         if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {
             announce(changed, decisions, nowUs, nowUs - acceptedUs);
+        }
+    }
+
+    void mark(CutStage stage, Install install) {
+        if (install.hasFallback()) {
+            stage.reachedBy(id);
         }
     }
 
@@ -163,6 +172,7 @@ final class Site {
             outbox.add(monitor, event().setCapacity(reading.toBuilder().setKbps(shareKbps)));
         }
         if (fanout.isCapacityAssumed() || !kbps.equals(fanout.capacityKbps())) {
+            CutStage.READ.reachedBy(id);
             LongList changed = fanout.setCapacity(kbps, nowUs);
             tellCapacity();
             if (!changed.isEmpty()) {

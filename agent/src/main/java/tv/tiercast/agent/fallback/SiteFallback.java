@@ -19,6 +19,7 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.runtime.CutStage;
 
 /** Takes one site through the {@link FallbackState states} of a fallback. */
 public final class SiteFallback {
@@ -88,7 +89,9 @@ public final class SiteFallback {
             installer.readTable(0); // news of the owner's installs reaches a standby unhurried
         }
         if (due && cut != null && lineup != null && installer.isSettled()) {
+            CutStage.HEARD.reachedBy(backlog.delivered().site());
             SiteRecord record = FallbackPlanner.plan(backlog.delivered(), lineup, cut);
+            CutStage.PLANNED.reachedBy(record.getSite());
             installer.fallBack(record, duty.highestEpoch(), FallbackObstacles.leaseEndMs(shard), nowMs);
             sentNumber = record.getVersion();
             sentMs = nowMs;

@@ -19,6 +19,7 @@ import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.standby.Applied;
+import tv.tiercast.runtime.CutStage;
 
 /**
  * Keeps a site's forwarder at the newest version that the {@link Gate} lets through. Whenever it is unsure what the
@@ -232,7 +233,9 @@ public final class Installer {
         if (sentFallback != null && sentFallback.number() == installed.getFallbackNumber()) {
             FallbackOverlay confirmed = sentFallback;
             sentFallback = null;
+            CutStage.CONFIRMED.reachedBy(site);
             lay(confirmed);
+            CutStage.TOLD.reachedBy(site);
         } else if (version <= sentVersion && backlog.stepAt(version) != null) {
             confirm(version);
         }

@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import tv.tiercast.cli.Main;
 import tv.tiercast.lab.fleet.Degradation;
+import tv.tiercast.lab.stages.StageLog;
 
 /**
  * The main class of the processes that the lab starts. It runs the same command line as {@link Main},
@@ -30,6 +31,7 @@ public final class LabChild {
                 "lab-orders");
         orders.setDaemon(true);
         orders.start();
+        StageLog.start();
         System.exit(Main.commandLine(degradation::applyTo).execute(args));
     }
 }

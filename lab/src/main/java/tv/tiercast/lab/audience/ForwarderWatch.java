@@ -22,6 +22,7 @@ import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -130,6 +131,9 @@ final class ForwarderWatch implements LinkHandler {
     private void playDue(long startUs) {
         while (!script.isEmpty() && startUs + script.firstKey() <= clock.nowUs(loop)) {
             List<ForwarderCall> due = script.pollFirstEntry().getValue();
+            for (ForwarderCall call : due) {
+                CutStage.MEASURED.reachedBy(call.getSite());
+            }
             send(due);
             due.forEach(call -> readings.put(call.getSite(), call));
         }
