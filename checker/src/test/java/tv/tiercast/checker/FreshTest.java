@@ -205,6 +205,20 @@ class FreshTest {
                 .contains("fresh");
     }
 
+    @Test
+    void recordsAfterThatSnapshotLeaveTheGuessUntilOneIsDelivered() {
+        for (boolean delivered : new boolean[] {false, true}) {
+            Story story =
+                    new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
+            story.commitsSnapshot(holds(4, 3, 400, BUDGET).setNumber(2)).commits(holds(4, 3, 400, RECOVERY));
+            if (delivered) {
+                story.delivers();
+            }
+            assertThat(story.mends(holds(4, 3, 4_500, RECOVERY)).broken().contains("fresh"))
+                    .isEqualTo(delivered);
+        }
+    }
+
     /** A silent viewer on 1,500 of channel 2 asks for a channel, and a snapshot then has it on another tier. */
     private static Story snapshotWhileAsking(int channel, int kbps) {
         Story story = new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, channel);

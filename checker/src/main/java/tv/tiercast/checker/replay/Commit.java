@@ -94,11 +94,15 @@ public record Commit(
      * channel yet, whatever guess its request was given. Otherwise 0.
      */
     public int hiddenKbps(Placement move) {
-        if (kind != Kind.MEND || move.from.reason() != Reason.REASON_UNSPECIFIED) {
+        if (kind != Kind.MEND) {
             return 0;
         }
+        boolean fromSnapshot = move.from.reason() == Reason.REASON_UNSPECIFIED;
+        if (move.heldKbps != Placement.NOT_HELD) {
+            return fromSnapshot ? move.heldKbps : 0;
+        }
         boolean asked = move.settledKbps != Placement.NOT_HELD;
-        return move.heldKbps == Placement.NOT_HELD && asked ? Integer.MAX_VALUE : Math.max(0, move.heldKbps);
+        return asked && (fromSnapshot || move.viewer.awaitsHiddenGuess()) ? Integer.MAX_VALUE : 0;
     }
 
     /** A mend that was overtaken on its way started from what the viewer held then, which is at most this. Otherwise 0. */

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RecentReports;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** All that was seen of one viewer. */
 public final class Viewer {
@@ -130,6 +131,11 @@ public final class Viewer {
         Place settled =
                 requested.number() > place.number() || requested.sinceUs() > place.sinceUs() ? requested : place;
         return settled.channel() == channel ? settled.kbps() : Commit.Placement.NOT_HELD;
+    }
+
+    /** Whether its last request was carried out inside a snapshot, and has not been delivered. */
+    boolean awaitsHiddenGuess() {
+        return requested.reason() == Reason.REASON_UNSPECIFIED && requested.channel() != place.channel();
     }
 
     void commit(Place next, boolean byRequest) {
