@@ -13,6 +13,8 @@ the real fault. Each allowance was removed outright first, and narrowed only if 
 | A refused request took effect | When a fallback was lost, a viewer was put back on its former channel | It stays on its channel |
 | A lower priority takes kept room; in the outside check, a mend rises unmeasured | A fallback overtook the mend, which had started from the tiers before it | Those tiers count, for a mend that a later record of its install replaces |
 | An ended cut lowered a viewer | The mend had lowered it for a higher priority's request, and a leave in the same install freed the room | The mend is judged by the room that it had |
+| The same | The site had forgotten its table before the cut-off began, and had not had it back | The stated limit counts from the loss of the table |
+| A mend rises unmeasured | It gave an undelivered join its guess, which a snapshot hid, with two records between | The guess counts until the channel is delivered |
 
 ## Allowances
 

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** Stories at the edges of {@code cut_off}. In each test the first is allowed, and the others are not. */
@@ -63,6 +64,23 @@ class CutOffTest {
                     .delivers(Story.holds(1, 0, 0, Reason.REQUESTED));
             assertThat(story.broken().stream().distinct().toList())
                     .isEqualTo(newcomerKbps == 400 ? List.of("priority") : List.of());
+        }
+    }
+
+    @Test
+    void onlyASiteThatForgotItsTableAndHasNotHadItBackMayBeLoweredByOne() {
+        for (boolean agentToo : new boolean[] {true, false}) {
+            Story story = twoViewers().fault(KILL, FORWARDER, "disk=empty", 0.5);
+            if (agentToo) {
+                story.fault(KILL, AGENT, "", 0.5);
+            }
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(2.5);
+            story.shows(story.delivery().setWhole(true).setVersion(0)).at(3).fault(CUT_OFF, SITE_LINK, "", 3);
+            story.at(4).declares(1, 5_000, DeclarationAnswered.Outcome.PENDING).budget(5_000);
+            story.commits(Story.holds(1, 1, 4_500, Reason.BUDGET), Story.holds(4, 2, 400, Reason.BUDGET));
+            story.at(5).declares(2, 10_000, DeclarationAnswered.Outcome.PENDING).at(6);
+            story.budget(10_000).mends(Story.holds(4, 2, 400, Reason.BUDGET));
+            assertThat(story.broken()).isEqualTo(agentToo ? List.of() : List.of("priority"));
         }
     }
 

@@ -19,7 +19,7 @@ final class EndedCuts {
             }
             // A cut that the site fell back for was heard of.
             // And a site that has forgotten what it installed can raise nobody back without a measurement.
-            if (site.fellBack(outage.fromUs(), atUs) || site.forgotTable(outage.fromUs(), atUs)) {
+            if (site.fellBack(outage.fromUs(), atUs) || site.forgotTable(site.unseenSinceUs(outage.fromUs()), atUs)) {
                 return OptionalLong.empty();
             }
             long sinceUs = site.outages().decidedAfterUs(outage.fromUs(), outage.fromUs());

@@ -137,6 +137,14 @@ public final class Site {
         return inGap ? gapSinceUs : History.NEVER_US;
     }
 
+    /** Since when the table had been lost or out of sight at that time; that time, if it was not. */
+    public long unseenSinceUs(long atUs) {
+        return Stream.concat(gaps.stream(), Stream.of(new Gap(gapSinceUs(), History.NEVER_US)))
+                .filter(gap -> gap.untilUs >= atUs)
+                .mapToLong(Gap::fromUs)
+                .reduce(atUs, Math::min);
+    }
+
     /** Whether every delivery between these times has been seen. */
     public boolean watched(long fromUs, long untilUs) {
         return untilUs <= seenUntilUs
