@@ -219,6 +219,21 @@ class FreshTest {
         }
     }
 
+    @Test
+    void aMendMayAlsoGoBelowASnapshotsPlaceForARequestThatWasNeverDelivered() {
+        Story changing =
+                new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
+        assertThat(changing.commitsSnapshot(holds(4, 3, 4_500, RECOVERY).setNumber(2))
+                        .mends(holds(4, 3, 400, HOLD_DOWN))
+                        .broken())
+                .isEmpty();
+        assertThat(snapshotWhileAsking(2, 4_500)
+                        .mends(holds(4, 2, 400, HOLD_DOWN))
+                        .broken())
+                .as("it holds more of that channel")
+                .containsExactly("priority");
+    }
+
     /** A silent viewer on 1,500 of channel 2 asks for a channel, and a snapshot then has it on another tier. */
     private static Story snapshotWhileAsking(int channel, int kbps) {
         Story story = new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, channel);

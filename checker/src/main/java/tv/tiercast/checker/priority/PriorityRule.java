@@ -254,6 +254,7 @@ public final class PriorityRule implements Rule {
         for (Placement move : commit.placements()) {
             int presentKbps = commit.presentKbps(move);
             if (!move.isMove()
+                    || commit.makesHiddenGuess(move)
                     || move.to().kbps() >= presentKbps
                     || !(commit.kind().isOneRecord() || move.to().isParked())) {
                 continue;

@@ -90,19 +90,14 @@ public record Commit(
     }
 
     /**
-     * The most that a mend may give back of what a snapshot hides: the tier that the viewer holds or, if it holds none of that
-     * channel yet, whatever guess its request was given. Otherwise 0.
+     * Whether a mend places a viewer that holds nothing of the channel that it asked for, after a snapshot that hides which
+     * guess the request was given.
      */
-    public int hiddenKbps(Placement move) {
-        if (kind != Kind.MEND) {
-            return 0;
-        }
-        boolean fromSnapshot = move.from.reason() == Reason.REASON_UNSPECIFIED;
-        if (move.heldKbps != Placement.NOT_HELD) {
-            return fromSnapshot ? move.heldKbps : 0;
-        }
-        boolean asked = move.settledKbps != Placement.NOT_HELD;
-        return asked && (fromSnapshot || move.viewer.awaitsHiddenGuess()) ? Integer.MAX_VALUE : 0;
+    public boolean makesHiddenGuess(Placement move) {
+        return kind == Kind.MEND
+                && move.heldKbps == Placement.NOT_HELD
+                && move.settledKbps != Placement.NOT_HELD
+                && (move.from.reason() == Reason.REASON_UNSPECIFIED || move.viewer.awaitsHiddenGuess());
     }
 
     /** A mend that was overtaken on its way started from what the viewer held then, which is at most this. Otherwise 0. */

@@ -130,7 +130,11 @@ public final class Viewer {
         // A fallback's number may be above that of a request which was held back.
         Place settled =
                 requested.number() > place.number() || requested.sinceUs() > place.sinceUs() ? requested : place;
-        return settled.channel() == channel ? settled.kbps() : Commit.Placement.NOT_HELD;
+        // A snapshot may show a later cut in place of what the request was given, and the viewer may hold that already.
+        boolean hidden = settled.reason() == Reason.REASON_UNSPECIFIED && place.channel() == channel;
+        return settled.channel() == channel
+                ? Math.max(settled.kbps(), hidden ? place.kbps() : 0)
+                : Commit.Placement.NOT_HELD;
     }
 
     /** Whether its last request was carried out inside a snapshot, and has not been delivered. */

@@ -53,13 +53,11 @@ final class FreshRule implements Rule {
     private @Nullable String flaw(Commit commit, Placement move) {
         Place to = move.to();
         // A cut that the site never installed may be taken back.
-        boolean takenBack = !move.from().isForLink()
-                && to.kbps()
-                        <= Math.max(
-                                move.settledKbps(),
-                                Math.max(commit.heldWhenPlannedKbps(move), commit.hiddenKbps(move)));
+        boolean takenBack =
+                !move.from().isForLink() && to.kbps() <= Math.max(move.settledKbps(), commit.heldWhenPlannedKbps(move));
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
+                && !commit.makesHiddenGuess(move)
                 && !site.mayBeLowestTier(to, move.viewer().device());
         if (!up
                 && !(to.kbps() < commit.presentKbps(move)
