@@ -79,6 +79,15 @@ class MendTest {
     }
 
     @Test
+    void installsThatWereSentToAForwarderThatWasDownLowerNobody() {
+        cutAndRestore();
+
+        answerTo(witnessed().setUnconfirmedVersion(agent.ledger.version()));
+
+        assertThat(ratesOf(agent.ledger)).isEqualTo(ratesOf(table));
+    }
+
+    @Test
     void aQuestionWithoutAReadingWithdrawsTheLedgers() {
         agent.capacityKbps = CUT_KBPS;
         cluster.await("the cut", () -> agent.ledger.budgetKbps() == CUT_KBPS);

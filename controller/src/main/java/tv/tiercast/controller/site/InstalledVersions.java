@@ -90,10 +90,10 @@ final class InstalledVersions {
      */
     Span spanOf(Mend question, List<ViewerHistory.Move> moves, long grantedVersion) {
         long table = question.getTableVersion();
-        long sent = question.getUnconfirmedVersion();
         if (question.getWitnessed()) {
-            return new Span(table, table, Math.max(table, sent), Evidence.WITNESSED, takenBack);
+            return new Span(table, table, table, Evidence.WITNESSED, takenBack);
         }
+        long sent = question.getUnconfirmedVersion();
         long least = Math.max(table, Math.max(formerVersion, loggedVersion));
         long most = Math.max(least, grantedVersion);
         long beforeBudget = moves.stream()

@@ -40,7 +40,7 @@ final class MendAnswer {
         table = question.hasTable() ? Ledger.fromSnapshot(question.getTable()) : null;
         tableCounts = !isOutdated() || site.log.history().reachesBackTo(question.getTableVersion());
         budget = withReading(wanted);
-        boolean surelyUndelivered = question.getWitnessed() && span.most() == question.getTableVersion();
+        boolean surelyUndelivered = question.getWitnessed() && question.getUnconfirmedVersion() == 0;
         withdrawals = table != null && question.getFallen() && surelyUndelivered
                 ? Withdrawals.of(newest, table, question.getTableVersion(), lineup, Budgets.effectiveKbps(budget))
                 : List.of();
