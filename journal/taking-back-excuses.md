@@ -15,6 +15,7 @@ the real fault. Each allowance was removed outright first, and narrowed only if 
 | An ended cut lowered a viewer | The mend had lowered it for a higher priority's request, and a leave in the same install freed the room | The mend is judged by the room that it had |
 | The same | The site had forgotten its table before the cut-off began, and had not had it back | The stated limit counts from the loss of the table |
 | A mend rises unmeasured | It gave an undelivered join its guess, which a snapshot hid, with two records between | The guess counts until the channel is delivered |
+| A raise is late | The site fell back for an operator's cut that its answer did not commit. That dip undid a recovery, and earns the longer hold | The fallback's budget counts as a cut |
 
 ## Allowances
 

@@ -233,6 +233,16 @@ class FallbackTest {
         assertThat(story.waitsUntil(55).broken()).containsExactly("priority");
     }
 
+    @Test
+    void soDoesOneThatItsAnswerDoesNotCommit() {
+        Story story = fallen().measures(4, 50_000).answers(holds(4, 2, 400, BUDGET));
+        story.at(3).linkReads(10_000).budget(10_000).delivers();
+        story.at(8).delivers(holds(4, 2, 4_500, RECOVERY)).at(9).declares(1, 5_000, DeclarationAnswered.Outcome.FAILED);
+        lowersBasic(story).budget(10_000).answers(holds(4, 2, 400, BUDGET));
+        assertThat(story.waitsUntil(40).broken()).isEmpty();
+        assertThat(story.waitsUntil(55).broken()).containsExactly("priority");
+    }
+
     /** The forwarder comes back with the table as it was before the fallback. */
     private static Story lost(boolean agentToo) {
         Story story = fallen().linkReads(10_000).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=old", 1);

@@ -68,7 +68,11 @@ public final class PriorityRule implements Rule {
             state = null;
             return;
         }
-        if (before != null
+        if (before != null && commit.kind() == Commit.Kind.FALLBACK && isOnlyTheSitesCut(commit)) {
+            long loadKbps = before.occupancy().costKbps(Squeeze.NOBODY);
+            raising.onBudget(heardKbps, site.table().budgetKbps(), loadKbps, commit.acceptedUs());
+            heardKbps = site.table().budgetKbps();
+        } else if (before != null
                 && commit.budgetKbps() != heardKbps
                 && commit.budgetKbps()
                         >= EndedCuts.leastBudgetKbps(site, commit.acceptedUs()).orElse(0)) {
@@ -119,6 +123,12 @@ public final class PriorityRule implements Rule {
         }
         checkEndedCuts(step);
         loweredAnyway.clear();
+    }
+
+    /** Whether the site fell back for a cut that no record has carried yet. It counts for the hold all the same. */
+    private boolean isOnlyTheSitesCut(Commit fallback) {
+        return site.table().fallbackNumber() != 0
+                && site.table().budgetKbps() < Math.min(heardKbps, fallback.budgetKbps());
     }
 
     private void noteLoweredAnyway(Commit commit, PassedOver after) {
