@@ -98,6 +98,23 @@ class GateTest {
     }
 
     @Test
+    void answersThatOnlyTheForwarderFindsExpiredCountTowardsThatToo() {
+        rig.agent.sleep();
+        rig.run(1_200);
+        rig.agent.wake();
+        rig.await("the old reports to be forgotten", 4_000, () -> rig.controllers.measurements.link(1) == 0);
+        rig.await("a measurement", 4_000, () -> rig.controllers.measurements.link(1) != 0);
+        rig.controllers.mendsAreStale = true;
+        rig.controllers.staleAgeMs = 4_500;
+
+        rig.controllers.move(1, 4_500, 4_500);
+        rig.run(500);
+
+        assertThat(rig.controllers.mends).hasSize(3);
+        assertNeverMovedAndUpToDate();
+    }
+
+    @Test
     void aMovePastTheLinksCapacityWaitsForTheRefit() {
         rig.setCapacity(3_000);
         rig.run(10);

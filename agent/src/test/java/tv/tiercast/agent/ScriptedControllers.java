@@ -70,6 +70,7 @@ final class ScriptedControllers {
     boolean deafToStrangers;
     String replaced = "";
     boolean mendsAreStale;
+    long staleAgeMs = 6_000;
     boolean takesFallbacks;
     boolean served = true;
     boolean answersMends = true;
@@ -263,7 +264,7 @@ final class ScriptedControllers {
         for (int i = 0; i < mend.getViewerCount(); i++) {
             long viewer = mend.getViewer(i);
             if (mendsAreStale && measurements.link(viewer) != 0) {
-                record.setOldestMeasurementMs(siteNowMs() - 6_000);
+                record.setOldestMeasurementMs(siteNowMs() - staleAgeMs);
             } else if (ledger.contains(viewer)) {
                 int channel = ledger.channel(ledger.slotOf(viewer));
                 record.addChanges(place(viewer, channel, channel == mend.getChannel(i) ? mend.getKbps(i) : JOIN_KBPS));

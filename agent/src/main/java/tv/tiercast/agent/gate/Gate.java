@@ -29,6 +29,7 @@ public final class Gate {
     private @Nullable Mend mend;
     private long lastMendId;
     private int mendsInARow;
+    private int mendsBeforeRelease;
 
     /** Of the answer to the newest question; never, once that is out of date. */
     private long answerVersion = Long.MAX_VALUE;
@@ -126,6 +127,7 @@ public final class Gate {
         if (to > from
                 && (fallback == null
                         || (steps.get(to - 1).version >= answerVersion && fallback.isEndedBy(backlog.after(to))))) {
+            mendsBeforeRelease = mendsInARow;
             mendsInARow = next == steps.size() ? 0 : mendsInARow;
             return List.copyOf(steps.subList(from, to));
         }
@@ -135,6 +137,7 @@ public final class Gate {
 
     /** The forwarder found that steps which we had let through expired before it could apply them. */
     void expire(long throughVersion) {
+        mendsInARow = Math.max(mendsInARow, mendsBeforeRelease);
         for (Step step : backlog.steps().subList(0, backlog.countThrough(throughVersion))) {
             step.deadlineMs = step.deadlineMs == Step.NEVER ? Step.NEVER : Step.EXPIRED;
         }
