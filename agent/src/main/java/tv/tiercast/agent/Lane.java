@@ -197,6 +197,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
             site.advance(nowMs);
         }
         flush(nowMs);
+        door.readWaiting();
     }
 
     private void flush(long nowMs) {

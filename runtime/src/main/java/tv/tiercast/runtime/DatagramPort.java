@@ -28,6 +28,15 @@ public interface DatagramPort {
         return this;
     }
 
+    /**
+     * From now on, datagrams that the sieve lets wait wake nobody, and go to {@code batches} after the next
+     * {@link #readWaiting}. Where the machine cannot sort them, they still go to the handler. Call it on the port's loop.
+     */
+    void letWait(DatagramSieve sieve, BatchReader.Handler batches);
+
+    /** Call it every few milliseconds after {@link #letWait}. */
+    void readWaiting();
+
     /** For the handler: about how many datagrams it has been given since none was last waiting. */
     int readInARow();
 

@@ -3,7 +3,9 @@ package tv.tiercast.simulator;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BatchReader;
 import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.DatagramSieve;
 import tv.tiercast.runtime.Network;
 
 /** A UDP port. Like a real one, it drops what overflows its buffer and reuses the array that it hands out. */
@@ -16,6 +18,9 @@ final class SimPort extends SimSocket implements DatagramPort {
     private final SimLoop loop;
     private final Network.DatagramHandler handler;
     private final byte[] received = new byte[Network.MAX_DATAGRAM_BYTES];
+    private final SimBatch quiet = new SimBatch();
+    private DatagramSieve sieve = DatagramSieve.AT_ONCE;
+    private Runnable readQuiet = () -> {};
     private int waiting;
     private int readInARow;
 
@@ -50,8 +55,25 @@ final class SimPort extends SimSocket implements DatagramPort {
         return readInARow;
     }
 
+    @Override
+    public void letWait(DatagramSieve mayWait, BatchReader.Handler batches) {
+        sieve = mayWait;
+        readQuiet = new BatchReader(loop, quiet::next, batches)::read;
+    }
+
+    @Override
+    public void readWaiting() {
+        if (isOpen()) {
+            readQuiet.run();
+        }
+    }
+
     void receive(InetSocketAddress from, byte[] data) {
-        if (loop.backlog() < BUFFERED_DATAGRAMS) {
+        if (sieve.mayWait(data, data.length)) {
+            if (quiet.waiting() < BUFFERED_DATAGRAMS) {
+                quiet.add(from, Arrays.copyOf(data, Math.min(data.length, received.length)));
+            }
+        } else if (loop.backlog() < BUFFERED_DATAGRAMS) {
             waiting++;
             loop.deliver(this, () -> {
                 readInARow++;

@@ -79,7 +79,7 @@ final class Announcer {
 
     private void remind(Session session, long dueMs) {
         boolean oursToTell = !session.away || summons != null;
-        if (oursToTell && session.endpoint() != null && session.heldNumber < session.number) {
+        if (oursToTell && session.endpoint() != null && session.heldNumber() < session.number()) {
             session.reminderOrder = ++lastOrder;
             reminders.add(new Reminder(dueMs, lastOrder, session));
         }
@@ -96,7 +96,7 @@ final class Announcer {
     }
 
     private void send(Session session, Endpoint to, ToViewer.Builder message, boolean mayCall, long nowMs) {
-        if (session.number != 0) {
+        if (session.number() != 0) {
             message.setAssignment(session.assignment());
         }
         if (mayCall && session.away && summons != null) {
@@ -154,7 +154,7 @@ final class Announcer {
     }
 
     private static boolean isOwed(Session session) {
-        return session.heldNumber < session.number && (session.isMember() || session.tellings < TELLINGS_OF_AN_END);
+        return session.heldNumber() < session.number() && (session.isMember() || session.tellings < TELLINGS_OF_AN_END);
     }
 
     private static boolean settles(ToViewer.Builder message) {

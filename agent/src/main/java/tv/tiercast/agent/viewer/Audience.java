@@ -26,7 +26,7 @@ public final class Audience {
     public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
         announcer = new Announcer(site::wake);
         sessions = new Sessions(announcer);
-        loss = new LossWatch(sessions);
+        loss = new LossWatch(sessions.table);
         addresses = new AddressGuard(lane.ladders());
         queue = new RequestQueue(announcer, site, addresses);
         herald = new Herald(sessions, announcer, site.whereabouts(), lane.notices());
@@ -104,7 +104,7 @@ public final class Audience {
         }
         for (Session session : sessions.all()) {
             session.requests.clear();
-            session.requestUnderWay = false;
+            session.setRequestUnderWay(false);
         }
     }
 
@@ -198,7 +198,7 @@ public final class Audience {
 
     /** Surveys every viewer, and lists those whose state has changed. */
     public void listChanges(boolean blind, long nowMs, Digest.Builder digest) {
-        surveyor.listChanges(sessions.all(), blind, nowMs, digest);
+        surveyor.listChanges(sessions.table, blind, nowMs, digest);
     }
 
     /** Makes the digest a full one. */

@@ -1,13 +1,14 @@
 package tv.tiercast.agent.viewer;
 
 import tv.tiercast.core.link.LinkFilter;
+import tv.tiercast.core.link.PackedRow;
 
 /**
  * How far one viewer's idea of site time can be trusted. Either side's clock may be slewed, and a device's stands still
  * while it sleeps. A viewer that is out of step is asked for a Hello. If it may be ahead, its Welcome names a new
  * <em>reading</em> of the site's clock. That makes any client start its estimate afresh, and shows which estimate a message is dated by.
  */
-final class ClockSync {
+final class ClockSync extends PackedRow {
     /** A viewer that is further ahead of site time must say Hello again. */
     static final long MAX_LEAD_MS = 40;
 
@@ -32,57 +33,76 @@ final class ClockSync {
     private static final int MAX_RECALL_DOUBLINGS = 3;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-    private int reading;
-    private long inStepMs = LONG_AGO;
-    private long formerInStepMs = LONG_AGO;
-    private long readMs = LONG_AGO;
-    private long aheadMs = LONG_AGO;
-    private long doubtedMs = LONG_AGO;
-    private long toldMs;
-    private boolean doubted;
-    private boolean stale;
-    private boolean mayHaveSlept;
-    private long recallAtMs;
-    private byte recalls;
-    private boolean needsHello;
+    // Those that every report needs come first.
+    private static final Layout LAYOUT = new Layout();
+    private static final Column READING = LAYOUT.add(Integer.SIZE);
+    private static final Column RECALLS = LAYOUT.add(Byte.SIZE);
+    private static final Column DOUBTED = LAYOUT.add(1);
+    private static final Column STALE = LAYOUT.add(1);
+    private static final Column MAY_HAVE_SLEPT = LAYOUT.add(1);
+    private static final Column NEEDS_HELLO = LAYOUT.add(1);
+    private static final int IN_STEP_MS = LAYOUT.addCells(1);
+    private static final int READ_MS = LAYOUT.addCells(1);
+    private static final int AHEAD_MS = LAYOUT.addCells(1);
+    private static final int FORMER_IN_STEP_MS = LAYOUT.addCells(1);
+    private static final int DOUBTED_MS = LAYOUT.addCells(1);
+    private static final int TOLD_MS = LAYOUT.addCells(1);
+    private static final int RECALL_AT_MS = LAYOUT.addCells(1);
+
+    static final int CELLS = LAYOUT.cells();
+
+    ClockSync(long[] cells, int at) {
+        super(cells, at);
+    }
+
+    /** Readies a row of zeros. */
+    void begin() {
+        setCell(IN_STEP_MS, LONG_AGO);
+        setCell(READ_MS, LONG_AGO);
+        setCell(AHEAD_MS, LONG_AGO);
+        setCell(FORMER_IN_STEP_MS, LONG_AGO);
+        setCell(DOUBTED_MS, LONG_AGO);
+    }
 
     /** The clock id that this viewer should use. */
     long clockId(long siteClockId) {
-        return ViewerClock.withReading(siteClockId, reading);
+        return ViewerClock.withReading(siteClockId, get(READING));
     }
 
     /** A Hello in a datagram. It may be a replay, so it starts a new reading only if the last one is in doubt. */
     void onHello(long nowMs) {
-        if (inStepMs == LONG_AGO) {
+        if (cell(IN_STEP_MS) == LONG_AGO) {
             onTold(nowMs);
-        } else if (doubted || (recalls == 0 && nowMs - inStepMs > SETTLE_MS)) {
-            reading++;
-            formerInStepMs = inStepMs;
-            readMs = nowMs;
+        } else if (is(DOUBTED) || (get(RECALLS) == 0 && nowMs - cell(IN_STEP_MS) > SETTLE_MS)) {
+            set(READING, get(READING) + 1);
+            setCell(FORMER_IN_STEP_MS, cell(IN_STEP_MS));
+            setCell(READ_MS, nowMs);
             onTold(nowMs);
-        } else if (mayHaveSlept) {
-            readMs = nowMs; // any client sets its estimate forward, and a new reading would cost its request a round
-            // trip
+        } else if (is(MAY_HAVE_SLEPT)) {
+            // Any client sets its estimate forward, and a new reading would cost its request a round trip.
+            setCell(READ_MS, nowMs);
         }
-        mayHaveSlept = false;
+        set(MAY_HAVE_SLEPT, false);
     }
 
     /** After our own sleep every estimate is ahead by its length, which a delay as long would hide. */
     void noteSleep(long sleptUntilMs) {
-        if (toldMs <= sleptUntilMs && sleptUntilMs > 0) {
-            doubted = true;
-            stale = true;
-            inStepMs = sleptUntilMs - SLEW_DIVISOR * LinkFilter.WINDOW_MS; // no report on this reading can count
+        if (sleptUntilMs > 0 && cell(TOLD_MS) <= sleptUntilMs) {
+            set(DOUBTED, true);
+            set(STALE, true);
+            setCell(
+                    IN_STEP_MS,
+                    sleptUntilMs - SLEW_DIVISOR * LinkFilter.WINDOW_MS); // no report on this reading can count
         }
     }
 
     /** The viewer surely hears the time now, and takes it as it is. */
     void onTold(long nowMs) {
-        inStepMs = nowMs;
-        toldMs = nowMs;
-        doubted = false;
-        stale = false;
-        recalls = 0;
+        setCell(IN_STEP_MS, nowMs);
+        setCell(TOLD_MS, nowMs);
+        set(DOUBTED, false);
+        set(STALE, false);
+        set(RECALLS, 0);
     }
 
     /** Whether a request or Confirm with this id and stamp can be taken. If not, its viewer must say Hello. */
@@ -94,18 +114,18 @@ final class ClockSync {
 
     /** A report may also be a little ahead, or have been on its way since the last reading. */
     boolean admitsReport(long siteClockId, long clockId, long stampMs, long nowMs) {
-        needsHello = false;
+        set(NEEDS_HELLO, false);
         if (clockId != clockId(siteClockId)) {
-            if (stampMs > readMs + LATE_MS) {
+            if (stampMs > cell(READ_MS) + LATE_MS) {
                 recall(nowMs); // the Hello behind the present reading was not its own
             }
-            return clockId == ViewerClock.withReading(siteClockId, reading - 1)
-                    && formerInStepMs != LONG_AGO
+            return clockId == ViewerClock.withReading(siteClockId, get(READING) - 1)
+                    && cell(FORMER_IN_STEP_MS) != LONG_AGO
                     && stampMs >= 0
                     && stampMs <= nowMs + MAX_LEAD_MS;
         }
         if (stampMs > nowMs + MAX_LEAD_MS) {
-            aheadMs = nowMs;
+            setCell(AHEAD_MS, nowMs);
             doubt(nowMs);
         }
         return stampMs >= 0 && stampMs <= nowMs + MAX_REPORT_LEAD_MS;
@@ -116,53 +136,53 @@ final class ClockSync {
      * viewer was last seen in step could hide behind a delay.
      */
     long date(boolean onPresentReading, long stampMs, long nowMs) {
-        long sinceInStepMs = nowMs - (onPresentReading ? inStepMs : formerInStepMs);
-        if (onPresentReading && stampMs < readMs) {
+        long sinceInStepMs = nowMs - (onPresentReading ? cell(IN_STEP_MS) : cell(FORMER_IN_STEP_MS));
+        if (onPresentReading && stampMs < cell(READ_MS)) {
             return 0; // the viewer has dated it anew, and may have slept since it measured
         }
         if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
             if (nowMs - stampMs >= LATE_MS) {
-                mayHaveSlept |= recall(nowMs) && nowMs - stampMs > LinkFilter.WINDOW_MS;
-            } else if (stale || (recalls > 0 && sinceInStepMs > SETTLE_MS)) {
+                set(MAY_HAVE_SLEPT, (recall(nowMs) && nowMs - stampMs > LinkFilter.WINDOW_MS) || is(MAY_HAVE_SLEPT));
+            } else if (is(STALE) || (get(RECALLS) > 0 && sinceInStepMs > SETTLE_MS)) {
                 doubt(nowMs); // its delay has ended, or its lead has caught up with it
             } else {
-                inStepMs = nowMs;
-                recalls = 0;
+                setCell(IN_STEP_MS, nowMs);
+                set(RECALLS, 0);
             }
         }
         return Math.min(stampMs, nowMs)
                 - sinceInStepMs / SLEW_DIVISOR
-                - (nowMs - aheadMs < SETTLE_MS ? SLOW_CLOCK_MS : 0);
+                - (nowMs - cell(AHEAD_MS) < SETTLE_MS ? SLOW_CLOCK_MS : 0);
     }
 
     void doubt(long nowMs) {
-        doubtedMs = doubted ? doubtedMs : nowMs;
-        doubted = true;
-        needsHello = true;
+        setCell(DOUBTED_MS, is(DOUBTED) ? cell(DOUBTED_MS) : nowMs);
+        set(DOUBTED, true);
+        set(NEEDS_HELLO, true);
     }
 
     private boolean recall(long nowMs) {
-        if (nowMs < recallAtMs) {
+        if (nowMs < cell(RECALL_AT_MS)) {
             return false;
         }
-        recallAtMs = nowMs + (FIRST_RECALL_GAP_MS << recalls);
-        recalls = (byte) Math.min(MAX_RECALL_DOUBLINGS, recalls + 1);
-        needsHello = true;
+        setCell(RECALL_AT_MS, nowMs + (FIRST_RECALL_GAP_MS << get(RECALLS)));
+        set(RECALLS, Math.min(MAX_RECALL_DOUBLINGS, get(RECALLS) + 1));
+        set(NEEDS_HELLO, true);
         return true;
     }
 
     /** Whether its newest message should be answered with a call for a Hello. */
     boolean needsHello() {
-        return needsHello;
+        return is(NEEDS_HELLO);
     }
 
     /** Whether its reports are dated ever earlier until it says Hello, so that it soon counts as unmeasured. */
     boolean isDoubted() {
-        return doubted;
+        return is(DOUBTED);
     }
 
     /** Whether its Hello should be on the way. */
     boolean wasJustDoubted(long nowMs) {
-        return doubted && nowMs - doubtedMs < LATE_MS;
+        return is(DOUBTED) && nowMs - cell(DOUBTED_MS) < LATE_MS;
     }
 }

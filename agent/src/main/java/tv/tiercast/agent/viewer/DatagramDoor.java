@@ -10,6 +10,7 @@ import tv.tiercast.protocol.viewer.Hello;
 import tv.tiercast.protocol.viewer.Identify.Cause;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.DatagramBatch;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Network;
 
@@ -30,12 +31,14 @@ public final class DatagramDoor implements ViewerLane.Door {
     private final byte[] out = new byte[Datagrams.MAX_BYTES];
     private final Triage triage = new Triage();
     private final FlatReport report = new FlatReport();
+    private final BatchRows rows;
     private boolean open;
     private long quietUntilMs;
     private long sleptUntilMs;
 
     public DatagramDoor(Network network, Address listen, Entrance lane) {
         this.lane = lane;
+        this.rows = new BatchRows(lane);
         this.port = network.bind(listen, lane.loop(), this::onDatagram);
     }
 
@@ -46,6 +49,12 @@ public final class DatagramDoor implements ViewerLane.Door {
     /** Until this is called, on the loop, datagrams are dropped. */
     public void open() {
         open = true;
+        port.letWait(QuietDatagrams.SIEVE, this::onBatch);
+    }
+
+    /** Reads the {@link QuietDatagrams} that have come since the last call. */
+    public void readWaiting() {
+        port.readWaiting();
     }
 
     @Override
@@ -54,36 +63,80 @@ public final class DatagramDoor implements ViewerLane.Door {
     }
 
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
+        if (port.readInARow() % SLEEP_CHECK_EVERY == 1) {
+            sleptUntilMs = lane.sleptUntilMs();
+        }
+        take(from, data, length, port.readInARow());
+    }
+
+    private void onBatch(DatagramBatch batch, int backlog) {
+        sleptUntilMs = lane.sleptUntilMs();
+        long nowMs = lane.siteTimeUs() / 1_000;
+        long recipient = fingerprintOf(port.replyPort());
+        rows.find(batch);
+        for (int i = 0; i < batch.size(); i++) {
+            byte[] data = batch.data(i);
+            int length = batch.length(i);
+            SessionRow row = rows.row(i);
+            if (row == null
+                    || !report.read(data, length)
+                    || !row.expects(batch.fingerprint(i) ^ recipient, report.heldNumber)
+                    || !row.hasSealed(data, length)) {
+                take(batch.sender(i), data, length, backlog);
+                continue;
+            }
+            Cause fault = admitExpected(rows.reception(i), row, backlog, nowMs);
+            if (fault != null && triage.wantsMessage(batch.sender(i), row.viewer(), nowMs)) {
+                askForHello(batch.sender(i), data, fault);
+            }
+        }
+    }
+
+    private @Nullable Cause admitExpected(Reception reception, SessionRow row, int backlog, long nowMs) {
+        noteBacklog(reception, backlog, nowMs);
+        if (!triage.wantsReport(row.rank(), nowMs - row.newestReportMs(), nowMs)) {
+            return null;
+        }
+        row.clock().noteSleep(sleptUntilMs);
+        boolean recall = reception.onExpectedReport(row, report, nowMs)
+                ? wantsResync(row.clock(), nowMs)
+                : wantsRecall(reception, nowMs);
+        return recall ? Cause.WRONG_CLOCK : null;
+    }
+
+    private void take(InetSocketAddress from, byte[] data, int length, int backlog) {
         if (!open || !Datagrams.framed(length) || data[0] == Datagrams.TO_VIEWER) {
             return;
         }
         long nowMs = lane.siteTimeUs() / 1_000;
-        if (port.readInARow() % SLEEP_CHECK_EVERY == 1) {
-            sleptUntilMs = lane.sleptUntilMs();
-        }
         long viewer = Datagrams.viewer(data);
         boolean flat = data[0] == Datagrams.FROM_VIEWER && report.read(data, length);
         if (!flat && !triage.wantsMessage(from, viewer, nowMs)) {
             return;
         }
-        Cause fault = data[0] == Datagrams.FROM_VIEWER ? admit(from, data, length, flat, nowMs) : Cause.UNKNOWN_VERSION;
+        Cause fault = data[0] == Datagrams.FROM_VIEWER
+                ? admit(from, data, length, flat, backlog, nowMs)
+                : Cause.UNKNOWN_VERSION;
         if (fault != null && length >= IDENTIFY_BYTES && (!flat || triage.wantsMessage(from, viewer, nowMs))) {
-            port.replyPort().send(from, out, Datagrams.writeIdentify(out, Datagrams.site(data), viewer, fault));
+            askForHello(from, data, fault);
         }
     }
 
+    private void askForHello(InetSocketAddress from, byte[] data, Cause fault) {
+        port.replyPort()
+                .send(from, out, Datagrams.writeIdentify(out, Datagrams.site(data), Datagrams.viewer(data), fault));
+    }
+
     /** Returns what was wrong with the datagram, if anything. With {@code flat}, it has been read into the report. */
-    private @Nullable Cause admit(InetSocketAddress from, byte[] data, int length, boolean flat, long nowMs) {
+    private @Nullable Cause admit(
+            InetSocketAddress from, byte[] data, int length, boolean flat, int backlog, long nowMs) {
         int site = Datagrams.site(data);
         long viewer = Datagrams.viewer(data);
         Reception reception = lane.reception(site);
         if (reception == null) {
             return Cause.UNKNOWN_SITE;
         }
-        if (triage.observe(port.readInARow(), nowMs)) {
-            reception.onBehind(nowMs);
-            warnOfBacklog(nowMs);
-        }
+        noteBacklog(reception, backlog, nowMs);
         FromViewer message = flat ? FromViewer.getDefaultInstance() : Datagrams.readFromViewer(data, length);
         if (message == null || (!flat && message.getBodyCase() == FromViewer.BodyCase.BODY_NOT_SET)) {
             return Cause.MALFORMED;
@@ -99,28 +152,31 @@ public final class DatagramDoor implements ViewerLane.Door {
         boolean isReport = flat || message.hasReport();
         if (session != null
                 && isReport
-                && !triage.wantsReport(session.rank, nowMs - session.newestReportMs, nowMs)
+                && !triage.wantsReport(session.rank(), nowMs - session.newestReportMs(), nowMs)
                 && !reception.hasNewsFor(session)) {
             return null;
         }
         Credential ticket = session == null ? null : session.sealerOf(data, length);
         if (session != null && ticket != null) {
             Sender sender = new Sender(from, site, viewer, ticket);
-            session.clock.noteSleep(sleptUntilMs);
+            session.clock().noteSleep(sleptUntilMs);
             boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)
                     : reception.onMessage(session, ticket, message, sender, nowMs);
             if (taken) {
-                boolean resync = session.isOutOfStep()
-                        && !message.hasConfirm()
-                        && (session.clock.isDoubted() ? triage.mayRecall(nowMs) : triage.mayResync(nowMs));
-                return resync ? Cause.WRONG_CLOCK : null;
+                return !message.hasConfirm() && wantsResync(session.clock(), nowMs) ? Cause.WRONG_CLOCK : null;
             }
         }
-        boolean recall = !isReport
-                || reception.hasNewsFor(session)
-                || (reception.hasLastingClock(nowMs) && triage.mayRecall(nowMs));
+        boolean recall = !isReport || reception.hasNewsFor(session) || wantsRecall(reception, nowMs);
         return !recall ? null : ticket == null ? Cause.UNKNOWN_VIEWER : Cause.WRONG_CLOCK;
+    }
+
+    private boolean wantsResync(ClockSync clock, long nowMs) {
+        return clock.needsHello() && (clock.isDoubted() ? triage.mayRecall(nowMs) : triage.mayResync(nowMs));
+    }
+
+    private boolean wantsRecall(Reception reception, long nowMs) {
+        return reception.hasLastingClock(nowMs) && triage.mayRecall(nowMs);
     }
 
     private @Nullable Cause greet(
@@ -154,7 +210,15 @@ public final class DatagramDoor implements ViewerLane.Door {
         return null;
     }
 
-    private void warnOfBacklog(long nowMs) {
+    private static long fingerprintOf(DatagramPort recipient) {
+        return (long) recipient.address().host().hashCode() << Integer.SIZE;
+    }
+
+    private void noteBacklog(Reception reception, int backlog, long nowMs) {
+        if (!triage.observe(backlog, nowMs)) {
+            return;
+        }
+        reception.onBehind(nowMs);
         if (nowMs >= quietUntilMs) {
             quietUntilMs = nowMs + WARN_EVERY_MS;
             LOG.warn("{} is behind with its datagrams. If this recurs, add a lane or a core", address());
@@ -187,8 +251,7 @@ public final class DatagramDoor implements ViewerLane.Door {
 
         @Override
         public long fingerprint() {
-            return Triage.fingerprint(address)
-                    ^ (long) replyPort.address().host().hashCode() << 32;
+            return DatagramBatch.fingerprint(address) ^ fingerprintOf(replyPort);
         }
     }
 }

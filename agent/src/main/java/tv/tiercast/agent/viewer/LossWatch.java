@@ -8,10 +8,10 @@ import tv.tiercast.protocol.vitals.LossSpell;
 
 /** Looks through a site's viewers for loss that they share. */
 public final class LossWatch {
-    private final Sessions sessions;
+    private final SessionTable sessions;
     private final SharedLoss shared = new SharedLoss();
 
-    LossWatch(Sessions sessions) {
+    LossWatch(SessionTable sessions) {
         this.sessions = sessions;
     }
 
@@ -19,16 +19,14 @@ public final class LossWatch {
         shared.doubtUplink(nowMs);
     }
 
-    /** Call it twice a second. The full count is left out while nobody suffers. */
+    /** Call it twice a second. */
     public List<LossSpell> review(long nowMs) {
-        List<Session> all = sessions.all();
-        if (all.stream().anyMatch(session -> SharedLoss.suffers(session.filter, session.kbps, nowMs))) {
-            Set<String> lines = new HashSet<>();
-            for (Session session : all) {
-                // The screens of one household lose packets together when its line does, so one speaks for all.
-                if (session.isMember() && (session.port == null || lines.add(session.port))) {
-                    shared.count(session.filter, session.channel, session.kbps, nowMs);
-                }
+        Set<String> lines = new HashSet<>();
+        for (int slot = 0; slot < sessions.size(); slot++) {
+            SessionRow row = sessions.row(slot);
+            // The screens of one household lose packets together when its line does, so one speaks for all.
+            if (row.isMember() && (!row.hasPort() || lines.add(sessions.all().get(slot).port))) {
+                shared.count(row.filter(), row.channel(), row.kbps(), nowMs);
             }
         }
         return shared.review(nowMs);

@@ -33,7 +33,7 @@ final class PortLines {
 
     /** Takes a session with its state for a line of its own, unless it returns false. */
     boolean add(Session session, int link) {
-        if (session.port == null || !(session.isMember() || session.requestUnderWay)) {
+        if (session.port == null || !(session.isMember() || session.requestUnderWay())) {
             return false;
         }
         List<Member> line = byPort.computeIfAbsent(session.port, port -> new ArrayList<>(2));
@@ -76,9 +76,9 @@ final class PortLines {
 
     /** When the oldest report of the session's line was measured. */
     long oldestMeasurementMs(Session session, long nowMs) {
-        long oldestMs = session.filter.oldestMeasurementMs(nowMs);
+        long oldestMs = session.filter().oldestMeasurementMs(nowMs);
         for (Member member : byPort.getOrDefault(session.port, List.of())) {
-            oldestMs = Math.min(oldestMs, member.session.filter.oldestMeasurementMs(nowMs));
+            oldestMs = Math.min(oldestMs, member.session.filter().oldestMeasurementMs(nowMs));
         }
         return oldestMs;
     }
@@ -87,9 +87,9 @@ final class PortLines {
         Map<Session, LineScreen> screens = new LinkedHashMap<>();
         for (Member member : line) {
             Session session = member.session;
-            LineScreen screen = session.requestUnderWay && session.askedKbps > session.kbps
+            LineScreen screen = session.requestUnderWay() && session.askedKbps > session.kbps()
                     ? screen(session, session.askedChannel, "", 0, session.askedKbps, LinkState.NONE)
-                    : screen(session, session.channel, session.device, session.rank, session.kbps, member.link);
+                    : screen(session, session.channel(), session.device, session.rank(), session.kbps(), member.link);
             if (screen != null && !session.equals(leftOut)) {
                 screens.put(session, screen);
             }
@@ -102,6 +102,6 @@ final class PortLines {
         Ladder ladder = lineup == null ? null : lineup.ladder(channel);
         return lineup == null || ladder == null
                 ? null
-                : new LineScreen(session.filter, lineup, ladder, lineup.device(device), rank, kbps, link);
+                : new LineScreen(session.filter(), lineup, ladder, lineup.device(device), rank, kbps, link);
     }
 }

@@ -46,7 +46,7 @@ public final class Reception {
 
     /** The clock id that this viewer should use. */
     public long clockId(Session session) {
-        return session.clock.clockId(site.clockId());
+        return session.clock().clockId(site.clockId());
     }
 
     public @Nullable Session find(long viewer) {
@@ -68,9 +68,9 @@ public final class Reception {
             return;
         }
         if (from.isLossless()) {
-            session.clock.onTold(nowMs);
+            session.clock().onTold(nowMs);
         } else {
-            session.clock.onHello(nowMs);
+            session.clock().onHello(nowMs);
         }
         ToViewer.Builder reply = ToViewer.newBuilder()
                 .setWelcome(Welcome.newBuilder()
@@ -128,7 +128,7 @@ public final class Reception {
         long stampMs = request.getMadeUnder() == clockId(session)
                 ? Long.divideUnsigned(request.getId(), 1_000)
                 : message.getConfirm().getSentMs();
-        if (!session.clock.admits(site.clockId(), message.getClockId(), stampMs, nowMs)) {
+        if (!session.clock().admits(site.clockId(), message.getClockId(), stampMs, nowMs)) {
             return false;
         }
         noteHeld(session, message.getHeldNumber());
@@ -148,7 +148,7 @@ public final class Reception {
             }
             return true;
         }
-        if (!session.clock.admitsReport(site.clockId(), report.clockId, report.measuredMs, nowMs)) {
+        if (!session.clock().admitsReport(site.clockId(), report.clockId, report.measuredMs, nowMs)) {
             return false;
         }
         noteHeld(session, report.heldNumber);
@@ -160,9 +160,30 @@ public final class Reception {
         return true;
     }
 
+    /**
+     * The short way for a report that its row {@link SessionRow#expects}, while no other agent owns the site. Returns false
+     * if it is dated on another clock, or ahead of ours.
+     */
+    boolean onExpectedReport(SessionRow row, FlatReport report, long nowMs) {
+        if (!row.clock().admitsReport(site.clockId(), report.clockId, report.measuredMs, nowMs)) {
+            return false;
+        }
+        if (measure(row, report, nowMs)) {
+            row.setNewestMessageMs(Math.max(row.newestMessageMs(), report.measuredMs));
+            sessions.restartSilence(row);
+        }
+        return true;
+    }
+
+    /** Null while another agent owns the site, and no report is taken. */
+    @Nullable
+    SessionTable reporters() {
+        return site.whereabouts().toOwner() == null ? sessions.table : null;
+    }
+
     /** Whether the viewer has been moved since this agent first read the site's table, and does not know it. */
     boolean hasNewsFor(@Nullable Session session) {
-        return session != null && session.number > Math.max(firstVersion, session.heldNumber);
+        return session != null && session.number() > Math.max(firstVersion, session.heldNumber());
     }
 
     /** False while the agent is about to gain the site, when a Hello would soon have to be said again. */
@@ -198,8 +219,8 @@ public final class Reception {
             measure(session, scratch.set(message, request.getReport()), nowMs);
         }
         if (desk.isOverdue(session, request, nowMs)) {
-            session.clock.doubt(nowMs);
-            if (!from.isLossless() && session.clock.wasJustDoubted(nowMs)) {
+            session.clock().doubt(nowMs);
+            if (!from.isLossless() && session.clock().wasJustDoubted(nowMs)) {
                 return; // after a Hello its viewer will make it anew, which is better than a refusal
             }
         }
@@ -208,7 +229,7 @@ public final class Reception {
             noteUnseenEnd(session, message.getHeldNumber(), true);
         }
         if (desk.isNew(session, request, nowMs)) {
-            session.newestMessageMs = Math.max(session.newestMessageMs, request.getId() / 1_000);
+            session.setNewestMessageMs(Math.max(session.newestMessageMs(), request.getId() / 1_000));
             session.settleAt(ticket, from);
             sessions.heard(session);
             desk.onNew(session, ticket, request, nowMs);
@@ -219,21 +240,21 @@ public final class Reception {
 
     private void onSignOfLife(Session session, long heldNumber, Endpoint from, long nowMs) {
         sessions.heard(session);
-        if (heldNumber < session.number && nowMs - session.toldMs > CROSSING_MS) {
+        if (heldNumber < session.number() && nowMs - session.toldMs > CROSSING_MS) {
             announcer.send(session, from, ToViewer.newBuilder(), nowMs);
         }
     }
 
     /** The viewer may think that it is watching, in a session that began and ended where this agent did not see it. */
     private void noteUnseenEnd(Session session, long heldNumber, boolean leaving) {
-        if (heldNumber > session.number && !session.isMember() && site.caughtUp() && session.requests.idle()) {
-            session.number = installedVersion;
+        if (heldNumber > session.number() && !session.isMember() && site.caughtUp() && session.requests.idle()) {
+            session.setNumber(installedVersion);
             session.reason = leaving || site.departures().keyOf(session.viewer) != 0 ? Reason.LEFT : Reason.EXPIRED;
         }
     }
 
     private void noteHeld(Session session, long heldNumber) {
-        if (heldNumber > session.number
+        if (heldNumber > session.number()
                 && session.strayNumber == 0
                 && session.isMember()
                 && site.caughtUp()
@@ -241,32 +262,37 @@ public final class Reception {
             session.strayNumber = heldNumber;
             sessions.doubtPriority(session);
         }
-        session.heldNumber = Math.max(session.heldNumber, Math.min(heldNumber, session.number));
+        session.setHeldNumber(Math.max(session.heldNumber(), Math.min(heldNumber, session.number())));
     }
 
     /** The newest message says where the viewer is. Returns whether this is it. */
     private static boolean locate(Session session, Credential ticket, long stampMs, Endpoint from) {
-        if (stampMs <= session.newestMessageMs) {
+        if (stampMs <= session.newestMessageMs()) {
             return false;
         }
-        session.newestMessageMs = stampMs;
+        session.setNewestMessageMs(stampMs);
         session.settleAt(ticket, from);
         return true;
     }
 
     /** Returns whether it is the newest report. One that is too old for the filter is still a sign of life. */
-    private boolean measure(Session session, FlatReport report, long nowMs) {
-        if (report.measuredMs <= session.newestReportMs) {
+    private boolean measure(SessionRow session, FlatReport report, long nowMs) {
+        if (report.measuredMs <= session.newestReportMs()) {
             return false;
         }
-        session.newestReportMs = report.measuredMs;
-        session.filter.report(
-                session.clock.date(report.clockId == clockId(session), report.measuredMs, nowMs),
-                nowMs,
-                report.bandwidthKbps,
-                report.receivedKbps,
-                report.lossPpm,
-                report.burstPackets);
+        session.setNewestReportMs(report.measuredMs);
+        session.filter()
+                .report(
+                        session.clock()
+                                .date(
+                                        report.clockId == session.clock().clockId(site.clockId()),
+                                        report.measuredMs,
+                                        nowMs),
+                        nowMs,
+                        report.bandwidthKbps,
+                        report.receivedKbps,
+                        report.lossPpm,
+                        report.burstPackets);
         return true;
     }
 

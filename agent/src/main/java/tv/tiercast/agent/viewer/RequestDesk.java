@@ -47,7 +47,7 @@ final class RequestDesk {
     }
 
     private boolean isUnseen(Session session, Request request) {
-        return request.getMadeUnder() == session.clock.clockId(site.clockId())
+        return request.getMadeUnder() == session.clock().clockId(site.clockId())
                 && request.getId() > session.requests.newestId
                 && !sessions.mayHaveTurnedAway(session, request.getId());
     }
@@ -104,7 +104,7 @@ final class RequestDesk {
             return ask.pending()
                     .setReason(Reason.AGENT_CHANGED); // it may have been done in a session that is forgotten
         }
-        if (ask.madeUnder != ask.session.clock.clockId(site.clockId())) {
+        if (ask.madeUnder != ask.session.clock().clockId(site.clockId())) {
             return ask.refused(Reason.AGENT_CHANGED); // its date cannot be trusted; a client asks again at once
         }
         return ask.refused(ask.id < history.newestId ? Reason.SUPERSEDED : Reason.TOO_OLD);

@@ -137,8 +137,7 @@ final class RequestQueue {
                 continue; // its repeat has taken its place
             }
             ask.session.requests.underWay = null;
-            ask.session.requestUnderWay = false;
-            ask.session.digestedLink = Session.UNDIGESTED;
+            ask.session.onRequest(false);
             settle(ask, outcome(ask, ledger, refusals.get(ask.session.viewer)), nowMs);
         }
     }
@@ -205,8 +204,7 @@ final class RequestQueue {
 
     private void start(Ask ask, long nowMs) {
         ask.session.requests.underWay = ask;
-        ask.session.requestUnderWay = true;
-        ask.session.digestedLink = Session.UNDIGESTED;
+        ask.session.onRequest(true);
         ask.seq = ++lastSeq;
         ask.sentMs = nowMs;
         underWay.add(ask);

@@ -1,8 +1,6 @@
 package tv.tiercast.agent.viewer;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +29,8 @@ final class Sessions {
     /** It leaves a viewer that has just woken the time to find us. */
     private static final long MAX_CARRIED_MS = SILENCE_MS - 10_000;
 
-    private final Long2ObjectOpenHashMap<Session> byViewer = new Long2ObjectOpenHashMap<>();
-    private final List<Session> all = new ArrayList<>();
+    final SessionTable table = new SessionTable();
+
     private final Long2ObjectLinkedOpenHashMap<Session> turnedAway = new Long2ObjectLinkedOpenHashMap<>(0);
     private final Announcer announcer;
     private final Consumer<Session> onNewTicket = this::doubtPriority;
@@ -80,16 +78,16 @@ final class Sessions {
 
     /** Whether this viewer would be one too many. */
     boolean isFullFor(long viewer) {
-        return all.size() >= MAX_SESSIONS && !byViewer.containsKey(viewer);
+        return table.size() >= MAX_SESSIONS && table.slotOf(viewer) == SessionTable.NONE;
     }
 
     List<Session> all() {
-        return all;
+        return table.all();
     }
 
     @Nullable
     Session find(long viewer) {
-        Session session = byViewer.get(viewer);
+        Session session = table.find(viewer);
         return session != null ? session : turnedAway.get(viewer);
     }
 
@@ -112,14 +110,13 @@ final class Sessions {
     }
 
     Session findOrAdd(long viewer) {
-        Session session = byViewer.get(viewer);
+        Session session = table.find(viewer);
         if (session == null) {
             session = turnedAway.containsKey(viewer)
                     ? turnedAway.remove(viewer)
                     : new Session(viewer, runningMs, onNewTicket);
             restartSilence(session);
-            byViewer.put(viewer, session);
-            all.add(session);
+            table.add(session);
         }
         return session;
     }
@@ -130,35 +127,35 @@ final class Sessions {
 
     void heard(Session session) {
         restartSilence(session);
-        if (session.contactChanged) {
-            session.contactChanged = false;
+        if (session.contactChanged()) {
+            session.setContactChanged(false);
             session.lastAgent = null;
             onHeardAgain.accept(session);
             onContactChange.accept(session);
         }
     }
 
-    void restartSilence(Session session) {
-        session.heardAtRunningMs = runningMs;
-        session.briefedSilenceMs = 0;
+    void restartSilence(SessionRow session) {
+        session.setHeardAtRunningMs(runningMs);
+        session.setBriefedSilenceMs(0);
     }
 
-    long silentMs(Session session) {
-        return runningMs - session.heardAtRunningMs;
+    long silentMs(SessionRow session) {
+        return runningMs - session.heardAtRunningMs();
     }
 
     /** Tells the standbys of a member's silence, and again when it ends. */
     void passOnSilence(Session member) {
-        member.contactChanged = true;
+        member.setContactChanged(true);
         onContactChange.accept(member);
     }
 
     /** As the new owner: a member's silence goes on from where the last owner had just counted it to. */
     void resumeSilence(Session member) {
-        long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs);
+        long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs());
         restartSilence(member);
-        member.heardAtRunningMs -= carriedMs;
-        sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs + SILENCE_MS);
+        member.setHeardAtRunningMs(member.heardAtRunningMs() - carriedMs);
+        sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs() + SILENCE_MS);
     }
 
     /** The time that {@link #run} is next told of does not count. */
@@ -173,23 +170,25 @@ final class Sessions {
         if (runningMs < sweepAtMs) {
             return;
         }
-        long oldestMs = runningMs;
-        int kept = 0;
-        for (Session session : all) {
-            boolean silent = silentMs(session) >= SILENCE_MS && session.requests.idle();
-            if (silent && !session.isMember()) {
-                byViewer.remove(session.viewer);
+        table.removeIf(session -> {
+            boolean forgotten = isSilent(session) && !session.isMember();
+            if (forgotten) {
                 doubted.remove(session);
-                continue;
             }
-            if (silent) {
+            return forgotten;
+        });
+        long oldestMs = runningMs;
+        for (Session session : all()) {
+            if (isSilent(session)) {
                 expire.accept(session);
             }
-            oldestMs = Math.min(oldestMs, session.heardAtRunningMs);
-            all.set(kept++, session);
+            oldestMs = Math.min(oldestMs, session.heardAtRunningMs());
         }
-        all.subList(kept, all.size()).clear();
         sweepAtMs = Math.max(oldestMs + SILENCE_MS, runningMs + 2_000);
+    }
+
+    private boolean isSilent(Session session) {
+        return silentMs(session) >= SILENCE_MS && session.requests.idle();
     }
 
     /** Brings sessions up to the ledger, which these records have changed. Only their net effect is announced. */
@@ -209,7 +208,7 @@ final class Sessions {
             for (int slot = 0; slot < ledger.size(); slot++) {
                 place(ledger, slot, fromDisk, nowMs);
             }
-            for (Session session : all) {
+            for (Session session : all()) {
                 if (session.isMember() && !ledger.contains(session.viewer)) {
                     Ask asked = session.requests.underWay;
                     end(session, ledger.version(), asked != null && asked.isExpiry() ? Reason.EXPIRED : Reason.LEFT);
@@ -220,9 +219,9 @@ final class Sessions {
 
     private void place(Ledger ledger, int slot, boolean fromDisk, long nowMs) {
         Session session = findOrAdd(ledger.viewer(slot));
-        session.rank = (byte) ledger.rank(slot);
+        session.setRank(ledger.rank(slot));
         session.device = ledger.device(slot);
-        if (session.number == ledger.number(slot)) {
+        if (session.number() == ledger.number(slot)) {
             return;
         }
         if (!session.isMember()) {
@@ -230,34 +229,32 @@ final class Sessions {
         }
         if (session.keepsPlace(ledger, slot)) {
             // The controllers have taken a fallback in. Only the number is new, so its next report may fetch it.
-            boolean confirmed = session.heldNumber >= session.number;
+            boolean confirmed = session.heldNumber() >= session.number();
             session.reason = Reason.BUDGET;
-            session.number = Math.max(session.number, ledger.number(slot));
+            session.setNumber(Math.max(session.number(), ledger.number(slot)));
             if (confirmed) {
                 announcer.oweLater(session, nowMs);
             }
             return;
         }
         // Only a move from a tier of this channel that the viewer really had can be a try, or start a hold-down.
-        boolean arrives = session.channel != ledger.channel(slot);
-        int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : session.kbps;
-        session.filter.moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
-        session.channel = ledger.channel(slot);
-        session.kbps = ledger.kbps(slot);
+        boolean arrives = session.channel() != ledger.channel(slot);
+        int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : session.kbps();
+        session.filter().moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
+        session.setTier(ledger.channel(slot), ledger.kbps(slot));
         session.address = ledger.address(slot);
         session.source = ledger.source(slot);
-        session.number = ledger.number(slot);
+        session.setNumber(ledger.number(slot));
         session.reason = ledger.reason(slot);
         onMove.accept(session, nowMs);
         announcer.owe(session);
     }
 
     private void end(Session session, long number, Reason reason) {
-        session.channel = 0;
-        session.kbps = 0;
+        session.setTier(0, 0);
         session.address = 0;
         session.source = 0;
-        session.number = number;
+        session.setNumber(number);
         session.reason = reason;
         doubtPriority(session);
         if (reason == Reason.EXPIRED) {

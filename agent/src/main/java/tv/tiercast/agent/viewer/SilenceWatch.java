@@ -58,9 +58,9 @@ public final class SilenceWatch {
 
     /** As the new owner: goes on from the last owner's brief or, for a member that we know nothing of, from its note. */
     void resume(Session member) {
-        if (member.endpoint() == null && member.briefedSilenceMs == 0) {
+        if (member.endpoint() == null && member.briefedSilenceMs() == 0) {
             sessions.restartSilence(member);
-            member.briefedSilenceMs = facts.silentMs(member.viewer);
+            member.setBriefedSilenceMs(facts.silentMs(member.viewer));
         }
         sessions.resumeSilence(member);
     }
@@ -79,7 +79,7 @@ public final class SilenceWatch {
         stranded.removeIf(session -> session.lastAgent == null || !session.isMember());
         for (Session session : stranded) {
             if (session.lastAgent != null && !agents.answersAt(session.lastAgent)) {
-                session.heardAtRunningMs = Math.min(nowMs, session.heardAtRunningMs) + elapsedMs;
+                session.setHeardAtRunningMs(Math.min(nowMs, session.heardAtRunningMs()) + elapsedMs);
             }
         }
         expired = nowMs >= waveEndsMs ? 0 : expired;
@@ -99,7 +99,7 @@ public final class SilenceWatch {
                 session.lastAgent = null;
             } else if (session.lastAgent != null || !lastAgent.isEmpty()) {
                 session.lastAgent = session.lastAgent == null ? lastAgent : session.lastAgent;
-                session.contactChanged = true;
+                session.setContactChanged(true);
                 stranded.add(session);
             }
         }
@@ -112,7 +112,7 @@ public final class SilenceWatch {
         Map<Long, Integer> toNote = new LinkedHashMap<>();
         for (Session session : sessions.all()) {
             if (session.isMember()) {
-                long heardMs = session.lastAgent == null ? session.heardAtRunningMs : gainedAtMs;
+                long heardMs = session.lastAgent == null ? session.heardAtRunningMs() : gainedAtMs;
                 members++;
                 silent += nowMs - heardMs >= SILENT_AFTER_MS ? 1 : 0;
                 if (sessions.silentMs(session) >= SILENT_AFTER_MS) {

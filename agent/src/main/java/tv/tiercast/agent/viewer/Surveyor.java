@@ -3,6 +3,7 @@ package tv.tiercast.agent.viewer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
 import tv.tiercast.protocol.site.Digest;
@@ -42,44 +43,43 @@ final class Surveyor {
             return false;
         }
         forgottenBeforeMs = wokeMs;
-        sessions.forEach(session -> session.filter.forgetBefore(wokeMs + 1));
+        sessions.forEach(session -> session.filter().forgetBefore(wokeMs + 1));
         return true;
     }
 
     /** Lists the viewers whose state has changed since the last call, and dates the digest. */
-    void listChanges(List<Session> sessions, boolean blind, long nowMs, Digest.Builder digest) {
+    void listChanges(SessionTable sessions, boolean blind, long nowMs, Digest.Builder digest) {
         survey.begin(nowMs);
         lines.clear();
-        for (Session session : sessions) {
-            survey.prefetch(session.filter);
-        }
-        for (Session session : sessions) {
-            // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
-            int[] ladder = blind || session.requestUnderWay ? null : ladders.of(session.channel);
-            int link = ladder == null
-                    ? session.isMember() ? session.filter.unsurveyedState() : LinkState.NONE
-                    : survey.survey(session.filter, session.channel, ladder, session.kbps);
-            passOnSilence(session);
-            if (!lines.add(session, link)) {
-                listIfChanged(session, link, digest);
-            }
+        for (int slot = 0; slot < sessions.size(); slot++) {
+            survey(sessions, slot, blind, digest);
         }
         lines.divide(nowMs, (session, link) -> listIfChanged(session, link, digest));
         digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
     }
 
-    private void passOnSilence(Session session) {
-        byte steps = (byte) (session.filter.silentMs() / BRIEF_EVERY_MS);
-        if (steps != session.briefedSteps) {
-            session.briefedSteps = steps;
-            briefAgain.accept(session);
+    private void survey(SessionTable sessions, int slot, boolean blind, Digest.Builder digest) {
+        SessionRow row = sessions.row(slot);
+        LinkFilter filter = row.filter();
+        // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
+        int[] ladder = blind || row.requestUnderWay() ? null : ladders.of(row.channel());
+        int link = ladder == null
+                ? row.isMember() ? filter.unsurveyedState() : LinkState.NONE
+                : survey.survey(filter, row.channel(), ladder, row.kbps());
+        int steps = filter.silentMs() / BRIEF_EVERY_MS;
+        if (steps != row.briefedSteps()) {
+            row.setBriefedSteps(steps);
+            briefAgain.accept(sessions.all().get(slot));
+        }
+        if (!row.hasPort() || !lines.add(sessions.all().get(slot), link)) {
+            listIfChanged(row, link, digest);
         }
     }
 
-    private static void listIfChanged(Session session, int link, Digest.Builder digest) {
-        if (link != session.digestedLink) {
-            session.digestedLink = link;
-            digest.addViewer(session.viewer).addLink(link);
+    private static void listIfChanged(SessionRow session, int link, Digest.Builder digest) {
+        if (link != session.digestedLink()) {
+            session.setDigestedLink(link);
+            digest.addViewer(session.viewer()).addLink(link);
         }
     }
 
@@ -87,8 +87,8 @@ final class Surveyor {
     static void listAll(List<Session> sessions, Digest.Builder digest) {
         digest.setFull(true).clearViewer().clearLink();
         for (Session session : sessions) {
-            if (session.digestedLink > LinkState.NONE) {
-                digest.addViewer(session.viewer).addLink(session.digestedLink);
+            if (session.digestedLink() > LinkState.NONE) {
+                digest.addViewer(session.viewer).addLink(session.digestedLink());
             }
         }
     }
@@ -107,7 +107,7 @@ final class Surveyor {
         int[] ladder = ladders.of(ask.channel);
         if (ladder != null) {
             request.setLink(lines.forRequest(
-                            ask, survey.forRequest(session.filter, ladder, session.kbps, nowMs), nowMs))
+                            ask, survey.forRequest(session.filter(), ladder, session.kbps(), nowMs), nowMs))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));
         }
         return request.build();

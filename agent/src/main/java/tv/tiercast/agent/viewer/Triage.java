@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import static tv.tiercast.runtime.DatagramBatch.fingerprint;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import java.net.InetSocketAddress;
 import tv.tiercast.core.ledger.Priorities;
@@ -50,10 +52,6 @@ final class Triage {
     private final SenderLimits badTickets = new SenderLimits();
     private final long[] thinnedUntilMsByRank = new long[Priorities.COUNT];
     private long behindUntilMs;
-
-    static long fingerprint(InetSocketAddress address) {
-        return (long) address.hashCode() << 16 | address.getPort();
-    }
 
     /** Call for each datagram. Returns whether the lane is behind at this moment. */
     boolean observe(int readInARow, long nowMs) {

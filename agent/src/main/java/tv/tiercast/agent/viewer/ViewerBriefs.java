@@ -51,7 +51,7 @@ public final class ViewerBriefs {
             if (session.isMember() || sessions.silentMs(session) < SilenceWatch.SILENT_AFTER_MS) {
                 due.add(session);
             } else {
-                session.contactChanged = true; // it has probably gone, and agents must not hand it on for ever
+                session.setContactChanged(true); // it has probably gone, and agents must not hand it on for ever
             }
         }
     }
@@ -79,12 +79,12 @@ public final class ViewerBriefs {
                 brief.getLastAgent().isEmpty() ? null : brief.getLastAgent().intern();
         if (session.isMember()) {
             sessions.restartSilence(session);
-            session.briefedSilenceMs = Math.max(0, brief.getSilentMs());
+            session.setBriefedSilenceMs(Math.max(0, brief.getSilentMs()));
         }
-        session.filter.restoreSilence(brief.getUnmeasuredMs());
+        session.filter().restoreSilence(brief.getUnmeasuredMs());
         // Otherwise a move has overtaken the brief, and the filter has already seen that.
-        if (session.number == brief.getNumber()) {
-            session.filter.restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
+        if (session.number() == brief.getNumber()) {
+            session.filter().restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
         }
         // Behind a NAT, only the address from which it checked in here is of any use.
         if (brief.hasContact() && session.checkInClockId == 0) {
@@ -113,10 +113,10 @@ public final class ViewerBriefs {
     private ViewerBrief describe(Session session, long nowMs) {
         ViewerBrief.Builder brief = ViewerBrief.newBuilder()
                 .setViewer(session.viewer)
-                .setNumber(session.number)
-                .setUnmeasuredMs(session.filter.silentMs())
-                .addAllHolds(Longs.asList(session.filter.saveHolds(nowMs)));
-        if (session.contactChanged && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
+                .setNumber(session.number())
+                .setUnmeasuredMs(session.filter().silentMs())
+                .addAllHolds(Longs.asList(session.filter().saveHolds(nowMs)));
+        if (session.contactChanged() && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
             brief.setSilentMs(Ints.saturatedCast(sessions.silentMs(session)));
         }
         if (session.lastAgent != null) {

@@ -49,7 +49,7 @@ class AnnouncerTest {
         announcer.tell(1000);
         finish(1000);
         for (long nowMs : List.of(2000L, 4000L)) {
-            sessions.stream().filter(each -> each.viewer % 3 == 0).forEach(each -> each.heldNumber = each.number);
+            sessions.stream().filter(each -> each.viewer % 3 == 0).forEach(each -> each.setHeldNumber(each.number()));
             told.clear();
             announcer.tell(nowMs);
             finish(nowMs);
@@ -104,13 +104,13 @@ class AnnouncerTest {
     }
 
     private void move(Session session) {
-        session.number++;
+        session.setNumber(session.number() + 1);
         announcer.owe(session);
     }
 
     private Session watching(long viewer) {
         Session session = new Session(viewer, 0, ticketed -> {});
-        session.channel = 1;
+        session.setTier(1, 0);
         session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, ""), new Endpoint() {
             @Override
             public void send(ToViewer message) {

@@ -64,32 +64,63 @@ public final class LinkFilter extends ReportWindow {
     private static final int SAVED_LENGTH = 8;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-    /** What all the screens of its {@link SharedLine} held at the last survey; 0 on a line of its own. */
-    int lineLoadKbps;
-
-    private short silentMs;
-
-    // All else that is remembered beyond the window is about moves.
-    private long droppedMs = LONG_AGO;
-    private long raisedMs = LONG_AGO;
-    private int tierKbps;
-    private int failedKbps;
-
-    /** The highest tier given up, since the last move down for the link, for any other cause. */
-    private int yieldedKbps;
-
-    private boolean yieldedForBudget;
-    private byte strikes;
-    private byte lossStrikes;
-    private boolean droppedForLoss;
-    private boolean droppedOnThisChannel;
-
-    /** The last move was up. A move down for any other cause than the link ends the try, with no verdict. */
-    private boolean trying;
+    private static final Column SILENT_MS = LAYOUT.add(Short.SIZE);
 
     // The loss level in the newest state, and the one that the last move was made for, if that was up.
-    private byte lossLevel;
-    private byte raisedForLossLevel;
+    private static final Column LOSS_LEVEL = LAYOUT.add(Byte.SIZE);
+    private static final Column RAISED_FOR_LOSS_LEVEL = LAYOUT.add(Byte.SIZE);
+
+    // All else that is remembered beyond the window is about moves.
+    private static final Column STRIKES = LAYOUT.add(Byte.SIZE);
+    private static final Column LOSS_STRIKES = LAYOUT.add(Byte.SIZE);
+    private static final Column YIELDED_FOR_BUDGET = LAYOUT.add(1);
+    private static final Column DROPPED_FOR_LOSS = LAYOUT.add(1);
+    private static final Column DROPPED_ON_THIS_CHANNEL = LAYOUT.add(1);
+
+    /** The last move was up. A move down for any other cause than the link ends the try, with no verdict. */
+    private static final Column TRYING = LAYOUT.add(1);
+
+    private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
+
+    /** What all the screens of its {@link SharedLine} held at the last survey; 0 on a line of its own. */
+    private static final Column LINE_LOAD_KBPS = LAYOUT.add(Integer.SIZE);
+
+    private static final Column FAILED_KBPS = LAYOUT.add(Integer.SIZE);
+
+    /** The highest tier given up, since the last move down for the link, for any other cause. */
+    private static final Column YIELDED_KBPS = LAYOUT.add(Integer.SIZE);
+
+    private static final int DROPPED_MS = LAYOUT.addCells(1);
+    private static final int RAISED_MS = LAYOUT.addCells(1);
+
+    /** The length of its row. */
+    public static final int CELLS = LAYOUT.cells();
+
+    /** One with a row of its own. */
+    public LinkFilter() {
+        this(new long[CELLS], 0);
+        begin();
+    }
+
+    /** A view of a row. */
+    public LinkFilter(long[] cells, int at) {
+        super(cells, at);
+    }
+
+    @Override
+    public void begin() {
+        super.begin();
+        setCell(DROPPED_MS, LONG_AGO);
+        setCell(RAISED_MS, LONG_AGO);
+    }
+
+    void setLineLoad(int kbps) {
+        set(LINE_LOAD_KBPS, kbps);
+    }
+
+    private int tierKbps() {
+        return get(TIER_KBPS);
+    }
 
     /**
      * Takes a report, unless it is from the future, too old to use, no newer than one already taken, or has no rate.
@@ -111,70 +142,74 @@ public final class LinkFilter extends ReportWindow {
                     measuredMs,
                     CAPACITY,
                     bandwidthKbps,
-                    bandwidthKbps < Math.max(tierKbps, lineLoadKbps) ? 0 : eventsPpm);
+                    bandwidthKbps < Math.max(tierKbps(), get(LINE_LOAD_KBPS)) ? 0 : eventsPpm);
         }
         if (receivedKbps == 0) {
             return add(measuredMs, 0, 0, 0); // the stream has stopped, and no tier would mend that
         }
         // A low rate without loss is a quiet scene.
-        boolean overflow = receivedKbps < tierKbps && lossPpm >= OVERFLOW_LOSS_PPM;
+        boolean overflow = receivedKbps < tierKbps() && lossPpm >= OVERFLOW_LOSS_PPM;
         return add(measuredMs, overflow ? OVERFLOW : 0, receivedKbps, overflow ? 0 : eventsPpm);
     }
 
     /** Call for every change of the viewer's place that is installed, joins and channel changes too. 0 is no tier. */
     public void moved(int fromKbps, int toKbps, Reason reason, long nowMs) {
-        tierKbps = toKbps;
+        set(TIER_KBPS, toKbps);
         boolean forLink = reason == Reason.OWN_LINK || reason == Reason.LOSS;
         if (reason == Reason.REQUESTED) {
-            droppedOnThisChannel = false;
+            set(DROPPED_ON_THIS_CHANNEL, false);
         } else if (toKbps > fromKbps) {
-            raisedMs = nowMs;
-            trying = true;
+            setCell(RAISED_MS, nowMs);
+            set(TRYING, true);
         }
         if (toKbps < fromKbps) {
             if (forLink) {
                 dropped(fromKbps, reason == Reason.LOSS, nowMs);
-            } else if (reason == Reason.CONSOLIDATION && lossLevel < raisedForLossLevel) {
+            } else if (reason == Reason.CONSOLIDATION && get(LOSS_LEVEL) < get(RAISED_FOR_LOSS_LEVEL)) {
                 // Slight loss can make a higher tier the cheapest at goal, and comes and goes. No tier has failed.
-                trying = false;
+                set(TRYING, false);
                 dropped(Integer.MAX_VALUE, true, nowMs);
             } else if (reason != Reason.REQUESTED) {
-                yieldedKbps = Math.max(yieldedKbps, fromKbps);
-                yieldedForBudget |= reason == Reason.BUDGET || reason == Reason.PRIORITY;
+                set(YIELDED_KBPS, Math.max(get(YIELDED_KBPS), fromKbps));
+                set(YIELDED_FOR_BUDGET, is(YIELDED_FOR_BUDGET) || reason == Reason.BUDGET || reason == Reason.PRIORITY);
             }
-            trying = false;
+            set(TRYING, false);
         }
-        raisedForLossLevel = forLink && toKbps > fromKbps ? lossLevel : 0;
+        set(RAISED_FOR_LOSS_LEVEL, forLink && toKbps > fromKbps ? get(LOSS_LEVEL) : 0);
     }
 
     private void dropped(int fromKbps, boolean forLoss, long nowMs) {
-        if (raisedMs > droppedMs) {
-            strikes = (byte) (isTrying(nowMs) ? Math.min(MAX_STRIKES, strikes + 1) : 0);
-            boolean again = forLoss && droppedForLoss && nowMs - raisedMs < LOSSY_HOLD_MS << MAX_LOSS_STRIKES;
-            lossStrikes = (byte) (again ? Math.min(MAX_LOSS_STRIKES, lossStrikes + 1) : 0);
+        if (cell(RAISED_MS) > cell(DROPPED_MS)) {
+            set(STRIKES, isTrying(nowMs) ? Math.min(MAX_STRIKES, get(STRIKES) + 1) : 0);
+            boolean again =
+                    forLoss && is(DROPPED_FOR_LOSS) && nowMs - cell(RAISED_MS) < LOSSY_HOLD_MS << MAX_LOSS_STRIKES;
+            set(LOSS_STRIKES, again ? Math.min(MAX_LOSS_STRIKES, get(LOSS_STRIKES) + 1) : 0);
         }
-        droppedMs = nowMs;
-        droppedForLoss = forLoss;
-        droppedOnThisChannel = true;
-        failedKbps = fromKbps;
-        yieldedKbps = 0;
-        yieldedForBudget = false;
+        setCell(DROPPED_MS, nowMs);
+        set(DROPPED_FOR_LOSS, forLoss);
+        set(DROPPED_ON_THIS_CHANNEL, true);
+        set(FAILED_KBPS, fromKbps);
+        set(YIELDED_KBPS, 0);
+        set(YIELDED_FOR_BUDGET, false);
     }
 
     /** What it remembers of moves, for {@link #restoreHolds} on another clock. Empty if the link was never tried. */
     public long[] saveHolds(long nowMs) {
-        if (droppedMs == LONG_AGO && !isTrying(nowMs)) {
+        if (cell(DROPPED_MS) == LONG_AGO && !isTrying(nowMs)) {
             return new long[0];
         }
         return new long[] {
-            droppedMs == LONG_AGO ? -1 : nowMs - droppedMs,
-            raisedMs == LONG_AGO ? -1 : nowMs - raisedMs,
-            failedKbps,
-            yieldedKbps,
-            strikes,
-            lossStrikes,
-            raisedForLossLevel,
-            (droppedForLoss ? 1 : 0) | (droppedOnThisChannel ? 2 : 0) | (trying ? 4 : 0) | (yieldedForBudget ? 8 : 0)
+            cell(DROPPED_MS) == LONG_AGO ? -1 : nowMs - cell(DROPPED_MS),
+            cell(RAISED_MS) == LONG_AGO ? -1 : nowMs - cell(RAISED_MS),
+            get(FAILED_KBPS),
+            get(YIELDED_KBPS),
+            get(STRIKES),
+            get(LOSS_STRIKES),
+            get(RAISED_FOR_LOSS_LEVEL),
+            (is(DROPPED_FOR_LOSS) ? 1 : 0)
+                    | (is(DROPPED_ON_THIS_CHANNEL) ? 2 : 0)
+                    | (is(TRYING) ? 4 : 0)
+                    | (is(YIELDED_FOR_BUDGET) ? 8 : 0)
         };
     }
 
@@ -183,43 +218,43 @@ public final class LinkFilter extends ReportWindow {
         if (saved.length != SAVED_LENGTH) {
             return;
         }
-        droppedMs = saved[0] < 0 ? LONG_AGO : nowMs - saved[0];
-        raisedMs = saved[1] < 0 ? LONG_AGO : nowMs - saved[1];
-        failedKbps = (int) saved[2];
-        yieldedKbps = (int) saved[3];
-        strikes = (byte) saved[4];
-        lossStrikes = (byte) saved[5];
-        raisedForLossLevel = (byte) saved[6];
-        lossLevel = raisedForLossLevel;
-        droppedForLoss = (saved[7] & 1) != 0;
-        droppedOnThisChannel = (saved[7] & 2) != 0;
-        trying = (saved[7] & 4) != 0;
-        yieldedForBudget = (saved[7] & 8) != 0;
+        setCell(DROPPED_MS, saved[0] < 0 ? LONG_AGO : nowMs - saved[0]);
+        setCell(RAISED_MS, saved[1] < 0 ? LONG_AGO : nowMs - saved[1]);
+        set(FAILED_KBPS, (int) saved[2]);
+        set(YIELDED_KBPS, (int) saved[3]);
+        set(STRIKES, (int) saved[4]);
+        set(LOSS_STRIKES, (int) saved[5]);
+        set(RAISED_FOR_LOSS_LEVEL, (int) saved[6]);
+        set(LOSS_LEVEL, get(RAISED_FOR_LOSS_LEVEL));
+        set(DROPPED_FOR_LOSS, (saved[7] & 1) != 0);
+        set(DROPPED_ON_THIS_CHANNEL, (saved[7] & 2) != 0);
+        set(TRYING, (saved[7] & 4) != 0);
+        set(YIELDED_FOR_BUDGET, (saved[7] & 8) != 0);
     }
 
     /** For how long its states have not shown its goal while its site was surveyed; at most {@link #LAPSE_MS}. */
     public int silentMs() {
-        return silentMs;
+        return get(SILENT_MS);
     }
 
     /** Goes on from another agent's count. */
     public void restoreSilence(int countedMs) {
-        silentMs = (short) Math.max(0, Math.min(LAPSE_MS, countedMs));
+        set(SILENT_MS, Math.max(0, Math.min(LAPSE_MS, countedMs)));
     }
 
     /** The state of a viewer that a survey must leave out. */
     public int unsurveyedState() {
-        return silentMs < LAPSE_MS ? LinkState.NONE : LinkState.LAPSED;
+        return get(SILENT_MS) < LAPSE_MS ? LinkState.NONE : LinkState.LAPSED;
     }
 
     /** Counts the time since the last survey as silence unless this state ends it, and returns the state to send. */
     int timeSilence(int state, int elapsedMs) {
-        silentMs = (short) (LinkState.showsGoal(state) ? 0 : Math.min(LAPSE_MS, silentMs + elapsedMs));
-        return silentMs < LAPSE_MS ? state : LinkState.LAPSED;
+        set(SILENT_MS, LinkState.showsGoal(state) ? 0 : Math.min(LAPSE_MS, get(SILENT_MS) + elapsedMs));
+        return get(SILENT_MS) < LAPSE_MS ? state : LinkState.LAPSED;
     }
 
     private boolean isTrying(long nowMs) {
-        return trying && nowMs - raisedMs < TRY_MS;
+        return is(TRYING) && nowMs - cell(RAISED_MS) < TRY_MS;
     }
 
     /** When the oldest report behind a state made at {@code nowMs} was measured; {@code nowMs} if there is none. */
@@ -232,15 +267,10 @@ public final class LinkFilter extends ReportWindow {
         return count == 0 ? nowMs : measuredMs(count - 1);
     }
 
-    /** Reads fields from both ends of the object, which spans two cache lines or three. */
-    long touch() {
-        return measuredMs(0) + droppedMs + yieldedKbps;
-    }
-
     /** Whether one of the newest {@code reports} shows loss that a narrow link of its own does not explain. */
     boolean showsLoss(int reports) {
         for (int i = 0; i < reports; i++) {
-            if (lossPpm(i) >= LinkState.LEAST_LOSS_PPM || (has(i, OVERFLOW) && kbps(i) >= tierKbps * 0.75)) {
+            if (lossPpm(i) >= LinkState.LEAST_LOSS_PPM || (has(i, OVERFLOW) && kbps(i) >= tierKbps() * 0.75)) {
                 return true;
             }
         }
@@ -262,10 +292,10 @@ public final class LinkFilter extends ReportWindow {
 
     /** The state for a digest. With {@code upstream}, whatever the viewer loses is not its own link's doing. */
     int state(int[] ladderKbps, int presentKbps, boolean upstream, int count, long nowMs) {
-        tierKbps = presentKbps;
-        lineLoadKbps = 0;
+        set(TIER_KBPS, presentKbps);
+        set(LINE_LOAD_KBPS, 0);
         int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, upstream, count, nowMs);
-        lossLevel = LinkState.isFresh(state) ? (byte) LinkState.lossLevel(state) : lossLevel;
+        set(LOSS_LEVEL, LinkState.isFresh(state) ? LinkState.lossLevel(state) : get(LOSS_LEVEL));
         return state;
     }
 
@@ -285,10 +315,10 @@ public final class LinkFilter extends ReportWindow {
         if (hasSteppedDown(count, ladderKbps[0])) {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
         }
-        boolean onFormerTier = measuredMs(0) < droppedMs + 1000;
+        boolean onFormerTier = measuredMs(0) < cell(DROPPED_MS) + 1000;
         int lossPpm = upstream || onFormerTier ? 0 : leastLossPpm(count);
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
-            return LinkState.of(snap(ladderKbps, tierKbps - 1), 0, LinkState.LOSSY);
+            return LinkState.of(snap(ladderKbps, tierKbps() - 1), 0, LinkState.LOSSY);
         }
         double offerKbps = has(0, CAPACITY)
                 ? corroborated(ladderKbps, offerKbps(count), count)
@@ -298,13 +328,13 @@ public final class LinkFilter extends ReportWindow {
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
     int stateForRequest(int[] ladderKbps, int presentKbps, long nowMs) {
-        tierKbps = presentKbps;
+        set(TIER_KBPS, presentKbps);
         int count = count(nowMs);
         if (count == 0) {
             return LinkState.NONE;
         }
-        silentMs = 0;
-        int lossPpm = droppedForLoss ? leastLossPpm(count) : 0; // any other loss may be upstream
+        set(SILENT_MS, 0);
+        int lossPpm = is(DROPPED_FOR_LOSS) ? leastLossPpm(count) : 0; // any other loss may be upstream
         double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, count, nowMs);
         return held(ladderKbps, offerKbps, allowedOnAnyChannelKbps(nowMs), lossPpm, count);
     }
@@ -323,7 +353,7 @@ public final class LinkFilter extends ReportWindow {
     /** Whether every fresh report is below the present tier, and a move down would help. */
     private boolean isStarved(int count, int lowestTierKbps, long nowMs) {
         for (int i = 0; i < count; i++) {
-            if (kbps(i) >= tierKbps || !has(i, CAPACITY | OVERFLOW)) {
+            if (kbps(i) >= tierKbps() || !has(i, CAPACITY | OVERFLOW)) {
                 return false;
             }
         }
@@ -338,7 +368,7 @@ public final class LinkFilter extends ReportWindow {
                 && has(0, CAPACITY)
                 && has(1, CAPACITY)
                 && measuredMs(0) - measuredMs(1) >= AGREEMENT_MS
-                && mostKbps(2) < tierKbps
+                && mostKbps(2) < tierKbps()
                 && leastKbps(2, 0) >= Math.max(lowestTierKbps, mostKbps(2) - AGREEMENT_KBPS);
     }
 
@@ -347,7 +377,8 @@ public final class LinkFilter extends ReportWindow {
         double least = leastKbps(count, 0);
         double swing = Math.min(MAX_SWING, mostKbps(count) / Math.max(1, least));
         return Math.max(
-                least / HEADROOM / Math.max(1, swing), Math.min(least / HEADROOM, yieldedForBudget ? yieldedKbps : 0));
+                least / HEADROOM / Math.max(1, swing),
+                Math.min(least / HEADROOM, is(YIELDED_FOR_BUDGET) ? get(YIELDED_KBPS) : 0));
     }
 
     /** A lone report may be inflated, as by a cached segment, so it is good for one step up, and only if no other is to be had. */
@@ -355,21 +386,21 @@ public final class LinkFilter extends ReportWindow {
         if (count > 1) {
             return offerKbps;
         }
-        boolean step = isSlow() && measuredMs(0) > raisedMs;
-        return Math.min(offerKbps, Math.max(yieldedKbps, step ? next(ladderKbps) : tierKbps));
+        boolean step = isSlow() && measuredMs(0) > cell(RAISED_MS);
+        return Math.min(offerKbps, Math.max(get(YIELDED_KBPS), step ? next(ladderKbps) : tierKbps()));
     }
 
     /** Reports below this are blips. The best may be inflated, unless the others are too low for the tier held. */
     private double blipKbps(int count) {
         int best = mostKbps(count);
         int second = secondMostKbps(count);
-        boolean inflated = best > INFLATED_TIMES * second && 2L * second >= tierKbps;
+        boolean inflated = best > INFLATED_TIMES * second && 2L * second >= tierKbps();
         return BLIP_SHARE * (inflated ? second : best);
     }
 
     private int next(int[] ladderKbps) {
         int next = 0;
-        while (next < ladderKbps.length - 1 && ladderKbps[next] <= tierKbps) {
+        while (next < ladderKbps.length - 1 && ladderKbps[next] <= tierKbps()) {
             next++;
         }
         return ladderKbps[next];
@@ -377,27 +408,27 @@ public final class LinkFilter extends ReportWindow {
 
     /** A paced stream cannot show spare capacity, so the viewer is offered a tier to try. */
     private int trialKbps(int[] ladderKbps, int count, long nowMs) {
-        if (anyHas(count, OVERFLOW | CAPACITY) || (tierKbps > 0 && mostKbps(count) == 0)) {
-            return tierKbps;
+        if (anyHas(count, OVERFLOW | CAPACITY) || (tierKbps() > 0 && mostKbps(count) == 0)) {
+            return tierKbps();
         }
-        if (nowMs - droppedMs > (HOLD_MS << strikes) + CAUTION_MS) {
+        if (nowMs - cell(DROPPED_MS) > (HOLD_MS << get(STRIKES)) + CAUTION_MS) {
             return Integer.MAX_VALUE;
         }
-        return Math.max(yieldedKbps, nowMs - raisedMs < HOLD_MS ? tierKbps : next(ladderKbps));
+        return Math.max(get(YIELDED_KBPS), nowMs - cell(RAISED_MS) < HOLD_MS ? tierKbps() : next(ladderKbps));
     }
 
     /** The most that the hold-downs allow on the viewer's present channel. */
     private int allowedKbps(int count, long nowMs) {
-        boolean stillLossy = droppedForLoss
-                && nowMs - Math.max(droppedMs, raisedMs) < LOSSY_HOLD_MS << lossStrikes
+        boolean stillLossy = is(DROPPED_FOR_LOSS)
+                && nowMs - Math.max(cell(DROPPED_MS), cell(RAISED_MS)) < LOSSY_HOLD_MS << get(LOSS_STRIKES)
                 && showsLoss(count);
-        boolean pinned = nowMs - droppedMs < HOLD_MS || (stillLossy && droppedOnThisChannel);
-        return pinned ? tierKbps : allowedOnAnyChannelKbps(nowMs);
+        boolean pinned = nowMs - cell(DROPPED_MS) < HOLD_MS || (stillLossy && is(DROPPED_ON_THIS_CHANNEL));
+        return pinned ? tierKbps() : allowedOnAnyChannelKbps(nowMs);
     }
 
     /** Tiers and their scores belong to a channel. All that holds for another is that the link failed at some rate. */
     private int allowedOnAnyChannelKbps(long nowMs) {
-        return nowMs - droppedMs < HOLD_MS << strikes ? failedKbps - 1 : Integer.MAX_VALUE;
+        return nowMs - cell(DROPPED_MS) < HOLD_MS << get(STRIKES) ? get(FAILED_KBPS) - 1 : Integer.MAX_VALUE;
     }
 
     /** A state whose ceiling is the offer, less what the hold-downs forbid, but never below the present tier. */
@@ -405,13 +436,13 @@ public final class LinkFilter extends ReportWindow {
         int offered = keepOrRise(ladderKbps, offerKbps);
         int ceiling = allowed >= offered
                 ? offered
-                : Math.min(offered, keepOrRise(ladderKbps, Math.max(allowed, yieldedKbps)));
+                : Math.min(offered, keepOrRise(ladderKbps, Math.max(allowed, get(YIELDED_KBPS))));
         boolean unproven = has(0, CAPACITY) && mostKbps(count) < ceiling;
         int flags = (ceiling < offered ? LinkState.HELD_DOWN : 0) | (unproven ? LinkState.UNPROVEN : 0);
         return LinkState.of(
-                ceiling == tierKbps ? withSpare(Math.min(offerKbps, allowed)) : ceiling,
+                ceiling == tierKbps() ? withSpare(Math.min(offerKbps, allowed)) : ceiling,
                 lossPpm,
-                ceiling > tierKbps && !has(0, CAPACITY) ? flags | LinkState.TRIAL : flags);
+                ceiling > tierKbps() && !has(0, CAPACITY) ? flags | LinkState.TRIAL : flags);
     }
 
     /**
@@ -419,13 +450,13 @@ public final class LinkFilter extends ReportWindow {
      * changes. That adds no tier of this ladder. But a new ladder is planned, and previewed, with the states of the old.
      */
     private int withSpare(double limitKbps) {
-        int twentieths = (int) Math.max(0, Math.min(MAX_SPARE_TWENTIETHS, 20 * (limitKbps - tierKbps) / tierKbps));
-        return tierKbps + tierKbps * Integer.highestOneBit(twentieths) / 20;
+        int twentieths = (int) Math.max(0, Math.min(MAX_SPARE_TWENTIETHS, 20 * (limitKbps - tierKbps()) / tierKbps()));
+        return tierKbps() + tierKbps() * Integer.highestOneBit(twentieths) / 20;
     }
 
     /** The present tier counts even if this ladder lacks it, since the leader may still plan with an older catalog. */
     private int keepOrRise(int[] ladderKbps, double kbps) {
-        return Math.max(tierKbps, snap(ladderKbps, kbps));
+        return Math.max(tierKbps(), snap(ladderKbps, kbps));
     }
 
     /** The highest tier at or below a rate, or the lowest. */

@@ -17,7 +17,6 @@ public final class LinkSurvey {
     private long takenMs = Long.MIN_VALUE / 2;
     private long nowMs = Long.MIN_VALUE / 2;
     private long oldestMs;
-    private long unusedSum;
     private int servedMs;
     private int countedMs;
     private long doubtedFromMs = Long.MIN_VALUE / 2;
@@ -44,14 +43,6 @@ public final class LinkSurvey {
         underWay.clear();
         this.nowMs = nowMs;
         oldestMs = nowMs;
-    }
-
-    /**
-     * Brings a filter into the processor's cache. Called for all viewers in a loop of its own before they are surveyed, it
-     * lets the cache misses overlap, which otherwise take most of a survey's time.
-     */
-    public void prefetch(LinkFilter viewer) {
-        unusedSum += viewer.touch();
     }
 
     /**

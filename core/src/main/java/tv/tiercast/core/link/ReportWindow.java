@@ -2,9 +2,9 @@ package tv.tiercast.core.link;
 
 /**
  * A viewer's newest four reports, each packed into a long. Nothing else is kept of its measurements, so a decision
- * cannot rest on an old one. {@link LinkFilter} extends it only to keep a viewer in one small object.
+ * cannot rest on an old one. {@link LinkFilter} extends it to share its row.
  */
-class ReportWindow {
+abstract class ReportWindow extends PackedRow {
     static final int SIZE = 4;
 
     /** Leaves 1.1 s of the 5 s rule for the digest to be used and its record to reach the site. */
@@ -25,50 +25,60 @@ class ReportWindow {
     private static final int MAX_KBPS = (1 << 24) - 1;
     private static final long PRESENT = 1L << 62;
 
-    private long newestMs = Long.MIN_VALUE;
-    private long first;
-    private long second;
-    private long third;
-    private long fourth;
-    private byte slowGaps;
+    static final Layout LAYOUT = new Layout();
+    private static final int NEWEST_MS = LAYOUT.addCells(1);
+    private static final int REPORTS = LAYOUT.addCells(SIZE);
+    private static final Column SLOW_GAPS = LAYOUT.add(3);
+
+    ReportWindow(long[] cells, int at) {
+        super(cells, at);
+    }
+
+    /** Readies a row of zeros. */
+    public void begin() {
+        setCell(NEWEST_MS, Long.MIN_VALUE);
+    }
 
     /** Returns false, and keeps nothing, unless it is newer than all before. */
     final boolean add(long measuredMs, long marks, int kbps, int lossPpm) {
-        if (measuredMs <= newestMs) {
+        if (measuredMs <= cell(NEWEST_MS)) {
             return false;
         }
         int kept = count(measuredMs);
         if (kept < 2 || measuredMs(0) - measuredMs(1) >= MIN_SPACING_MS) {
-            fourth = kept > 2 ? third : 0;
-            third = kept > 1 ? second : 0;
-            second = kept > 0 ? first : 0;
+            setCell(REPORTS + 3, kept > 2 ? packed(2) : 0);
+            setCell(REPORTS + 2, kept > 1 ? packed(1) : 0);
+            setCell(REPORTS + 1, kept > 0 ? packed(0) : 0);
         } else {
-            fourth = kept > 3 ? fourth : 0;
-            third = kept > 2 ? third : 0;
+            keep(kept);
         }
-        first = PRESENT | marks | (long) lossPpm << 40 | (long) Math.min(MAX_KBPS, kbps) << 16 | (measuredMs & 0xFFFF);
-        slowGaps = (byte) (measuredMs - SLOW_GAP_MS < newestMs ? 0 : Math.min(3, slowGaps + 1));
-        newestMs = measuredMs;
+        setCell(
+                REPORTS,
+                PRESENT | marks | (long) lossPpm << 40 | (long) Math.min(MAX_KBPS, kbps) << 16 | (measuredMs & 0xFFFF));
+        set(SLOW_GAPS, measuredMs - SLOW_GAP_MS < cell(NEWEST_MS) ? 0 : Math.min(3, get(SLOW_GAPS) + 1));
+        setCell(NEWEST_MS, measuredMs);
         return true;
     }
 
     /** Drops the reports that were measured before this time. */
     public final void forgetBefore(long measuredMs) {
-        int kept = count(measuredMs + MAX_AGE_MS);
-        first = kept > 0 ? first : 0;
-        second = kept > 1 ? second : 0;
-        third = kept > 2 ? third : 0;
-        fourth = kept > 3 ? fourth : 0;
+        keep(count(measuredMs + MAX_AGE_MS));
+    }
+
+    private void keep(int count) {
+        for (int i = count; i < SIZE; i++) {
+            setCell(REPORTS + i, 0);
+        }
     }
 
     /** How many reports are fresh at {@code nowMs}. They have the indexes from 0, the newest first. */
     final int count(long nowMs) {
         // Without a loop or a branch, as every viewer is counted for every digest. No report is older than the next.
-        long spareMs = MAX_AGE_MS - (nowMs - newestMs);
-        return freshBit(first, spareMs)
-                + freshBit(second, spareMs)
-                + freshBit(third, spareMs)
-                + freshBit(fourth, spareMs);
+        long spareMs = MAX_AGE_MS - (nowMs - cell(NEWEST_MS));
+        return freshBit(packed(0), spareMs)
+                + freshBit(packed(1), spareMs)
+                + freshBit(packed(2), spareMs)
+                + freshBit(packed(3), spareMs);
     }
 
     /** Whether so many fresh reports are enough to move the viewer. A slow viewer's each stand for seconds. */
@@ -77,11 +87,11 @@ class ReportWindow {
     }
 
     final boolean isSlow() {
-        return slowGaps == 3;
+        return get(SLOW_GAPS) == 3;
     }
 
     final long measuredMs(int index) {
-        return newestMs - beforeNewestMs(packed(index));
+        return cell(NEWEST_MS) - beforeNewestMs(packed(index));
     }
 
     final boolean has(int index, long mark) {
@@ -148,15 +158,10 @@ class ReportWindow {
     }
 
     private long beforeNewestMs(long report) {
-        return (newestMs - report) & 0xFFFF;
+        return (cell(NEWEST_MS) - report) & 0xFFFF;
     }
 
     private long packed(int index) {
-        return switch (index) {
-            case 0 -> first;
-            case 1 -> second;
-            case 2 -> third;
-            default -> fourth;
-        };
+        return cell(REPORTS + index);
     }
 }

@@ -31,7 +31,7 @@ public final class SharedLine {
 
     /** Changes the screens' {@link LineScreen#state states}. */
     public void divide() {
-        screens.forEach(screen -> screen.filter.lineLoadKbps = (int) Math.min(UNKNOWN_KBPS, loadKbps));
+        screens.forEach(screen -> screen.filter.setLineLoad((int) Math.min(UNKNOWN_KBPS, loadKbps)));
         if (measured.stream().anyMatch(screen -> screen.filter.has(0, ReportWindow.CAPACITY))) {
             readCapacity();
         } else if (measured.size() > 1 && measured.stream().allMatch(this::overflows)) {

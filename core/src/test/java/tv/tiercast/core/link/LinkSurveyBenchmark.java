@@ -75,9 +75,6 @@ class LinkSurveyBenchmark {
         long states = 0;
         survey.begin(nowMs);
         for (int i = from; i < from + VIEWERS; i++) {
-            survey.prefetch(viewers.get(i).filter);
-        }
-        for (int i = from; i < from + VIEWERS; i++) {
             Viewer viewer = viewers.get(i);
             viewer.state = survey.survey(viewer.filter, viewer.channel, LADDER_KBPS, viewer.kbps);
             states = 31 * states + viewer.state;

@@ -3,10 +3,10 @@ package tv.tiercast.forwarder.linux;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLong;
-import com.sun.jna.Platform;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.real.NativeCalls;
 
 /** A socket of a family that Java lacks. A call that fails throws {@link LastErrorException}. */
 @SuppressWarnings("ByteBufferBackingArray") // those buffers come from struct()
@@ -22,13 +22,7 @@ final class KernelSocket implements AutoCloseable {
 
     private static final class LibC {
         static {
-            // Otherwise JNA unpacks its library into a temporary folder, from which a hardened host runs nothing.
-            System.getProperties()
-                    .putIfAbsent(
-                            "jna.boot.library.path",
-                            System.getProperty("tiercast.home") + "/lib/native/com/sun/jna/"
-                                    + Platform.RESOURCE_PREFIX);
-            Native.register(Platform.C_LIBRARY_NAME);
+            NativeCalls.bind(LibC.class);
         }
 
         static native int socket(int family, int type, int protocol) throws LastErrorException;

@@ -9,6 +9,7 @@ import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,14 @@ final class AddressPorts {
             LOG.warn("Cannot list this machine's addresses, so replies may leave from another: {}", e.toString());
         }
         return null;
+    }
+
+    void forEachActive(Consumer<RealDatagramPort> action) {
+        for (RealDatagramPort port : ports.values()) {
+            if (port.isActive()) {
+                action.accept(port);
+            }
+        }
     }
 
     void close() {

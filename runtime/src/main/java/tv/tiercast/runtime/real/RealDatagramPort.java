@@ -13,11 +13,14 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.unix.UnixChannel;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BatchReader;
 import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.DatagramSieve;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Network.DatagramHandler;
 
@@ -38,6 +41,10 @@ final class RealDatagramPort implements DatagramPort {
     private final @Nullable AddressPorts companions;
     private int unflushed;
     private boolean flushDue;
+    private @Nullable BatchReader quiet;
+
+    /** Gives this port, or a companion, its quiet socket. */
+    private Consumer<RealDatagramPort> sorting = port -> {};
 
     // Of the datagram that is being handled, which may have come to a companion.
     private RealDatagramPort receiver = this;
@@ -68,10 +75,14 @@ final class RealDatagramPort implements DatagramPort {
                 .option(ChannelOption.IP_TOS, wildcard.channel.config().getOption(ChannelOption.IP_TOS))
                 .register()
                 .channel();
-        channel.bind(local).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         this.bundles = new Bundles(channel);
         this.address = new Address(local.getAddress().getHostAddress(), local.getPort());
         this.companions = null;
+        channel.bind(local).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).addListener(bind -> {
+            if (bind.isSuccess()) {
+                wildcard.sorting.accept(this);
+            }
+        });
     }
 
     private static Bootstrap bootstrap(RealLoop loop, Reader reader) {
@@ -109,6 +120,30 @@ final class RealDatagramPort implements DatagramPort {
     @Override
     public int readInARow() {
         return receiver.readInARow;
+    }
+
+    @Override
+    public void letWait(DatagramSieve sieve, BatchReader.Handler batches) {
+        sorting = socket -> socket.quiet = QuietSocket.beside(socket.channel, sieve, loop, (batch, backlog) -> {
+            receiver = socket;
+            recipient = null;
+            batches.onBatch(batch, backlog);
+        });
+        // A socket for every address needs none, as each address that is written to gets a companion.
+        if (companions == null) {
+            sorting.accept(this);
+        } else {
+            companions.forEachActive(sorting);
+        }
+    }
+
+    @Override
+    public void readWaiting() {
+        if (quiet != null) {
+            quiet.read();
+        } else if (companions != null) {
+            companions.forEachActive(RealDatagramPort::readWaiting);
+        }
     }
 
     @Override

@@ -1,0 +1,52 @@
+package tv.tiercast.runtime;
+
+import java.util.function.Supplier;
+
+/** Empties a socket that wakes nobody, and counts how far behind that is. */
+public final class BatchReader {
+    /** So many may have gathered between two reads without the reader being behind. */
+    private static final int MOST_USUAL = 4_096;
+
+    /** Called on the port's loop. */
+    public interface Handler {
+        /** Takes a batch. The backlog is how many more than usual have been read, these included, since the socket was last empty */
+        void onBatch(DatagramBatch batch, int backlog);
+    }
+
+    private final Loop loop;
+    private final Supplier<DatagramBatch> socket;
+    private final Handler handler;
+    private final Runnable readOn = this::readOn;
+    private boolean reading;
+    private int usual;
+    private int readInARow;
+
+    /** The socket gives what is waiting, which is a full batch unless there is no more */
+    public BatchReader(Loop loop, Supplier<DatagramBatch> socket, Handler handler) {
+        this.loop = loop;
+        this.socket = socket;
+        this.handler = handler;
+    }
+
+    /** Reads one batch now, and each further one in a task of its own, so that the loop's other work gets between them. */
+    public void read() {
+        if (!reading) {
+            readOn();
+        }
+    }
+
+    private void readOn() {
+        DatagramBatch batch = socket.get();
+        readInARow = Math.min(readInARow + batch.size(), 1 << 30);
+        if (batch.size() > 0) {
+            handler.onBatch(batch, Math.max(0, readInARow - usual));
+        }
+        reading = batch.size() == DatagramBatch.MAX_SIZE;
+        if (reading) {
+            loop.execute(readOn);
+        } else {
+            usual = Math.min(readInARow, MOST_USUAL);
+            readInARow = 0;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package tv.tiercast.runtime.real;
+
+import static tv.tiercast.runtime.Network.MAX_DATAGRAM_BYTES;
+
+import com.sun.jna.Native;
+import com.sun.jna.Pointer;
+import io.netty.channel.unix.Socket;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import tv.tiercast.runtime.DatagramBatch;
+
+/** Reads datagrams with {@code recvmmsg} on 64-bit Linux. Netty's reader makes seven objects for each; this makes none. */
+final class KernelBatch implements DatagramBatch {
+    private static final int MSG_DONTWAIT = 0x40;
+    private static final int AF_INET = 2;
+    private static final long IPV4_MAPPED = 0xFFFF;
+
+    // struct mmsghdr. An array of them comes first in the memory.
+    private static final int HEADER_BYTES = 64;
+    private static final int NAME_LENGTH_AT = 8;
+    private static final int VECTOR_POINTER_AT = 16;
+    private static final int VECTOR_LENGTH_AT = 24;
+    private static final int RECEIVED_AT = 56;
+
+    // Then each has a slot: its sockaddr_in or sockaddr_in6, its iovec and its bytes. A report fills two cache lines.
+    private static final int PORT_AT = 2;
+    private static final int IPV4_AT = 4;
+    private static final int IPV6_AT = 8;
+    private static final int SCOPE_AT = 24;
+    private static final int NAME_BYTES = 28;
+    private static final int VECTOR_AT = 32;
+    private static final int DATA_AT = 48;
+    private static final int SLOT_BYTES = 64 + MAX_DATAGRAM_BYTES;
+
+    private static final class Recvmmsg {
+        static {
+            NativeCalls.bind(Recvmmsg.class);
+        }
+
+        static native int recvmmsg(int fd, long headers, int count, int flags, long timeout);
+    }
+
+    private final ByteBuffer memory = ByteBuffer.allocateDirect(slot(MAX_SIZE + 1))
+            .alignedSlice(HEADER_BYTES)
+            .order(ByteOrder.nativeOrder());
+    private final ByteBuffer bigEndian = memory.duplicate();
+    private final byte[][] data = new byte[MAX_SIZE][MAX_DATAGRAM_BYTES];
+    private final long address;
+    private int size;
+
+    KernelBatch() {
+        Recvmmsg.recvmmsg(-1, 0, 0, 0, 0); // binds it now, and not at the first datagram
+        address = addressOf(memory);
+        for (int i = 0; i < MAX_SIZE; i++) {
+            memory.putLong(i * HEADER_BYTES, address + slot(i))
+                    .putInt(i * HEADER_BYTES + NAME_LENGTH_AT, NAME_BYTES)
+                    .putLong(i * HEADER_BYTES + VECTOR_POINTER_AT, address + slot(i) + VECTOR_AT)
+                    .putLong(i * HEADER_BYTES + VECTOR_LENGTH_AT, 1)
+                    .putLong(slot(i) + VECTOR_AT, address + slot(i) + DATA_AT)
+                    .putLong(slot(i) + VECTOR_AT + Long.BYTES, MAX_DATAGRAM_BYTES);
+        }
+    }
+
+    static long addressOf(ByteBuffer direct) {
+        return Pointer.nativeValue(Native.getDirectBufferPointer(direct));
+    }
+
+    /** Takes what waits in the socket, up to a full batch. Use it for one socket only. */
+    KernelBatch read(Socket socket) {
+        size = socket.isOpen()
+                ? Math.max(0, Recvmmsg.recvmmsg(socket.intValue(), address, MAX_SIZE, MSG_DONTWAIT, 0))
+                : 0;
+        for (int i = 0; i < size; i++) {
+            memory.get(slot(i) + DATA_AT, data[i], 0, length(i));
+        }
+        return this;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public byte[] data(int index) {
+        return data[index];
+    }
+
+    @Override
+    public int length(int index) {
+        return memory.getInt(index * HEADER_BYTES + RECEIVED_AT);
+    }
+
+    @Override
+    public long fingerprint(int index) {
+        int name = slot(index);
+        int port = bigEndian.getChar(name + PORT_AT);
+        if (memory.getShort(name) == AF_INET) {
+            return DatagramBatch.fingerprint(bigEndian.getInt(name + IPV4_AT), port);
+        }
+        long network = bigEndian.getLong(name + IPV6_AT);
+        long host = bigEndian.getLong(name + IPV6_AT + Long.BYTES);
+        return network == 0 && host >>> Integer.SIZE == IPV4_MAPPED
+                ? DatagramBatch.fingerprint((int) host, port)
+                : DatagramBatch.fingerprint(network, host, port);
+    }
+
+    @Override
+    public InetSocketAddress sender(int index) {
+        int name = slot(index);
+        boolean ipv4 = memory.getShort(name) == AF_INET;
+        byte[] ip = new byte[ipv4 ? Integer.BYTES : 2 * Long.BYTES];
+        memory.get(name + (ipv4 ? IPV4_AT : IPV6_AT), ip);
+        int scope = ipv4 ? 0 : memory.getInt(name + SCOPE_AT);
+        try {
+            return new InetSocketAddress(
+                    scope == 0 ? InetAddress.getByAddress(ip) : Inet6Address.getByAddress(null, ip, scope),
+                    bigEndian.getChar(name + PORT_AT));
+        } catch (UnknownHostException wrongLength) {
+            throw new IllegalStateException(wrongLength);
+        }
+    }
+
+    private static int slot(int index) {
+        return MAX_SIZE * HEADER_BYTES + index * SLOT_BYTES;
+    }
+}

@@ -1,0 +1,19 @@
+package tv.tiercast.runtime.real;
+
+import com.sun.jna.Native;
+import com.sun.jna.Platform;
+
+/** Reaches the functions of the C library that neither Java nor Netty offers. */
+public final class NativeCalls {
+    private NativeCalls() {}
+
+    /** Binds a class's native methods to the functions of their names. */
+    public static void bind(Class<?> functions) {
+        // Otherwise JNA unpacks its library into a temporary folder, from which a hardened host runs nothing.
+        System.getProperties()
+                .putIfAbsent(
+                        "jna.boot.library.path",
+                        System.getProperty("tiercast.home") + "/lib/native/com/sun/jna/" + Platform.RESOURCE_PREFIX);
+        Native.register(functions, Platform.C_LIBRARY_NAME);
+    }
+}
