@@ -55,7 +55,7 @@ final class FallbackDrills {
                 .addRecords(FallbackPlanner.plan(table, site.lineup, budget))
                 .build();
         return new FallbackOverlay(table, Fallback.parseFrom(fallback.toByteArray()))
-                .message()
+                .inRows()
                 .getRecords(0)
                 .getChangesCount();
     }

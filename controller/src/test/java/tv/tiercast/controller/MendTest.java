@@ -317,9 +317,11 @@ class MendTest {
 
     private Mend.Builder fallen(long linkKbps) {
         Lineup lineup = Lineup.of(cluster.operator(0).settings().getConfig());
-        Ledger delivered = new Ledger(table);
-        delivered.apply(
-                FallbackPlanner.plan(table, lineup, Budgets.withLink(table.budget(), OptionalLong.of(linkKbps))));
+        Ledger delivered = new FallbackOverlay(
+                        table,
+                        FallbackPlanner.plan(
+                                table, lineup, Budgets.withLink(table.budget(), OptionalLong.of(linkKbps))))
+                .delivered();
         return question(table)
                 .setWitnessed(true)
                 .setFallen(true)

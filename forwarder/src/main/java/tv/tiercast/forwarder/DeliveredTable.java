@@ -2,6 +2,7 @@ package tv.tiercast.forwarder;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
@@ -9,7 +10,6 @@ import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Install;
-import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** A site's saved installs as its {@link Fanout} gets them: the committed table, or a fallback laid over it. */
 final class DeliveredTable {
@@ -41,13 +41,22 @@ final class DeliveredTable {
         return fallback == null ? 0 : fallback.number();
     }
 
-    /** What an install that is about to be delivered holds. */
-    List<Decision> decisions(Install sent, Intake.Accepted install) {
+    /** What an install that is about to be delivered holds. The list is made only when it is asked for. */
+    Supplier<List<Decision>> decisions(Install sent, Intake.Accepted install) {
         Ledger table = install.table();
         List<Decision> decisions =
                 Readouts.decisions(table == null ? committed : table, sent.hasSnapshot(), install.records());
-        newFallbackRecords(sent).forEach(record -> decisions.add(Readouts.fallback(record)));
-        return decisions;
+        FallbackOverlay next = install.fallback();
+        if (!sent.hasFallback() || next == null) {
+            return () -> decisions;
+        }
+        long shownThrough = sent.hasSnapshot() ? 0 : fallbackNumber();
+        return () -> {
+            next.inRows().getRecordsList().stream()
+                    .filter(record -> record.getVersion() > shownThrough)
+                    .forEach(record -> decisions.add(Readouts.fallback(record)));
+            return decisions;
+        };
     }
 
     /** Returns the viewers for whom something changed. */
@@ -61,10 +70,9 @@ final class DeliveredTable {
             fallback = next;
             return fanout.replace(next == null ? table : next.delivered(), nowUs);
         }
-        if (sent.hasFallback()) {
-            List<SiteRecord> records = newFallbackRecords(sent);
+        if (sent.hasFallback() && next != null) {
             fallback = next;
-            return fanout.applyToCopy(records, nowUs);
+            return fanout.fallBack(next.delivered(), nowUs);
         }
         return install.records().isEmpty() ? LongList.of() : fanout.apply(install.records(), nowUs);
     }
@@ -77,11 +85,5 @@ final class DeliveredTable {
                         .setVersion(committed.version())
                         .setFallbackNumber(fallback.number())
                         .build();
-    }
-
-    private List<SiteRecord> newFallbackRecords(Install sent) {
-        List<SiteRecord> records = sent.getFallback().getRecordsList();
-        boolean adds = sent.hasFallback() && !sent.hasSnapshot() && fallback != null;
-        return adds ? records.subList((int) (fallbackNumber() - committed.version()), records.size()) : records;
     }
 }

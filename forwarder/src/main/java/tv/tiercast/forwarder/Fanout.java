@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 import tv.tiercast.forwarder.plane.DataPlane;
@@ -58,12 +59,9 @@ final class Fanout implements Holdings {
             if (GroupKey.ofSlot(old, was) != GroupKey.ofSlot(next, slot) || old.number(was) != next.number(slot)) {
                 changed.add(next.viewer(slot));
             }
-            traffic.setCarried(GroupKey.ofSlot(next, slot), true);
         }
         handoffs.all().forEach(handoff -> end(handoff, changed));
-        for (long group : traffic.groups()) {
-            recount(group);
-        }
+        recountAll();
         return deliver(changed, nowUs);
     }
 
@@ -100,10 +98,25 @@ final class Fanout implements Holdings {
         return deliver(changed, nowUs);
     }
 
-    /** Applies a fallback's records, and leaves the ledger that it has had so far as it is. */
-    LongList applyToCopy(List<SiteRecord> records, long nowUs) {
-        ledger = new Ledger(ledger);
-        return apply(records, nowUs);
+    /** Swaps in what a fallback makes of the present ledger. It starts no handoffs, as the link has just run short. */
+    LongList fallBack(Ledger lowered, long nowUs) {
+        traffic.advance(nowUs);
+        long versionBefore = ledger.version();
+        ledger = lowered;
+        LongList changed = new LongArrayList(lowered.size());
+        for (int slot = 0; slot < lowered.size(); slot++) {
+            if (lowered.number(slot) > versionBefore) {
+                changed.add(lowered.viewer(slot));
+            }
+        }
+        for (Handoff handoff : handoffs.all()) {
+            if (lowered.number(lowered.slotOf(handoff.viewer())) > versionBefore) {
+                handoffs.end(handoff);
+            }
+        }
+        recountAll();
+        makeRoom(changed);
+        return deliver(changed, nowUs);
     }
 
     LongList setCapacity(OptionalLong kbps, long nowUs) {
@@ -246,6 +259,18 @@ final class Fanout implements Holdings {
         handoffs.end(handoff);
         recount(handoff.group());
         changed.add(handoff.viewer());
+    }
+
+    private void recountAll() {
+        for (long group : traffic.unsortedGroups()) {
+            recount(group);
+        }
+        Groups groups = ledger.groups();
+        for (int group = 0; group < groups.limit(); group++) {
+            if (groups.isOpen(group)) {
+                traffic.setCarried(GroupKey.ofSlot(ledger, groups.firstMember(group)), true);
+            }
+        }
     }
 
     private void recount(long group) {

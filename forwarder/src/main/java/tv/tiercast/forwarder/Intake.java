@@ -138,7 +138,7 @@ final class Intake {
             return refuse(Rejected.Cause.MALFORMED, "a fallback comes alone, or with the snapshot that it restores");
         }
         Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
-        boolean replaces = fallback != null && !fallback.isExtendedBy(install.getFallback());
+        boolean replaces = fallback != null && !fallback.isExtendedBy(install.getFallback(), base);
         // A restore that was sent twice must not undo what came between.
         if (table == null ? replaces || !unsaved.isEmpty() : replaces && table.version() == base.version()) {
             return refuse(Rejected.Cause.WRONG_VERSION, "the fallback was not planned on what is delivered");

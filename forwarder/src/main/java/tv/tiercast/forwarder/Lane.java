@@ -221,7 +221,7 @@ final class Lane {
         for (int i = 0; i < sites.size(); i++) {
             sites.get(i).endDueHandoffs(nowUs);
             if (i % TICKS_PER_COUNTERS == tick) {
-                sites.get(i).sendCounters(nowUs, vitals);
+                sites.get(i).sendCounters(clockUs, vitals);
             }
         }
         outbox.flushAll();

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.forwarder.Counters;
@@ -36,9 +37,9 @@ final class RateWatch {
     private List<Concern> concerns = List.of();
 
     /** Call it every second. */
-    List<Concern> review(Fanout fanout, long nowUs) {
-        if (fanout.plane().steersVideo() && nowUs - last.getAtUs() >= WINDOW_US) {
-            Counters now = Readouts.counters(fanout, nowUs, true).build();
+    List<Concern> review(Fanout fanout, LongSupplier clockUs) {
+        if (fanout.plane().steersVideo() && clockUs.getAsLong() - last.getAtUs() >= WINDOW_US) {
+            Counters now = Readouts.counters(fanout, clockUs, true).build();
             concerns = judge(measure(now), fanout.roomKbps());
             last = now;
         }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
@@ -23,6 +24,11 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Puts what a site delivers into the protocol's messages. */
 final class Readouts {
+    /** A count that took longer to read is read again, since it could be of any moment in between. */
+    private static final long QUICK_READ_US = 10_000;
+
+    private static final int MOST_READS = 3;
+
     private Readouts() {}
 
     static Delivery whole(Fanout fanout, long nowUs) {
@@ -71,12 +77,17 @@ final class Readouts {
                 .build();
     }
 
-    static Counters.Builder counters(Fanout fanout, long nowUs, boolean byGroup) {
+    static Counters.Builder counters(Fanout fanout, LongSupplier clockUs, boolean byGroup) {
+        long nowUs;
+        long sentBytes;
+        int reads = 0;
+        do {
+            nowUs = clockUs.getAsLong();
+            sentBytes = fanout.plane().sentBytes(nowUs);
+        } while (clockUs.getAsLong() - nowUs > QUICK_READ_US && ++reads < MOST_READS);
         Traffic traffic = fanout.traffic();
-        Counters.Builder counters = Counters.newBuilder()
-                .setAtUs(nowUs)
-                .setSentBytes(fanout.plane().sentBytes(nowUs))
-                .setLoadKbps(traffic.loadKbps());
+        Counters.Builder counters =
+                Counters.newBuilder().setAtUs(nowUs).setSentBytes(sentBytes).setLoadKbps(traffic.loadKbps());
         if (byGroup) {
             Map<Long, Handoff> topLeavers = new HashMap<>();
             for (Handoff handoff : fanout.handoffs().all()) {

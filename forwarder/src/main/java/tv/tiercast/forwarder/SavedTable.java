@@ -16,8 +16,8 @@ record SavedTable(Ledger ledger, @Nullable FallbackOverlay fallback, long epoch,
     SavedTable after(Install install) {
         Ledger next = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : ledger;
         install.getRecordsList().forEach(next::apply);
-        FallbackOverlay standing = install.hasFallback()
-                ? new FallbackOverlay(next, install.getFallback())
+        FallbackOverlay standing = install.hasSavedFallback() || install.hasFallback()
+                ? new FallbackOverlay(next, install.hasFallback() ? install.getFallback() : install.getSavedFallback())
                 : install.hasSnapshot() || install.getRecordsCount() > 0 ? null : fallback;
         return new SavedTable(next, standing, install.getEpoch(), install.hasNote() ? install.getNote() : note);
     }

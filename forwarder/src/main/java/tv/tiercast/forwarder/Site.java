@@ -5,10 +5,14 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -76,9 +80,8 @@ final class Site {
     void onSaved(Link from, Install sent, Intake.Accepted install, long acceptedUs, long nowUs) {
         mark(CutStage.SAVED, sent);
         long numberBefore = fanout.ledger().version();
-        List<Decision> decisions = watchers.stream().anyMatch(watcher -> watcher.wants.getDecisions())
-                ? delivered.decisions(sent, install)
-                : List.of();
+        Supplier<List<Decision>> decisions =
+                isWatchedFor(Watch::getDecisions) ? delivered.decisions(sent, install) : List::of;
         OptionalLong capacityBefore = fanout.capacityKbps();
         LongList changed = delivered.deliver(sent, install, nowUs);
         if (!capacityBefore.equals(fanout.capacityKbps())) {
@@ -97,9 +100,9 @@ final class Site {
         if (sent.hasFallback()) {
             outbox.sendNow(from); // viewers are waiting to be told
         }
-        colleagues.onSaved(from, sent, version);
+        colleagues.onSaved(from, sent, version, delivered.fallback());
         if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {
-            announce(changed, decisions, nowUs, nowUs - acceptedUs);
+            announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
         }
     }
 
@@ -116,7 +119,7 @@ final class Site {
 
     void open(Link agent, Open open, long epoch, ByteString note) {
         if (open.getFollow()) {
-            colleagues.follow(agent);
+            colleagues.follow(agent, open.getReadsCohorts());
         }
         if (!agents.contains(agent)) {
             agents.add(agent);
@@ -137,10 +140,17 @@ final class Site {
                 .setTakesFallbacks(true)
                 .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                 .setTellsBudgets(true)
+                .setReadsCohorts(true)
                 .setSteersVideo(fanout.plane().steersVideo())
                 .setReloaded(reloaded);
         FallbackOverlay fallback = delivered.fallback();
-        outbox.add(agent, toAgent().setTable(fallback == null ? answer : answer.setFallback(fallback.message())));
+        outbox.add(
+                agent,
+                toAgent()
+                        .setTable(
+                                fallback == null
+                                        ? answer
+                                        : answer.setFallback(fallback.messageFor(open.getReadsCohorts()))));
     }
 
     void watch(Link link, Watch wants, long nowUs) {
@@ -192,19 +202,28 @@ final class Site {
         }
     }
 
-    void sendCounters(long nowUs, NodeVitals ofProcess) {
+    void sendCounters(LongSupplier clockUs, NodeVitals ofProcess) {
         NodeVitals vitals = Readouts.vitals(fanout, ofProcess)
-                .addAllConcerns(monitors.review(nowUs))
-                .addAllConcerns(rates.review(fanout, nowUs))
+                .addAllConcerns(monitors.review(clockUs.getAsLong()))
+                .addAllConcerns(rates.review(fanout, clockUs))
                 .build();
-        agents.forEach(agent -> outbox.add(
-                agent,
-                toAgent().setCounters(Readouts.counters(fanout, nowUs, false).setVitals(vitals))));
+        Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))
+                .build();
+        Counters total = whole.toBuilder().clearGroups().build();
+        agents.forEach(agent ->
+                outbox.add(agent, toAgent().setCounters(total.toBuilder().setVitals(vitals))));
         for (Watcher watcher : watchers) {
-            outbox.add(
-                    watcher.link,
-                    event().setCounters(Readouts.counters(fanout, nowUs, watcher.wants.getGroupCounters())));
+            outbox.add(watcher.link, event().setCounters(watcher.wants.getGroupCounters() ? whole : total));
         }
+    }
+
+    private boolean isWatchedFor(Predicate<Watch> wish) {
+        for (Watcher watcher : watchers) {
+            if (wish.test(watcher.wants)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void announce(LongList changed, List<Decision> decisions, long nowUs, long savingUs) {

@@ -4,6 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -18,7 +20,9 @@ final class SiteAgents {
     private final int site;
     private final Outbox outbox;
     private final Pulses pulses;
-    private final Set<Link> followers = new LinkedHashSet<>();
+    /** With whether each reads rules for cohorts. */
+    private final Map<Link, Boolean> followers = new LinkedHashMap<>();
+
     private final Set<Link> rosterReaders = new LinkedHashSet<>();
     private final Map<Link, Attendance> attending = new LinkedHashMap<>();
     private AgentRoster roster = AgentRoster.getDefaultInstance();
@@ -37,8 +41,8 @@ final class SiteAgents {
     }
 
     /** The link gets the other agents' installs and briefings too. */
-    void follow(Link agent) {
-        followers.add(agent);
+    void follow(Link agent, boolean readsCohorts) {
+        followers.put(agent, readsCohorts);
         showRoster(agent);
     }
 
@@ -68,14 +72,14 @@ final class SiteAgents {
     }
 
     /** The install is saved, and has brought the table to this version. */
-    void onSaved(Link from, Install install, long version) {
-        if (followers.size() > (followers.contains(from) ? 1 : 0)) {
+    void onSaved(Link from, Install install, long version, @Nullable FallbackOverlay standing) {
+        if (followers.size() > (followers.containsKey(from) ? 1 : 0)) {
             Applied.Builder applied = Applied.newBuilder().setVersion(version);
             if (!install.hasSnapshot()) {
                 applied.addAllRecords(install.getRecordsList());
             }
-            if (install.hasFallback()) {
-                applied.setFallback(install.getFallback());
+            if (install.hasFallback() && standing != null) {
+                applied.setFallback(standing.messageFor(!followers.containsValue(false)));
             }
             if (install.hasNote()) {
                 applied.setNote(install.getNote());
@@ -94,7 +98,7 @@ final class SiteAgents {
 
     /** Unless it is urgent, they have no use for it until the roster changes, which sends it first. */
     private void tellOthers(Link from, ForwarderEvent.Builder event, boolean urgent) {
-        for (Link follower : followers) {
+        for (Link follower : followers.keySet()) {
             if (follower.equals(from)) {
                 continue;
             }

@@ -78,8 +78,12 @@ final class TableLog {
     }
 
     static byte[] entry(int site, Install install) {
+        Install.Builder saved = install.toBuilder().clearFallback().clearSavedFallback();
+        if (install.hasFallback()) {
+            saved.setSavedFallback(install.getFallback());
+        }
         ForwarderCall call =
-                ForwarderCall.newBuilder().setSite(site).setInstall(install).build();
+                ForwarderCall.newBuilder().setSite(site).setInstall(saved).build();
         byte[] entry = new byte[1 + call.getSerializedSize()];
         entry[0] = FORMAT;
         call.toByteString().copyTo(entry, 1);

@@ -31,9 +31,13 @@ final class Traffic {
         return openedAtUs.containsKey(group);
     }
 
+    long[] unsortedGroups() {
+        return openedAtUs.keySet().toLongArray();
+    }
+
     /** By channel, then rate. */
     long[] groups() {
-        long[] groups = openedAtUs.keySet().toLongArray();
+        long[] groups = unsortedGroups();
         Arrays.sort(groups);
         return groups;
     }

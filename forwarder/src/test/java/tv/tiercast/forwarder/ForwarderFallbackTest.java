@@ -8,6 +8,7 @@ import static tv.tiercast.forwarder.Rig.place;
 import static tv.tiercast.forwarder.Rig.record;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.forwarder.Delivery;
@@ -20,6 +21,7 @@ import tv.tiercast.protocol.forwarder.Rejected.Cause;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.CohortRules;
 import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -29,6 +31,9 @@ import tv.tiercast.runtime.Identity.Role;
 class ForwarderFallbackTest {
     private static final SiteRecord FIRST = record(0, 2, 6_000, move(1, 1, 1_500));
     private static final SiteRecord SECOND = record(0, 3, 2_000, move(2, 2, 400));
+
+    /** What FIRST does, for viewer 1's cohort. */
+    private static final SiteRecord FIRST_BY_RULES = byRules(rules());
 
     private final Rig rig = new Rig(1);
     private Rig.Peer agent = rig.connect(Role.AGENT, "all");
@@ -162,6 +167,97 @@ class ForwarderFallbackTest {
         assertRefused(install(1).setRestores(true).setSnapshot(table.getSnapshot()), Cause.FALLEN_BACK);
         assertRefused(fallback(FIRST).setRestores(true).setSnapshot(table.getSnapshot()), Cause.WRONG_VERSION);
         assertDelivers(1, 3, 1_500, 400);
+    }
+
+    @Test
+    void rulesMoveTheirCohortsOnlyAndOutlastACrash() {
+        agent.install(install(
+                1, record(0, 2, 10_000, place(5, 1, 4_500, Reason.REQUESTED), place(6, 1, 4_500, Reason.REQUESTED))));
+        Install.Builder install =
+                fallback(FIRST_BY_RULES.toBuilder().setVersion(3).build());
+        install.getFallbackBuilder().setTableVersion(2);
+        assertRefused(install, Cause.OVER_BUDGET); // viewer 6 has another priority, and keeps the group open
+
+        install.getFallbackBuilder()
+                .getRecordsBuilder(0)
+                .setCohorts(rules().setRuleCount(0, 2)
+                        .addCohort(6)
+                        .addOutcome(4)
+                        .addToKbps(0)
+                        .addToAddress(0)
+                        .addToSource(0));
+        agent.install(install);
+        assertDelivers(2, 3, 1_500, 4_500, 1_500, 0);
+        rig.forwarder.powerLoss();
+        rig.forwarder.restart();
+        assertDelivers(2, 3, 1_500, 4_500, 1_500, 0);
+    }
+
+    @Test
+    void rulesThatRaiseOrPointNowhereAreRefused() {
+        for (CohortRules.Builder rules : List.of(
+                rules().setToKbps(0, 4_500),
+                rules().setToKbps(0, -1),
+                rules().setKbps(0, 4_400),
+                rules().setChannel(0, 0),
+                rules().setRuleCount(0, 2),
+                rules().setRuleCount(0, -1),
+                rules().setCohort(0, 1),
+                rules().setCohort(0, 8),
+                rules().setCohort(0, -1),
+                rules().setOutcome(0, 4),
+                rules().setOutcome(0, -1),
+                rules().clearToSource())) {
+            assertRefused(fallback(byRules(rules)), Cause.MALFORMED);
+        }
+        assertRefused(fallback(FIRST.toBuilder().setCohorts(rules()).build()), Cause.MALFORMED);
+        assertDelivers(1, 0, 4_500, 4_500);
+    }
+
+    @Test
+    void anAgentThatReadsNoRulesIsGivenRowsAndMayCarryOnFromThem() {
+        Rig.Peer old = rig.connect(Role.AGENT, "all");
+        old.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setFollow(true)));
+        agent.install(fallback(FIRST_BY_RULES));
+        assertThat(old.last(ForwarderEvent::hasApplied, ForwarderEvent::getApplied)
+                        .getFallback()
+                        .getRecordsList())
+                .containsExactly(FIRST);
+        assertThat(old.open(0).getFallback().getRecordsList()).containsExactly(FIRST);
+
+        SiteRecord another = record(0, 2, 6_000, move(1, 1, 800));
+        assertRefused(fallback(another, SECOND), Cause.WRONG_VERSION);
+        old.install(fallback(FIRST, SECOND));
+        assertDelivers(1, 3, 1_500, 400);
+        agent.install(fallback(FIRST_BY_RULES, SECOND, record(0, 4, 1_000, move(1, 1, 400))));
+        assertDelivers(1, 4, 400, 400);
+    }
+
+    @Test
+    void theLogHoldsItWhereTheReleaseBeforeDoesNotLook() throws InvalidProtocolBufferException {
+        byte[] entry = TableLog.entry(0, fallback(FIRST_BY_RULES).build());
+        Install saved =
+                ForwarderCall.parser().parseFrom(entry, 1, entry.length - 1).getInstall();
+        assertThat(saved.toBuilder().clearSavedFallback().build())
+                .isEqualTo(install(1).build());
+    }
+
+    /** The rules number the devices in their own way. */
+    private static CohortRules.Builder rules() {
+        return CohortRules.newBuilder()
+                .addAllDeviceNames(List.of("phone", "tv"))
+                .addChannel(1)
+                .addKbps(4_500)
+                .addRuleCount(1)
+                .addCohort(5)
+                .addOutcome(2)
+                .addToKbps(1_500)
+                .addToAddress(0)
+                .addToSource(0);
+    }
+
+    private static SiteRecord byRules(CohortRules.Builder rules) {
+        return FIRST.toBuilder().clearChanges().setCohorts(rules).build();
     }
 
     private static Install.Builder fallback(SiteRecord... records) {

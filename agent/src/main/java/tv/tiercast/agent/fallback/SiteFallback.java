@@ -168,7 +168,7 @@ public final class SiteFallback {
     /** An owner that has fallen silent may not have told the viewers of its own fallback either. */
     private void tellAsStandby(FallbackOverlay fallback, long nowMs) {
         if (fallback.number() == sentNumber || (duty.isNextInLine() && !duty.ownerIsAlive())) {
-            fallback.message().getRecordsList().stream()
+            fallback.inRows().getRecordsList().stream()
                     .filter(record -> record.getVersion() > toldNumber)
                     .forEach(record -> audience.tellInOwnersPlace(record.getChangesList(), nowMs));
             toldNumber = fallback.number();

@@ -14,6 +14,7 @@ public final class ForwarderFitness {
 
     private boolean known;
     private int maxRecords;
+    private boolean readsCohorts;
     private long awaitedVersion;
     private long awaitedSinceMs = NEVER;
     private boolean slowDisk;
@@ -36,6 +37,10 @@ public final class ForwarderFitness {
         return maxRecords;
     }
 
+    boolean readsCohorts() {
+        return readsCohorts;
+    }
+
     void onLink() {
         known = false;
         awaitedSinceMs = NEVER;
@@ -43,6 +48,7 @@ public final class ForwarderFitness {
 
     void onTable(Table table) {
         known = true;
+        readsCohorts = table.getReadsCohorts();
         maxRecords = FallbackOverlay.maxRecordsBeside(table.getTakesFallbacks(), table.getMaxFallbackRecords());
     }
 

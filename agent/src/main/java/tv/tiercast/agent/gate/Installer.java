@@ -112,7 +112,8 @@ public final class Installer {
                 .build();
         send(Install.newBuilder()
                 .setEpoch(epoch)
-                .setFallback(fallback)
+                .setFallback(
+                        fitness.readsCohorts() ? fallback : new FallbackOverlay(backlog.installed(), fallback).inRows())
                 .setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
         forwarder.sendNow(nowMs);
         sentFallback = new FallbackOverlay(backlog.installed(), fallback); // while the forwarder syncs
@@ -139,6 +140,7 @@ public final class Installer {
                 .setSite(site)
                 .setOpen(Open.newBuilder()
                         .setFollow(true)
+                        .setReadsCohorts(true)
                         .setHaveVersion(backlog.installed().version()))
                 .build());
         tablesAwaited++;
@@ -163,8 +165,8 @@ public final class Installer {
         FallbackOverlay fallback = backlog.fallback();
         boolean lostFallback = held.getVersion() == installed.version()
                 && fallback != null
-                && startsWith(fallback.message(), table.getFallback())
-                && !fallback.message().equals(table.getFallback());
+                && table.getFallback().getRecordsCount() < fallback.message().getRecordsCount()
+                && fallback.startsWith(table.getFallback(), installed);
         // An owner whose grant we never saw installed may be a new agent, which knows only what the disk says.
         long mendEpoch = epoch == 0 && table.getEpoch() > installed.owner().getEpoch() ? table.getEpoch() : epoch;
         boolean restores = (held.getVersion() < installed.version() || lostFallback) && mendEpoch != 0;
@@ -314,7 +316,7 @@ public final class Installer {
                 .setSnapshot(backlog.installed().snapshot())
                 .setNote(note);
         FallbackOverlay fallback = backlog.fallback();
-        return fallback == null ? restore : restore.setFallback(fallback.message());
+        return fallback == null ? restore : restore.setFallback(fallback.messageFor(fitness.readsCohorts()));
     }
 
     /** The deadline goes along, since either of us may be paused before the forwarder applies it. */
@@ -335,21 +337,16 @@ public final class Installer {
     private void follow(Fallback fallback) {
         FallbackOverlay known = backlog.fallback();
         if (fallback.getTableVersion() == backlog.installed().version()
-                && !startsWith(known == null ? Fallback.getDefaultInstance() : known.message(), fallback)) {
+                && fallback.getRecordsCount() > 0
+                && (known == null || !known.startsWith(fallback, backlog.installed()))) {
             lay(new FallbackOverlay(backlog.installed(), fallback));
         }
-    }
-
-    private static boolean startsWith(Fallback whole, Fallback start) {
-        int count = start.getRecordsCount();
-        return count <= whole.getRecordsCount()
-                && whole.getRecordsList().subList(0, count).equals(start.getRecordsList());
     }
 
     private void lay(FallbackOverlay fallback) {
         gate.forgetMend();
         backlog.lay(fallback);
-        listener.onInstalled(fallback.message().getRecordsList(), false);
+        listener.onInstalled(fallback.inRows().getRecordsList(), false);
     }
 
     private void confirm(long version) {

@@ -1,6 +1,9 @@
 package tv.tiercast.core.ledger;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -20,6 +23,10 @@ public final class FallbackOverlay {
 
     private final Fallback message;
     private final Ledger delivered;
+    /** For each record; null for one that has a change for each viewer. */
+    private final List<@Nullable CohortMoves> moves = new ArrayList<>(1);
+
+    private @Nullable Fallback inRows;
 
     /** Throws {@link RejectedRecordException} unless the fallback is for this table, and only lowers or parks. */
     public FallbackOverlay(Ledger table, Fallback fallback) {
@@ -34,8 +41,23 @@ public final class FallbackOverlay {
         delivered = new Ledger(table);
         for (SiteRecord record : fallback.getRecordsList()) {
             checkOnlyLowers(record);
-            delivered.apply(record);
+            if (record.hasCohorts()) {
+                moves.add(new CohortMoves(delivered, record));
+            } else {
+                moves.add(null);
+                delivered.apply(record);
+            }
         }
+    }
+
+    /** A fallback's first record. */
+    public FallbackOverlay(Ledger table, SiteRecord record) {
+        this(
+                table,
+                Fallback.newBuilder()
+                        .setTableVersion(table.version())
+                        .addRecords(record)
+                        .build());
     }
 
     /** How many records a fallback may have beside a node that says this of itself. */
@@ -45,6 +67,25 @@ public final class FallbackOverlay {
 
     public Fallback message() {
         return message;
+    }
+
+    /** The same with a change for each viewer, in place of rules for cohorts. It costs an object for each. */
+    public Fallback inRows() {
+        if (inRows == null) {
+            Fallback.Builder rows = message.toBuilder();
+            for (int i = 0; i < moves.size(); i++) {
+                CohortMoves made = moves.get(i);
+                if (made != null) {
+                    rows.setRecords(i, made.inRows(delivered));
+                }
+            }
+            inRows = rows.build();
+        }
+        return inRows;
+    }
+
+    public Fallback messageFor(boolean readsCohorts) {
+        return readsCohorts ? message : inRows();
     }
 
     /** What viewers hold. Its version is the fallback's number. The caller must not change it. */
@@ -61,12 +102,17 @@ public final class FallbackOverlay {
         return delivered.number(slot) > message.getTableVersion();
     }
 
-    /** Whether another fallback is this one with more records. */
-    public boolean isExtendedBy(Fallback next) {
-        List<SiteRecord> ours = message.getRecordsList();
+    /** Whether another fallback is this one with more records. {@code table} is the one under this. */
+    public boolean isExtendedBy(Fallback next, Ledger table) {
         return next.getTableVersion() == message.getTableVersion()
-                && next.getRecordsCount() > ours.size()
-                && next.getRecordsList().subList(0, ours.size()).equals(ours);
+                && next.getRecordsCount() > message.getRecordsCount()
+                && sharesRecords(message.getRecordsCount(), next, table);
+    }
+
+    /** Whether another fallback over the same table is this one, or its beginning. */
+    public boolean startsWith(Fallback start, Ledger table) {
+        return start.getRecordsCount() <= message.getRecordsCount()
+                && sharesRecords(start.getRecordsCount(), start, table);
     }
 
     /**
@@ -83,6 +129,25 @@ public final class FallbackOverlay {
             }
         }
         return next.version() > number();
+    }
+
+    /** A record that has been through a node which reads no rules comes back in rows. */
+    private boolean sharesRecords(int count, Fallback other, Ledger table) {
+        return message.getRecordsList()
+                        .subList(0, count)
+                        .equals(other.getRecordsList().subList(0, count))
+                || sortedRows(count).equals(new FallbackOverlay(table, other).sortedRows(count));
+    }
+
+    private List<SiteRecord> sortedRows(int count) {
+        return inRows().getRecordsList().subList(0, count).stream()
+                .map(record -> record.toBuilder()
+                        .clearChanges()
+                        .addAllChanges(record.getChangesList().stream()
+                                .sorted(Comparator.comparingLong(Change::getViewer))
+                                .toList())
+                        .build())
+                .toList();
     }
 
     private void checkOnlyLowers(SiteRecord record) {

@@ -321,6 +321,24 @@ public final class Ledger {
         return deviceNames.get(deviceIndex);
     }
 
+    /** {@link #NONE} for a device that no viewer here has had. */
+    int deviceIndexOf(String device) {
+        return deviceNames.indexOf(device);
+    }
+
+    /** Applies a record whose moves will follow, so the load may be over the budget until they have. */
+    void applyWithoutFitting(SiteRecord record) {
+        RecordCheck.checkForm(this, version, record, slotsOf(record), null);
+        applyChecked(record);
+    }
+
+    /** Puts a viewer in another group of its channel, under the present version. */
+    void move(int slot, int kbps, long address, int source, Reason reason, boolean rationed) {
+        int traits = Members.traits(
+                rank(slot), reason.getNumber(), rationed || Members.isForBudget(reason.getNumber()), deviceIndex(slot));
+        members.place(slot, channel(slot), kbps, address, source, traits, version, requestKey(slot));
+    }
+
     /** The slot of each change's viewer. In one tight loop the cache misses overlap. */
     int[] slotsOf(SiteRecord record) {
         int[] slots = new int[record.getChangesCount()];
@@ -395,7 +413,7 @@ public final class Ledger {
     }
 
     private int intern(String device) {
-        int index = deviceNames.indexOf(device);
+        int index = deviceIndexOf(device);
         if (index < 0) {
             index = deviceNames.size();
             deviceNames.add(device);

@@ -5,7 +5,6 @@ import java.util.List;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -25,20 +24,27 @@ public final class LedgerWarmUp {
         Ledger ledger = new Ledger(0);
         for (int step = 0; step <= 2 * cuts; step++) {
             if (step % 2 == 1) {
-                SiteRecord cut = next(ledger, true).toBuilder().clearRefusals().build();
-                new FallbackOverlay(
-                                ledger,
-                                Fallback.newBuilder()
-                                        .setTableVersion(ledger.version())
-                                        .addRecords(cut)
-                                        .build())
-                        .isEndedBy(ledger);
+                new FallbackOverlay(ledger, overTheWire(fallback(ledger))).isEndedBy(ledger);
             }
             List<SiteRecord> records = List.of(overTheWire(next(ledger, step % 2 == 1)));
             ledger.check(records);
             ledger.applyAll(records);
         }
         return ledger;
+    }
+
+    private static SiteRecord fallback(Ledger ledger) {
+        CohortRuleWriter rules = new CohortRuleWriter(ledger);
+        for (int channel = 1; channel <= CHANNELS; channel++) {
+            int place = rules.addPlace(channel % 20 == 0 ? 0 : LOW_KBPS, 0, 0);
+            rules.addRule(CohortRuleWriter.cohortOf(ledger, 0), place, true, true);
+            rules.endGroup(channel, HIGH_KBPS);
+        }
+        return SiteRecord.newBuilder()
+                .setVersion(ledger.version() + 1)
+                .setBudget(Budgets.of((long) CHANNELS * LOW_KBPS))
+                .setCohorts(rules.build())
+                .build();
     }
 
     /** The record that cuts a scratch ledger, or lets it recover. */

@@ -82,8 +82,7 @@ final class RecordCheck {
     }
 
     /** {@code earlier} has the records between the ledger and this one, if there may be any. */
-    private static void checkForm(
-            Ledger ledger, long version, SiteRecord record, int[] slots, @Nullable Preview earlier) {
+    static void checkForm(Ledger ledger, long version, SiteRecord record, int[] slots, @Nullable Preview earlier) {
         int site = ledger.site();
         if (record.getSite() != site) {
             throw malformed(site, "the record is for site " + record.getSite());

@@ -2,6 +2,7 @@ package tv.tiercast.core.plan;
 
 import java.util.Arrays;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.CohortRuleWriter;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -14,8 +15,7 @@ import tv.tiercast.core.plan.solve.MenuCache;
 import tv.tiercast.core.plan.solve.MenuSearch;
 import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Budget;
-import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.CohortRules;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
@@ -23,7 +23,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
  * controllers' own fit, with each viewer's ceiling at its present tier and the parked left where they are.
  *
  * <p>Without measurements, the members of a group that share a device and a priority are all alike. So it plans for
- * these <em>cohorts</em>, and looks at a viewer only to count it and to write its move.
+ * these <em>cohorts</em>, writes a rule for each, and looks at a viewer only to count it.
  */
 public final class FallbackPlanner {
     private final Ledger table;
@@ -33,6 +33,7 @@ public final class FallbackPlanner {
     private final int[] deviceByLedgerIndex;
     private final int cohortsPerGroup;
     private final int[] viewersByCohort;
+    private final CohortRuleWriter rules;
 
     private FallbackPlanner(Ledger table, Lineup lineup) {
         this.table = table;
@@ -43,6 +44,7 @@ public final class FallbackPlanner {
         Arrays.setAll(deviceByLedgerIndex, index -> lineup.device(table.deviceName(index)));
         cohortsPerGroup = table.deviceCount() * Priorities.COUNT;
         viewersByCohort = new int[groups.limit() * cohortsPerGroup];
+        rules = new CohortRuleWriter(table);
     }
 
     /**
@@ -52,17 +54,17 @@ public final class FallbackPlanner {
      * @param budget below the table's load
      */
     public static SiteRecord plan(Ledger table, Lineup lineup, Budget budget) {
-        SiteRecord.Builder record = SiteRecord.newBuilder()
+        return SiteRecord.newBuilder()
                 .setSite(table.site())
                 .setVersion(table.version() + 1)
-                .setBudget(budget);
-        new FallbackPlanner(table, lineup).fit(Budgets.effectiveKbps(budget), record);
-        return record.build();
+                .setBudget(budget)
+                .setCohorts(new FallbackPlanner(table, lineup).fit(Budgets.effectiveKbps(budget)))
+                .build();
     }
 
-    private void fit(long budgetKbps, SiteRecord.Builder record) {
+    private CohortRules fit(long budgetKbps) {
         for (int slot = 0; slot < table.size(); slot++) {
-            viewersByCohort[cohortOf(slot)]++;
+            viewersByCohort[table.group(slot) * cohortsPerGroup + CohortRuleWriter.cohortOf(table, slot)]++;
         }
         SiteSurvey survey = new SiteSurvey();
         MenuSearch search = new MenuSearch();
@@ -72,14 +74,8 @@ public final class FallbackPlanner {
                 survey.put(channel, survey(ladder, search));
             }
         }
-        Change.Builder move = Change.newBuilder();
-        survey.fit(budgetKbps, true, (channel, tiers) -> {
-            for (int group = groups.first(channel.ladder.number()); group != Ledger.NONE; group = groups.next(group)) {
-                if (groups.kbps(group) > 0 && (channel.ladder.bitOf(groups.kbps(group)) & tiers) == 0) {
-                    close(group, channel.ladder, tiers, move, record);
-                }
-            }
-        });
+        survey.fit(budgetKbps, true, (channel, tiers) -> keepOnly(channel.ladder, tiers));
+        return rules.build();
     }
 
     private ChannelSurvey survey(Ladder ladder, MenuSearch search) {
@@ -98,24 +94,32 @@ public final class FallbackPlanner {
         return new ChannelSurvey(ladder, cache.menu(ladder, census, search), census, openTiers, lineup.maxGroups());
     }
 
-    /** Moves a group's members to their best of the tiers that remain, or to the slate. */
-    private void close(int group, Ladder ladder, int tiers, Change.Builder move, SiteRecord.Builder record) {
-        int held = ladder.tierOf(groups.kbps(group));
-        for (int slot = groups.firstMember(group); slot != Ledger.NONE; slot = table.nextMember(slot)) {
-            Preference wish = wish(ladder, held, cohortOf(slot) - group * cohortsPerGroup);
-            int tier = wish.contentWith(held).bestOf(tiers, held);
-            record.addChanges(move.setViewer(table.viewer(slot))
-                    .setChannel(ladder.number())
-                    .setKbps(tier < 0 ? 0 : ladder.kbps(tier))
-                    .setAddress(tier < 0 ? 0 : ladder.address(tier))
-                    .setSource(tier < 0 ? 0 : ladder.source(tier))
-                    .setReason(wish.penalty(tier) > wish.penalty(held) ? Reason.BUDGET : Reason.CONSOLIDATION)
-                    .setRationed(table.isRationed(slot) || wish.penalty(tier) > 0));
+    private void keepOnly(Ladder ladder, int tiers) {
+        int[] places = new int[1 + ladder.size()]; // the slate's, then each tier's
+        Arrays.fill(places, Ledger.NONE);
+        for (int group = groups.first(ladder.number()); group != Ledger.NONE; group = groups.next(group)) {
+            if (groups.kbps(group) > 0 && (ladder.bitOf(groups.kbps(group)) & tiers) == 0) {
+                close(group, ladder, tiers, places);
+            }
         }
     }
 
-    private int cohortOf(int slot) {
-        return table.group(slot) * cohortsPerGroup + table.deviceIndex(slot) * Priorities.COUNT + table.rank(slot);
+    /** Moves a group's cohorts to their best of the tiers that remain, or to the slate. */
+    private void close(int group, Ladder ladder, int tiers, int[] places) {
+        int held = ladder.tierOf(groups.kbps(group));
+        for (int kind = 0; kind < cohortsPerGroup; kind++) {
+            if (viewersByCohort[group * cohortsPerGroup + kind] > 0) {
+                Preference wish = wish(ladder, held, kind);
+                int tier = wish.contentWith(held).bestOf(tiers, held);
+                if (places[1 + tier] == Ledger.NONE) {
+                    places[1 + tier] = tier < 0
+                            ? rules.addPlace(0, 0, 0)
+                            : rules.addPlace(ladder.kbps(tier), ladder.address(tier), ladder.source(tier));
+                }
+                rules.addRule(kind, places[1 + tier], wish.penalty(tier) > wish.penalty(held), wish.penalty(tier) > 0);
+            }
+        }
+        rules.endGroup(ladder.number(), groups.kbps(group));
     }
 
     private Preference wish(Ladder ladder, int heldTier, int kind) {

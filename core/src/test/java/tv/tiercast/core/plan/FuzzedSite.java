@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -153,7 +155,11 @@ final class FuzzedSite {
                 SiteRecord record =
                         FallbackPlanner.plan(delivered, lineup, Budgets.of(random.nextLong(delivered.loadKbps())));
                 fallback = new FallbackOverlay(table, message.addRecords(record).build());
-                judgeFallback(delivered, fallback.delivered(), record);
+                SiteRecord rows = fallback.inRows().getRecords(message.getRecordsCount() - 1);
+                judgeFallback(delivered, fallback.delivered(), rows);
+                assertThat(new FallbackOverlay(delivered, rows).delivered().snapshot())
+                        .as("rows do what the rules do")
+                        .isEqualTo(fallback.delivered().snapshot());
                 delivered = fallback.delivered();
             } while (delivered.loadKbps() > 0 && message.getRecordsCount() < 3 && random.nextInt(3) == 0);
             kbps = delivered.budgetKbps();

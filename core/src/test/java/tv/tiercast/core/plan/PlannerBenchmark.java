@@ -10,6 +10,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.solve.Knapsack;
@@ -65,8 +66,11 @@ class PlannerBenchmark {
                 timings = round == 0 ? new Timings() : timings;
                 for (int i = 0; i < sites.size(); i++) {
                     timings.start();
-                    SiteRecord fallback = FallbackPlanner.plan(sites.get(i).ledger, lineup, budgets.get(i));
+                    SiteRecord rules = FallbackPlanner.plan(sites.get(i).ledger, lineup, budgets.get(i));
                     timings.stop();
+                    SiteRecord fallback = new FallbackOverlay(sites.get(i).ledger, rules)
+                            .inRows()
+                            .getRecords(0);
                     timings.decided(fallback);
                     Mend.Builder mend = Mend.newBuilder().setId(1).setFallen(true);
                     fallback.getChangesList()

@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
@@ -143,7 +144,9 @@ final class TiercastRule implements Rule {
             return;
         }
         Budget budget = Budgets.of(linkKbps);
-        SiteRecord fallback = FallbackPlanner.plan(ledger, lineup, budget);
+        SiteRecord fallback = new FallbackOverlay(ledger, FallbackPlanner.plan(ledger, lineup, budget))
+                .inRows()
+                .getRecords(0);
         Mend.Builder mend = Mend.newBuilder().setId(fallback.getVersion()).setFallen(true);
         for (Change change : fallback.getChangesList()) {
             install(change, nowMs);
