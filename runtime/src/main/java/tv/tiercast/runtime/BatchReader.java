@@ -7,6 +7,8 @@ public final class BatchReader {
     /** So many may have gathered between two reads without the reader being behind. */
     private static final int MOST_USUAL = 4_096;
 
+    private static final long LONGEST_TURN_NANOS = 20_000_000;
+
     /** Called on the port's loop. */
     public interface Handler {
         /** Takes a batch. The backlog is how many more than usual have been read, these included, since the socket was last empty */
@@ -18,6 +20,7 @@ public final class BatchReader {
     private final Handler handler;
     private final Runnable readOn = this::readOn;
     private boolean reading;
+    private long pausedNanos;
     private int usual;
     private int readInARow;
 
@@ -28,23 +31,35 @@ public final class BatchReader {
         this.handler = handler;
     }
 
-    /** Reads one batch now, and each further one in a task of its own, so that the loop's other work gets between them. */
+    /** Reads one batch now, and the rest in tasks of their own, so that the loop's other work gets between them. */
     public void read() {
         if (!reading) {
+            pausedNanos = loop.nowNanos();
             readOn();
         }
     }
 
+    /** It goes on for as long as it has just had to wait. With less, a busy loop would read every report too late. */
     private void readOn() {
+        long startNanos = loop.nowNanos();
+        long shareNanos = Math.min(LONGEST_TURN_NANOS, startNanos - pausedNanos);
+        do {
+            readBatch();
+            pausedNanos = loop.nowNanos();
+        } while (reading && pausedNanos - startNanos < shareNanos);
+        if (reading) {
+            loop.execute(readOn);
+        }
+    }
+
+    private void readBatch() {
         DatagramBatch batch = socket.get();
         readInARow = Math.min(readInARow + batch.size(), 1 << 30);
         if (batch.size() > 0) {
             handler.onBatch(batch, Math.max(0, readInARow - usual));
         }
         reading = batch.size() == DatagramBatch.MAX_SIZE;
-        if (reading) {
-            loop.execute(readOn);
-        } else {
+        if (!reading) {
             usual = Math.min(readInARow, MOST_USUAL);
             readInARow = 0;
         }

@@ -40,7 +40,7 @@ final class QuietSocket {
             new Socket(unix.fd().intValue()).setReusePort(true);
             socket.setReusePort(true);
             socket.setReuseAddress(channel.config().getOption(ChannelOption.SO_REUSEADDR));
-            socket.setReceiveBufferSize(bufferBytes);
+            socket.setReceiveBufferSize(bufferBytes / 2); // Linux doubles it
             socket.bind(channel.localAddress());
             SieveProgram.attach(sieve, socket);
             channel.closeFuture().addListener(closed -> close(socket));

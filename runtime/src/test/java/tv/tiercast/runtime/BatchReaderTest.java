@@ -1,0 +1,48 @@
+package tv.tiercast.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+
+class BatchReaderTest {
+    private static final long BATCH_NANOS = 100_000;
+
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private long nowNanos;
+    private int batches;
+
+    @Test
+    void itYieldsAfterEachBatchUnlessOtherWorkHasKeptItWaiting() {
+        Loop loop = fake(
+                Loop.class,
+                (name, first) -> name.equals("execute") ? (Object) tasks.add((Runnable) first) : (Object) nowNanos);
+        DatagramBatch full = fake(DatagramBatch.class, (name, first) -> DatagramBatch.MAX_SIZE);
+        BatchReader reader = new BatchReader(loop, () -> full, (batch, backlog) -> {
+            batches++;
+            nowNanos += BATCH_NANOS;
+        });
+
+        reader.read();
+        reader.read();
+        assertThat(batches).isEqualTo(1);
+        tasks.remove().run();
+        assertThat(batches).isEqualTo(2);
+
+        nowNanos += 30 * BATCH_NANOS;
+        tasks.remove().run();
+        assertThat(batches).isEqualTo(32);
+        assertThat(tasks).hasSize(1);
+    }
+
+    private static <T> T fake(Class<T> type, BiFunction<String, Object, Object> answers) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (proxy, method, arguments) ->
+                        answers.apply(method.getName(), arguments == null ? null : arguments[0])));
+    }
+}
