@@ -58,7 +58,7 @@ public final class ControllerNode {
         return cluster;
     }
 
-    /** Completes once the directory lists this controller, and agents can connect. */
+    /** Completes once the directory lists this controller, its shards are loaded, and agents can connect. */
     public CompletableFuture<Member> listing() {
         return switchboard.listing();
     }

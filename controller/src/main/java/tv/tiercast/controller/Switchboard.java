@@ -99,10 +99,13 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
             cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);
         }
-        if (!listing.isDone()) {
-            directory.member(node.id()).ifPresent(this::listen);
-        }
         port.announce();
+    }
+
+    /** Agents come only now: a shard without its state has no use for them, and their handshakes would hold up its vote. */
+    @Override
+    public void onLoaded() {
+        node.fleet().directory().member(node.id()).ifPresent(this::listen);
     }
 
     @Override

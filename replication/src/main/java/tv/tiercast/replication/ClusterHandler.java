@@ -10,6 +10,9 @@ public interface ClusterHandler {
     /** Called on the replica's loop when a shard opens here. The machine starts empty. */
     ShardMachine openShard(Replica replica);
 
+    /** Called once, on {@link Cluster#loop}, when the shards found on disk have their state. Until then cores are scarce. */
+    default void onLoaded() {}
+
     /** Receives what {@link Cluster#send} sent, on {@link Cluster#loopOf} that shard. */
     void onMessage(int from, int shard, ByteString message);
 }

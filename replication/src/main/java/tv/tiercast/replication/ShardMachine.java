@@ -17,8 +17,12 @@ public interface ShardMachine {
      */
     List<Supplier<ByteString>> capture();
 
-    /** Replaces the whole state with that of a snapshot, whose chunks come in the order captured. */
-    void restore(List<ByteString> chunks);
+    /**
+     * Begins to replace the whole state with that of a snapshot, whose chunks come in the order captured, and must be
+     * quick. The steps that it returns finish the work. They run in order, one a turn, and until the last has run nothing
+     * is applied or captured. A later snapshot drops those that are left.
+     */
+    List<Runnable> restore(List<ByteString> chunks);
 
     /** The replica's term, leader, readiness or being served has changed. */
     void onRoleChange();

@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,16 +23,19 @@ final class Chain implements ShardMachine {
     final Replica replica;
     private final List<Long> history;
     private final Runnable onNewEntry;
+    private final IntSupplier restoreSteps;
     private final Queue<ByteString> inFlight = new ArrayDeque<>();
     private int count;
     private long hash;
+    boolean restoring;
     boolean removed;
     boolean warmingUp;
 
-    Chain(Replica replica, List<Long> history, Runnable onNewEntry) {
+    Chain(Replica replica, List<Long> history, Runnable onNewEntry, IntSupplier restoreSteps) {
         this.replica = replica;
         this.history = history;
         this.onNewEntry = onNewEntry;
+        this.restoreSteps = restoreSteps;
     }
 
     static List<ByteString> snapshot(int count, long hash) {
@@ -56,7 +61,7 @@ final class Chain implements ShardMachine {
 
     @Override
     public void apply(long index, ByteString entry) {
-        assertThat(removed).isFalse();
+        assertThat(removed || restoring).isFalse();
         if (replica.ready()) {
             assertThat(entry)
                     .as("a ready leader applies its own entries, in order")
@@ -75,6 +80,7 @@ final class Chain implements ShardMachine {
 
     @Override
     public List<Supplier<ByteString>> capture() {
+        assertThat(restoring).isFalse();
         ByteString state = snapshot(count, hash).get(0);
         List<Supplier<ByteString>> chunks = new ArrayList<>(List.of(() -> state));
         for (int chunk = 0; chunk < PADDING_CHUNKS; chunk++) {
@@ -84,16 +90,24 @@ final class Chain implements ShardMachine {
     }
 
     @Override
-    public void restore(List<ByteString> chunks) {
+    public List<Runnable> restore(List<ByteString> chunks) {
         assertThat(chunks.size()).isIn(1, 1 + PADDING_CHUNKS);
-        ByteBuffer state = chunks.get(0).asReadOnlyByteBuffer();
-        count = state.getInt();
-        hash = state.getLong();
-        checkHistory();
+        restoring = true;
+        List<Runnable> steps = new ArrayList<>(Collections.nCopies(restoreSteps.getAsInt(), () -> {}));
+        steps.add(() -> {
+            assertThat(removed).isFalse();
+            ByteBuffer state = chunks.get(0).asReadOnlyByteBuffer();
+            count = state.getInt();
+            hash = state.getLong();
+            restoring = false;
+            checkHistory();
+        });
+        return steps;
     }
 
     @Override
     public void onRoleChange() {
+        assertThat(restoring && (replica.ready() || replica.served())).isFalse();
         if (!replica.ready()) {
             inFlight.clear();
         }

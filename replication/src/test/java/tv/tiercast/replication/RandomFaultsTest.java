@@ -38,6 +38,7 @@ class RandomFaultsTest {
         boolean moving = seed % 2 == 1;
         TestCluster cluster = TestCluster.started(seed, moving ? 4 : 3, 2);
         SplittableRandom random = cluster.world.random();
+        loadSlowlyAtTimes(cluster);
         int forgetful = random.nextInt(cluster.machines.size());
         SimDisk disk = cluster.machine(forgetful).disk();
         List<SimDisk.Copy> copies = new ArrayList<>(List.of(disk.copy()));
@@ -143,6 +144,7 @@ class RandomFaultsTest {
         boolean moving = seed % 2 == 1;
         TestCluster cluster = TestCluster.started(seed, moving ? 4 : 3, 3);
         SplittableRandom random = cluster.world.random();
+        loadSlowlyAtTimes(cluster);
         List<SimDisk.Copy> old =
                 cluster.machines.stream().map(machine -> machine.disk().copy()).toList();
         for (int round = 0; round < 3; round++) {
@@ -159,6 +161,12 @@ class RandomFaultsTest {
             cluster.awaitSettled(0);
         }
         return cluster;
+    }
+
+    /** Every other snapshot takes up to a second to restore, so that faults strike replicas that vote without their state. */
+    private static void loadSlowlyAtTimes(TestCluster cluster) {
+        SplittableRandom random = cluster.world.random();
+        cluster.restoreSteps = () -> random.nextBoolean() ? 0 : random.nextInt(50_000);
     }
 
     private static void drainOne(TestCluster cluster, SplittableRandom random) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
@@ -31,6 +32,9 @@ final class TestCluster {
     final List<List<Long>> histories = new ArrayList<>();
     int entryBytes = 600;
     boolean loaded = true;
+    /** The turns that a snapshot takes to restore. Each lasts as long as its loop takes to wake. */
+    IntSupplier restoreSteps = () -> 0;
+
     private final long[] lastEntryMs;
     private long longestGapMs;
 
@@ -40,6 +44,7 @@ final class TestCluster {
         final Map<Integer, Chain> chains = new TreeMap<>();
         final List<String> messages = new ArrayList<>();
         Directory directory;
+        boolean hasLoaded;
 
         Node(Platform platform, ClusterSettings settings) {
             cluster = Cluster.open(platform, settings);
@@ -61,9 +66,18 @@ final class TestCluster {
 
         @Override
         public ShardMachine openShard(Replica replica) {
-            Chain chain = new Chain(replica, histories.get(replica.shard()), () -> onNewEntry(replica.shard()));
+            Chain chain = new Chain(
+                    replica,
+                    histories.get(replica.shard()),
+                    () -> onNewEntry(replica.shard()),
+                    () -> restoreSteps.getAsInt());
             chains.put(replica.shard(), chain);
             return chain;
+        }
+
+        @Override
+        public void onLoaded() {
+            hasLoaded = true;
         }
 
         @Override

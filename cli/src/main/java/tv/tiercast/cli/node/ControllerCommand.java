@@ -78,10 +78,8 @@ public final class ControllerCommand implements Runnable {
         Address listen = bind == null ? null : new Address(bind, 0);
         ControllerSettings settings =
                 new ControllerSettings(new ClusterSettings(id, data, listen, peers, routes), listen, new Queries());
-        WarmStart.begin(ControllerNode.class, ClusterSettings.class);
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             ControllerNode node = new ControllerNode(main.adapt(platform), settings);
-            node.startDrills();
             Thread joining = new Thread(() -> serveApi(platform, node, credentials), "api-start");
             joining.setDaemon(true);
             joining.start();
@@ -94,10 +92,12 @@ public final class ControllerCommand implements Runnable {
         }
     }
 
-    /** Waits for the node to learn its own addresses, which may never happen if it fails first. */
+    /** Waits until the node has its addresses and its shards, which may never happen if it fails first. */
     private void serveApi(RealPlatform platform, ControllerNode node, Credentials credentials) {
         try {
             Address listed = node.listing().join().apiAddress();
+            node.startDrills();
+            WarmStart.begin(ControllerNode.class, ClusterSettings.class);
             ApiServer.start(node, credentials, bind == null ? listed : new Address(bind, listed.port()));
             spec.commandLine().getOut().println("controller ready: API at " + listed);
             WarmStart.touchHeap(

@@ -80,7 +80,7 @@ public final class Rehearsal implements Shard.Watcher {
     private void play(int round) {
         long kbps = (long) (SHARES_OF_LOAD[round % SHARES_OF_LOAD.length] * original.loadKbps());
         boolean byLink = round % 4 == 3;
-        shard.restore(List.of(specimen.chunk()));
+        shard.restore(List.of(specimen.chunk())).forEach(Runnable::run);
         hear(message(specimen.links().toBuilder()));
         shard.onRoleChange();
         // Otherwise the cut is the new leader's first plan, as after a failover.

@@ -109,11 +109,11 @@ public final class Shard implements ShardMachine, HostedShard {
     }
 
     @Override
-    public void restore(List<ByteString> chunks) {
+    public List<Runnable> restore(List<ByteString> chunks) {
         post.beginTurn();
         stopLeading();
         putOff.clear();
-        sites.restore(chunks);
+        return sites.restore(chunks, post::beginTurn);
     }
 
     @Override

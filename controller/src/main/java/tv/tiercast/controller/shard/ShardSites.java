@@ -2,6 +2,7 @@ package tv.tiercast.controller.shard;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -71,14 +72,19 @@ final class ShardSites implements ShardView {
                 .toList();
     }
 
-    void restore(List<ByteString> chunks) {
-        sites.clear();
-        configVersion = -1;
-        for (ByteString chunk : chunks) {
-            Site site = new Site(
-                    new SiteLog(Formats.image(chunk), host.node().wallMs().getAsLong()), host);
-            sites.put(site.id(), site);
-        }
+    /** Each step decodes a site, and the last puts them all in place, after {@code beginTurn}. */
+    List<Runnable> restore(List<ByteString> chunks, Runnable beginTurn) {
+        List<SiteLog> logs = new ArrayList<>();
+        List<Runnable> steps = new ArrayList<>();
+        chunks.forEach(chunk -> steps.add(() ->
+                logs.add(new SiteLog(Formats.image(chunk), host.node().wallMs().getAsLong()))));
+        steps.add(() -> {
+            beginTurn.run();
+            sites.clear();
+            configVersion = -1;
+            logs.forEach(log -> sites.put(log.ledger().site(), new Site(log, host)));
+        });
+        return steps;
     }
 
     @Override

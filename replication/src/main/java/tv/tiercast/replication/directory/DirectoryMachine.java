@@ -55,9 +55,10 @@ public final class DirectoryMachine implements ShardMachine {
     }
 
     @Override
-    public void restore(List<ByteString> chunks) {
+    public List<Runnable> restore(List<ByteString> chunks) {
         state = parse(chunks.get(0));
         onCommitted.accept(state);
+        return List.of();
     }
 
     @Override

@@ -210,9 +210,11 @@ public final class ClusterNode implements Cluster {
                 roster.state().getCluster(), given.port() == 0 ? new Address(given.host(), advertised.port()) : given);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
     private void begin() {
         shards.start(store, platform::randomLong, this::openMachine);
         publish();
+        shards.loaded().thenRun(() -> loop().execute(requireNonNull(handler)::onLoaded));
         loop().every(UPKEEP_MS, MILLISECONDS, this::upkeep);
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tv.tiercast.replication.ClusterStatus;
@@ -33,6 +34,7 @@ final class ShardLoop {
     private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     private final Map<Integer, StoredShard> found = new HashMap<>();
     private final Set<Integer> erasing = new HashSet<>();
+    private final CompletableFuture<Void> loaded = new CompletableFuture<>();
     private Directory directory;
     private volatile List<ClusterStatus.Shard> status = List.of();
     private volatile long work;
@@ -61,6 +63,10 @@ final class ShardLoop {
         return status;
     }
 
+    CompletableFuture<Void> loaded() {
+        return loaded;
+    }
+
     long work() {
         return work;
     }
@@ -77,6 +83,7 @@ final class ShardLoop {
         loop.execute(() -> {
             directory = newer;
             shards.forEach(this::reconcile);
+            noteLoaded();
         });
     }
 
@@ -103,6 +110,13 @@ final class ShardLoop {
         status = replicas.values().stream().map(ShardReplica::status).toList();
         work = replicas.values().stream().mapToLong(ShardReplica::work).sum();
         warmingUp = replicas.values().stream().anyMatch(ShardReplica::isWarmingUp);
+        noteLoaded();
+    }
+
+    private void noteLoaded() {
+        if (!loaded.isDone() && found.isEmpty() && replicas.values().stream().allMatch(ShardReplica::hasLoaded)) {
+            loaded.complete(null);
+        }
     }
 
     private void reconcile(int shard) {

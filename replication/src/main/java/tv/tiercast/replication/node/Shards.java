@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -55,6 +56,12 @@ final class Shards implements Host {
         numbers.forEach((loop, shards) ->
                 started.put(loop, new ShardLoop(loop, shards, found, this, store, random.getAsLong(), machines)));
         loops = started;
+    }
+
+    /** Completes once the shards found on disk have their state. */
+    CompletableFuture<Void> loaded() {
+        return CompletableFuture.allOf(
+                loops.values().stream().map(ShardLoop::loaded).toArray(CompletableFuture[]::new));
     }
 
     void onDirectory(Directory directory) {

@@ -47,7 +47,7 @@ final class Checkpointer {
     }
 
     void tick(ShardMachine machine) {
-        if (pump == null && unsaved == 0 && isDue()) {
+        if (pump == null && unsaved == 0 && !shard.loader.isBehind() && isDue()) {
             Checkpoint checkpoint = begin();
             List<ByteString> chunks = new ArrayList<>();
             pump = new ChunkPump(shard.loop, machine, () -> true, (some, last) -> {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.raft.RaftEffects;
 import tv.tiercast.replication.wire.LogRecord;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -17,18 +16,17 @@ final class Effects implements RaftEffects {
     private final Host host;
     private final Loop loop;
     private final AppendLog log;
+    private final Loader loader;
     private final List<Runnable> held = new ArrayList<>();
-    private final List<Committed> committed = new ArrayList<>();
     private final List<Integer> needSnapshot = new ArrayList<>();
     private int loggedBytes;
     private boolean installed;
 
-    private record Committed(long index, ByteString entry) {}
-
-    Effects(Host host, Loop loop, AppendLog log) {
+    Effects(Host host, Loop loop, AppendLog log, Loader loader) {
         this.host = host;
         this.loop = loop;
         this.log = log;
+        this.loader = loader;
     }
 
     @Override
@@ -56,23 +54,19 @@ final class Effects implements RaftEffects {
 
     @Override
     public void onCommitted(long index, ByteString entry) {
-        committed.add(new Committed(index, entry));
+        loader.add(index, entry);
     }
 
     @Override
     public void onSnapshotInstalled() {
         installed = true;
+        loader.clear();
     }
 
     /** Lets held messages go as soon as the log has synced. */
     void release() {
         held.forEach(send -> log.afterSync(loop, send));
         held.clear();
-    }
-
-    void applyTo(ShardMachine machine) {
-        committed.forEach(each -> machine.apply(each.index(), each.entry()));
-        committed.clear();
     }
 
     void takeSnapshotRequests(IntConsumer follower) {

@@ -21,6 +21,7 @@ final class Follower {
     private long writeMs;
     private long warmingUpAtMs = -NEVER / 2;
     private boolean served;
+    private boolean loaded;
     private boolean probeDue;
     private boolean snapshotDue;
     private @Nullable ChunkPump snapshot;
@@ -52,6 +53,11 @@ final class Follower {
         return served && isInTouch();
     }
 
+    /** Whether it has said that its state is built, so that it could lead at once. */
+    boolean isLoaded() {
+        return loaded && isInTouch();
+    }
+
     long silentMs() {
         return shard.nowMs() - heardMs;
     }
@@ -74,6 +80,7 @@ final class Follower {
     void onRestarted() {
         shard.raft.followers().forget(id); // the probe may have to wait its turn
         served = false;
+        loaded = false;
         durableIndex = 0;
         healthySinceMs = NEVER;
         onMessagesLost();
@@ -103,6 +110,7 @@ final class Follower {
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
         warmingUpAtMs = ack.getWarmingUp() ? heardMs : warmingUpAtMs;
         served = ack.getServed();
+        loaded = !ack.getLoading();
         boolean healthy = served && ack.getCommit() >= expectedCommit;
         healthySinceMs = healthy ? Math.min(healthySinceMs, heardMs) : NEVER;
         if (ack.getCommit() < expectedCommit) {
@@ -118,6 +126,8 @@ final class Follower {
         if (!isInTouch()) {
             healthySinceMs = NEVER;
             stopSnapshot();
+        } else if (snapshotDue && shard.loader.isBehind()) {
+            return;
         } else if (snapshotDue && !isSendingSnapshot()) {
             durableIndex = 0;
             snapshot = SnapshotTransfer.send(shard, id, machine);

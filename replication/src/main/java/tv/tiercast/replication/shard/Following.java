@@ -42,6 +42,7 @@ final class Following {
 
     boolean served() {
         return beat.getServed()
+                && !shard.loader.isBehind()
                 && livingLeader() != Replica.NOBODY
                 && shard.raft.commitIndex() >= catchUpTo
                 && !Positions.isBehind(shard.raft.last(), startup.floor());
@@ -71,6 +72,7 @@ final class Following {
                 .setCommit(shard.raft.commitIndex())
                 .setServed(served())
                 .setWarmingUp(shard.warmingUp.getAsBoolean())
+                .setLoading(shard.loader.isLoading())
                 .setBeatSentMs(newest.getSentMs())
                 .setSyncUs(log.lastSyncNanos() / 1_000);
         shard.send(from, PeerMessage.newBuilder().setBeatAck(ack));

@@ -14,7 +14,7 @@ import tv.tiercast.replication.wire.Position;
 
 /**
  * Passes leadership to a replica further up the line, once that one has been healthy for a while, or to
- * the best of the others if the leader is slow. The leader stops proposing, waits until the heir holds all of a fully committed log, and tells it to stand.
+ * the best of the others if the leader is slow or is still building its state. The leader stops proposing, waits until the heir holds all of a fully committed log, and tells it to stand.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -63,14 +63,18 @@ final class Handover {
             return;
         }
         (slow ? relief() : rightfulLeader()).ifPresent(chosen -> {
-            heir = chosen;
-            sinceMs = shard.nowMs();
-            patienceMs = GIVE_UP_MS + 3 * follower(chosen).writeMs();
-            told = false;
+            begin(chosen);
             if (slow) {
                 LOG.warn("Passing shard {} to controller {}, which reaches a majority much sooner", shard.number, heir);
             }
         });
+    }
+
+    private void begin(int chosen) {
+        heir = chosen;
+        sinceMs = shard.nowMs();
+        patienceMs = GIVE_UP_MS + 3 * follower(chosen).writeMs();
+        told = false;
     }
 
     private Optional<Integer> rightfulLeader() {
@@ -105,6 +109,12 @@ final class Handover {
 
     /** Called after every step. */
     void proceed() {
+        if (shard.loader.isBehind() && !isUnderWay()) {
+            candidates(0)
+                    .filter(id -> follower(id).isLoaded())
+                    .min(Comparator.comparing(shard::rank))
+                    .ifPresent(this::begin);
+        }
         Follower follower = followers.get(heir);
         if (follower == null || told) {
             return;

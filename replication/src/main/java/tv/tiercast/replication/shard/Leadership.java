@@ -37,6 +37,9 @@ final class Leadership {
         beatMs = shard.nowMs();
         progressMs = beatMs;
         followMembers();
+        if (shard.loader.isLoading()) {
+            beat(); // the answers tell who could take over
+        }
     }
 
     boolean isOver() {
@@ -44,11 +47,12 @@ final class Leadership {
     }
 
     boolean ready() {
-        return !handover.isUnderWay() && shard.raft.commitIndex() >= readyIndex;
+        return !handover.isUnderWay() && !shard.loader.isBehind() && shard.raft.commitIndex() >= readyIndex;
     }
 
     boolean served() {
         return shard.raft.commitIndex() >= firstIndex
+                && !shard.loader.isBehind()
                 && shard.nowMs() - progressMs < STALLED_MS
                 && isMajority(Follower::isInTouch);
     }

@@ -17,15 +17,17 @@ final class Shard {
     final Loop loop;
     final Host host;
     final RaftCore raft;
+    final Loader loader;
     final BooleanSupplier warmingUp;
     final Slowness slowness = new Slowness(this);
     private long nowMs;
 
-    Shard(int number, Loop loop, Host host, RaftCore raft, BooleanSupplier warmingUp) {
+    Shard(int number, Loop loop, Host host, RaftCore raft, Loader loader, BooleanSupplier warmingUp) {
         this.number = number;
         this.loop = loop;
         this.host = host;
         this.raft = raft;
+        this.loader = loader;
         this.warmingUp = warmingUp;
     }
 

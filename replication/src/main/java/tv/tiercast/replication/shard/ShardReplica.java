@@ -31,11 +31,17 @@ public final class ShardReplica implements Replica {
     /** A leader plans; a follower only reads reports and applies records. */
     private static final int LEADER_WORK = 2;
 
+    /** A replica that starts leaves the cores to its links and its first answers, unless those take longer than this. */
+    private static final long ANSWERS_FIRST_MS = 400;
+    /** One that has not served by then may be waiting for a quorum. */
+    private static final long SERVING_MS = 1_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
     private final Shard shard;
     private final RaftCore raft;
     private final AppendLog log;
+    private final Loader loader;
     private final Effects effects;
     private final Exclusion exclusion;
     private final StartupRule startup;
@@ -45,6 +51,7 @@ public final class ShardReplica implements Replica {
     private final SnapshotTransfer incoming = new SnapshotTransfer();
     private final Map<Integer, PeerMessage> earlyVotes = new TreeMap<>();
     private final ShardMachine machine;
+    private final boolean hadState;
     private @Nullable Leadership leadership;
     private Role role = new Role(0, NOBODY, false, false);
     private int durableCandidacy;
@@ -63,9 +70,10 @@ public final class ShardReplica implements Replica {
             RandomGenerator random,
             Function<Replica, ShardMachine> machines) {
         log = store.log();
-        effects = new Effects(host, loop, log);
+        loader = new Loader(loop, this::settle);
+        effects = new Effects(host, loop, log, loader);
         raft = new RaftCore(number, host.self(), stored.checkpoint(), effects);
-        shard = new Shard(number, loop, host, raft, this::isWarmingUp);
+        shard = new Shard(number, loop, host, raft, loader, this::isWarmingUp);
         exclusion = new Exclusion(shard, log, stored.checkpoint().getPledges(), random, this::store, this::floor);
         startup = new StartupRule(shard, exclusion, random.nextLong());
         succession = new Succession(shard, startup, log);
@@ -73,9 +81,9 @@ public final class ShardReplica implements Replica {
         checkpointer = new Checkpointer(shard, exclusion, store, stored, random.nextDouble(1, 2));
         machine = machines.apply(this);
         if (!stored.chunks().isEmpty()) {
-            machine.restore(stored.chunks());
+            loader.restore(machine.restore(stored.chunks()));
         }
-        effects.applyTo(machine);
+        hadState = !stored.chunks().isEmpty() || stored.checkpoint().getLaterCount() > 0;
     }
 
     @Override
@@ -168,6 +176,7 @@ public final class ShardReplica implements Replica {
     public void close() {
         closed = true;
         role = new Role(role.term(), NOBODY, false, false);
+        loader.clear();
         checkpointer.stop();
         if (leadership != null) {
             leadership.end();
@@ -221,7 +230,12 @@ public final class ShardReplica implements Replica {
     }
 
     public boolean isWarmingUp() {
-        return machine.isWarmingUp();
+        return loader.isLoading() || machine.isWarmingUp();
+    }
+
+    /** Whether it has built the state that it found on disk, as far as that is known to be committed. */
+    public boolean hasLoaded() {
+        return !hadState || !loader.isLoading() || (!loader.isBehind() && shard.nowMs() >= SERVING_MS);
     }
 
     private boolean isStuckEmpty() {
@@ -331,7 +345,7 @@ public final class ShardReplica implements Replica {
         if (effects.takeInstalled()) {
             installing = true;
             endLeadershipIfOver();
-            machine.restore(chunks);
+            loader.restore(machine.restore(chunks));
             checkpointer.saveInstalled(chunks, () -> {
                 installing = false;
                 settle();
@@ -374,7 +388,9 @@ public final class ShardReplica implements Replica {
             effects.release();
         }
         effects.takeSnapshotRequests(id -> withFollower(id, Follower::wantSnapshot));
-        effects.applyTo(machine);
+        if (startup.isDone() || shard.nowMs() >= ANSWERS_FIRST_MS) {
+            loader.proceed(machine);
+        }
         if (leadership != null && !leadership.isOver()) {
             leadership.proceed();
             publish(new Role(raft.term(), leader, leadership.ready(), leadership.served()));
@@ -393,6 +409,10 @@ public final class ShardReplica implements Replica {
     }
 
     private void publish(Role now) {
+        if (loader.isLoading() && (now.ready() || now.served())) {
+            LOG.info("Serving shard {}", shard.number);
+            loader.onServed();
+        }
         if (!now.equals(role)) {
             role = now;
             machine.onRoleChange();

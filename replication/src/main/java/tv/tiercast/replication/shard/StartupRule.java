@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.raft.Positions;
 import tv.tiercast.replication.wire.Members;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -22,6 +24,7 @@ import tv.tiercast.replication.wire.StartAnswer;
  * it with no leader asks everyone again, and takes the new answers in place of the old.
  */
 final class StartupRule {
+    private static final Logger LOG = LoggerFactory.getLogger(StartupRule.class);
     private static final long ASK_AGAIN_MS = 300;
 
     private final Shard shard;
@@ -111,6 +114,7 @@ final class StartupRule {
                 .map(PeerMessage::getStartAnswer)
                 .anyMatch(answer -> answer.hasHeld() && answer.getStarted());
         if (!done) {
+            LOG.info("Voting in shard {}", shard.number);
             shard.raft.adoptTerm(term);
             Map<Integer, StartAnswer> byPeer = new TreeMap<>();
             answers.forEach((peer, answer) -> byPeer.put(peer, answer.getStartAnswer()));

@@ -146,7 +146,9 @@ public final class BenchNode implements ClusterHandler {
         }
 
         @Override
-        public void restore(List<ByteString> chunks) {}
+        public List<Runnable> restore(List<ByteString> chunks) {
+            return List.of();
+        }
 
         @Override
         public void onRoleChange() {

@@ -1,0 +1,110 @@
+package tv.tiercast.replication.shard;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import tv.tiercast.replication.ShardMachine;
+import tv.tiercast.runtime.Loop;
+
+/**
+ * Brings a machine up to its log. Votes and acknowledgements need only the log, so from a start or a snapshot until the
+ * replica serves, the state is built in short turns between them. After that each entry is applied as it is committed.
+ */
+final class Loader {
+    private static final int TURN_ENTRIES = 16;
+    private static final int TURN_BYTES = 32 << 10;
+    /** Beyond this many entries a turn takes as long as it must, which holds back a leader that is too quick. */
+    private static final int MAX_WAITING = 100_000;
+
+    private final Loop loop;
+    private final Runnable onIdle;
+    private final Queue<Runnable> restoring = new ArrayDeque<>();
+    private final Queue<Committed> committed = new ArrayDeque<>();
+    private boolean loading = true;
+    private boolean turnDue;
+
+    private record Committed(long index, ByteString entry) {}
+
+    Loader(Loop loop, Runnable onIdle) {
+        this.loop = loop;
+        this.onIdle = onIdle;
+    }
+
+    /** Whether the replica has yet to serve on this state. */
+    boolean isLoading() {
+        return loading;
+    }
+
+    /** Whether the machine lacks something that is committed. It then neither serves nor gives a snapshot. */
+    boolean isBehind() {
+        return loading && !(restoring.isEmpty() && committed.isEmpty());
+    }
+
+    /** Takes the steps of {@link ShardMachine#restore}. They come before the entries, which all follow the snapshot. */
+    void restore(List<Runnable> steps) {
+        restoring.addAll(steps);
+        loading = true;
+    }
+
+    void add(long index, ByteString entry) {
+        committed.add(new Committed(index, entry));
+    }
+
+    void onServed() {
+        loading = false;
+    }
+
+    void clear() {
+        restoring.clear();
+        committed.clear();
+    }
+
+    /** Applies what is committed, or while loading sets about it. */
+    void proceed(ShardMachine machine) {
+        if (!loading) {
+            while (!committed.isEmpty()) {
+                applyOldest(machine);
+            }
+        } else if (!turnDue && isBehind()) {
+            if (restoring.isEmpty()) {
+                applySome(machine);
+            }
+            turnIfBehind(machine);
+        }
+    }
+
+    private void turnIfBehind(ShardMachine machine) {
+        turnDue = isBehind();
+        if (turnDue) {
+            loop.execute(() -> turn(machine));
+        }
+    }
+
+    private void turn(ShardMachine machine) {
+        if (restoring.isEmpty()) {
+            applySome(machine);
+        } else {
+            restoring.remove().run();
+        }
+        turnIfBehind(machine);
+        if (!turnDue) {
+            onIdle.run();
+        }
+    }
+
+    private void applySome(ShardMachine machine) {
+        while (committed.size() > MAX_WAITING) {
+            applyOldest(machine);
+        }
+        for (int count = 0, bytes = 0; count < TURN_ENTRIES && bytes < TURN_BYTES && !committed.isEmpty(); count++) {
+            bytes += applyOldest(machine);
+        }
+    }
+
+    private int applyOldest(ShardMachine machine) {
+        Committed oldest = committed.remove();
+        machine.apply(oldest.index, oldest.entry);
+        return oldest.entry.size();
+    }
+}
