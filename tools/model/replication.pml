@@ -14,6 +14,7 @@
  *   UNDO      the move may be undone
  *   GONE      replicas 2 and 3 may be declared gone; disks are then trusted, so none is old
  *   FLIGHT    one append, and then its acknowledgement, may be on its way for any time
+ *   LOADING   a replica builds its state after a start or a snapshot, and meanwhile takes every step but proposing and saving
  *   PROGRESS  from every state, the end of all faults must let a leader be elected
  */
 #define N (3 + MOVE)
@@ -87,6 +88,8 @@ typedef Replica {
     unsigned heardAgain : 4; /* while it asks again: who has answered, and the floor that they give */
     unsigned nextFloor : 3;
     bit vouchedAgain;
+    bit loading;
+    bit hollow;              /* its snapshot was taken from a state that was not built, and so lacks entries */
     bit mayHaveVoted;
     bit vouchedFor;
     bit mayChange            /* it has committed its last change of members, in its own term */
@@ -220,13 +223,37 @@ inline noteCaughtUp(n) {
     (r[n].role == LEADER \
         && (HAS(VOTERS(n), m) || (entry[committed].term >= r[n].term && entry[committed].voters == VOTERS(n))))
 
-#define APPEND(n, m) \
-    d_step { SENDS(n, m) && LISTENS(m, n) && r[m].term <= r[n].term -> \
-        follow(m, r[n].term); \
-        r[m].last = r[n].last; \
-        sync(m); \
-        noteCaughtUp(m); \
-        if :: !IGNORES(n, m) -> count(n, m, r[n].last) :: else fi }
+inline take(n, m) {
+    follow(m, r[n].term);
+    r[m].last = r[n].last;
+    sync(m);
+    noteCaughtUp(m);
+    if :: !IGNORES(n, m) -> count(n, m, r[n].last) :: else fi
+}
+#define APPEND(n, m) d_step { SENDS(n, m) && LISTENS(m, n) && r[m].term <= r[n].term -> take(n, m) }
+
+#ifdef LOADING
+#define BEGINS_TO_LOAD 1
+#else
+#define BEGINS_TO_LOAD 0
+#endif
+#ifdef BUG_SENDS_AN_UNBUILT_STATE
+#define MAY_SEND_STATE(n) true
+#else
+#define MAY_SEND_STATE(n) !r[n].loading
+#endif
+#ifdef BUG_SAVES_AN_UNBUILT_STATE
+#define MAY_SAVE_STATE(n) true
+#else
+#define MAY_SAVE_STATE(n) !r[n].loading
+#endif
+
+/* The leader's state stands in for the entries. The follower acknowledges it once it is on disk, before it is built. */
+#define INSTALL(n, m) \
+    d_step { SENDS(n, m) && MAY_SEND_STATE(n) && LISTENS(m, n) && r[m].term <= r[n].term && BEHIND(r[m].last, r[n].last) -> \
+        r[m].loading = 1; \
+        r[m].hollow = r[n].loading; \
+        take(n, m) }
 
 #define SEND_SLOWLY(n, m) \
     d_step { flight.stage == UNSENT && n != m && SENDS(n, m) -> \
@@ -429,6 +456,7 @@ inline restart(n) {
     fi;
     r[n].term = (r[n].role == CANDIDATE && r[n].heard == BIT(n) -> r[n].term - 1 : r[n].term);
     r[n].role = STARTING;
+    r[n].loading = BEGINS_TO_LOAD;
     r[n].last = r[n].synced;
     r[n].floor = 0;
     r[n].heard = BIT(n);
@@ -466,8 +494,13 @@ inline restart(n) {
 #else
 #define SEND_ONE_SLOWLY(n, m)
 #endif
+#ifdef LOADING
+#define SEND_STATE(n, m) :: INSTALL(n, m)
+#else
+#define SEND_STATE(n, m)
+#endif
 #define STEPS_WITH(n, m) \
-    :: APPEND(n, m) :: VOTE(n, m) :: ANSWER(n, m) \
+    :: APPEND(n, m) SEND_STATE(n, m) :: VOTE(n, m) :: ANSWER(n, m) \
     :: GIVE(n, m, (MOVE -> LEAVER : 3 - n - m)) ASK_AGAIN(n, m) SEND_ONE_SLOWLY(n, m)
 
 /* The entries that elections and proposals may still need are left for them. */
@@ -493,7 +526,7 @@ end:
     do
     :: STAND(n, r[n].term + 1)
     :: STAND(n, elections + 1)
-    :: d_step { r[n].role == LEADER && proposals < PROPOSALS -> proposals++; propose(n, VOTERS(n)) }
+    :: d_step { r[n].role == LEADER && !r[n].loading && proposals < PROPOSALS -> proposals++; propose(n, VOTERS(n)) }
     :: d_step { r[n].role == LEADER && !HAS(entry[r[n].last].copies, n) -> sync(n); count(n, n, r[n].last) }
     :: d_step { restarts < RESTARTS -> restart(n) }
     :: d_step { r[n].role == STARTING && (SILENT(n) == 0 || (COUNT(SILENT(n)) == 1 && MAY_DO_WITHOUT(n))) -> finishStarting(n) }
@@ -517,6 +550,10 @@ end:
 #endif
 #ifdef AGAIN
     :: d_step { STAYS_BEHIND(n) && HAS_NEW_ANSWERS(n) -> takeNewAnswers(n) }
+#endif
+#ifdef LOADING
+    :: d_step { r[n].loading -> assert(!r[n].hollow || committed == 1); r[n].loading = 0 }
+    :: d_step { MAY_SAVE_STATE(n) && r[n].hollow != r[n].loading -> r[n].hollow = r[n].loading }
 #endif
 #ifdef FLIGHT
     ARRIVALS(n)
