@@ -36,14 +36,17 @@ public final class WarmStart {
         if (Runtime.getRuntime().availableProcessors() < LEAST_CORES) {
             return;
         }
-        Thread thread = new Thread(
-                () -> {
-                    List.of(SiteRecord.class, Ledger.class).forEach(WarmStart::loadModuleOf);
-                    List.of(modules).forEach(WarmStart::loadModuleOf);
-                    LedgerWarmUp.run(CUTS);
-                    ownWarmUp.run();
-                },
-                "warm-start");
+        beside(() -> {
+            List.of(SiteRecord.class, Ledger.class).forEach(WarmStart::loadModuleOf);
+            List.of(modules).forEach(WarmStart::loadModuleOf);
+            LedgerWarmUp.run(CUTS);
+            ownWarmUp.run();
+        });
+    }
+
+    /** Does, on a thread of its own, what the caller will soon need. */
+    public static void beside(Runnable work) {
+        Thread thread = new Thread(work, "warm-start");
         thread.setDaemon(true);
         thread.start();
     }
@@ -61,7 +64,7 @@ public final class WarmStart {
         }
     }
 
-    private static void loadModuleOf(Class<?> anchor) {
+    public static void loadModuleOf(Class<?> anchor) {
         try {
             Path jar = Path.of(
                     anchor.getProtectionDomain().getCodeSource().getLocation().toURI());

@@ -11,6 +11,21 @@ public interface DiskFile extends Closeable {
     /** Fills the buffer, or throws {@link java.io.EOFException}. */
     void read(long position, ByteBuffer into) throws IOException;
 
+    /** A copy of the whole file. */
+    default ByteBuffer copy() throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(size()));
+        read(0, bytes);
+        return bytes.clear();
+    }
+
+    /**
+     * The whole file, without a copy where that can be done: filling fresh memory is slower than reading. Use only bytes that
+     * stay as they are. The buffer outlasts the file, whose space is not freed until it is collected.
+     */
+    default ByteBuffer map() throws IOException {
+        return copy();
+    }
+
     /** Writes all that remains in the buffer. */
     void write(long position, ByteBuffer from) throws IOException;
 

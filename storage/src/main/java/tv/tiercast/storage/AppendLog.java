@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,11 @@ public final class AppendLog {
         void onRecord(long position, byte[] record) throws IOException;
     }
 
+    /** The same without copies, from files that {@link tv.tiercast.runtime.DiskFile#map} has mapped. */
+    public interface InPlaceReader {
+        void onRecord(long position, ByteBuffer record) throws IOException;
+    }
+
     /** The loops on which a log waits for its disk. A log that replaces another may take over its loops. */
     public record Loops(Loop writer, Loop upkeep) {
         public static Loops named(String name, Platform platform) {
@@ -76,8 +82,8 @@ public final class AppendLog {
      *
      * @throws DamagedFileException after giving the reader the records that precede the damage
      */
-    public static AppendLog open(Platform platform, Disk disk, String name, Reader reader) throws IOException {
-        LogRecovery.Result found = LogRecovery.run(disk, new SegmentNames(name), reader);
+    public static AppendLog open(Platform platform, Disk disk, String name, InPlaceReader reader) throws IOException {
+        LogRecovery.Result found = LogRecovery.runInPlace(disk, new SegmentNames(name), reader);
         return new AppendLog(
                 disk,
                 name,

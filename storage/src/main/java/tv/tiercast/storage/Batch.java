@@ -19,7 +19,11 @@ record Batch(long position, List<byte[]> records) {
 
     /** How far a record moves the log's position. */
     static int span(byte[] record) {
-        return Integer.BYTES + record.length;
+        return span(record.length);
+    }
+
+    static int span(int recordBytes) {
+        return Integer.BYTES + recordBytes;
     }
 
     long end() {
@@ -40,8 +44,11 @@ record Batch(long position, List<byte[]> records) {
         return out.flip();
     }
 
+    /** A batch in a file, which holds its records. */
+    record Found(long position, List<ByteBuffer> records, int fileBytes) {}
+
     /** The whole and intact batch at that offset of a file, if there is one. */
-    static @Nullable Batch decode(ByteBuffer file, int offset) {
+    static @Nullable Found decode(ByteBuffer file, int offset) {
         int room = file.limit() - offset - HEADER_BYTES;
         if (room < 0 || file.getInt(offset) != MAGIC) {
             return null;
@@ -54,13 +61,13 @@ record Batch(long position, List<byte[]> records) {
             return null;
         }
         ByteBuffer body = file.slice(offset + HEADER_BYTES, bodyBytes);
-        List<byte[]> records = new ArrayList<>();
+        List<ByteBuffer> records = new ArrayList<>();
         while (body.hasRemaining()) {
-            byte[] record = new byte[body.getInt()];
-            body.get(record);
-            records.add(record);
+            int length = body.getInt();
+            records.add(body.slice(body.position(), length));
+            body.position(body.position() + length);
         }
-        return new Batch(file.getLong(offset + CHECKED_FROM + Integer.BYTES), records);
+        return new Found(file.getLong(offset + CHECKED_FROM + Integer.BYTES), records, HEADER_BYTES + bodyBytes);
     }
 
     private int bodyBytes() {

@@ -13,9 +13,12 @@ import tv.tiercast.runtime.DiskFile;
  * with an intact batch after them are damage, and those with none are a torn write, which is cut off.
  */
 final class LogRecovery {
+    private static final ByteBuffer ZEROS = ByteBuffer.allocate(4 << 10);
+
     private final Disk disk;
     private final SegmentNames names;
-    private final AppendLog.Reader reader;
+    private final WholeFiles way;
+    private final AppendLog.InPlaceReader reader;
     private final List<Segment> segments = new ArrayList<>();
     private long start;
     private long end;
@@ -27,14 +30,21 @@ final class LogRecovery {
     /** What survived: positions from {@code start} to {@code end}, all durable. */
     record Result(long start, long end, List<Segment> segments) {}
 
-    private LogRecovery(Disk disk, SegmentNames names, AppendLog.Reader reader) {
+    private LogRecovery(Disk disk, SegmentNames names, WholeFiles way, AppendLog.InPlaceReader reader) {
+        this.way = way;
         this.disk = disk;
         this.names = names;
         this.reader = reader;
     }
 
     static Result run(Disk disk, SegmentNames names, AppendLog.Reader reader) throws IOException {
-        return new LogRecovery(disk, names, reader).run();
+        return new LogRecovery(
+                        disk, names, WholeFiles.COPIED, (at, record) -> reader.onRecord(at, WholeFiles.toArray(record)))
+                .run();
+    }
+
+    static Result runInPlace(Disk disk, SegmentNames names, AppendLog.InPlaceReader reader) throws IOException {
+        return new LogRecovery(disk, names, WholeFiles.MAPPED, reader).run();
     }
 
     private Result run() throws IOException {
@@ -62,9 +72,9 @@ final class LogRecovery {
     }
 
     private int read(String name) throws IOException {
-        ByteBuffer bytes = WholeFiles.read(disk, name);
+        ByteBuffer bytes = way.read(disk, name);
         int offset = 0;
-        for (Batch batch = Batch.decode(bytes, 0); batch != null; batch = Batch.decode(bytes, offset)) {
+        for (Batch.Found batch = Batch.decode(bytes, 0); batch != null; batch = Batch.decode(bytes, offset)) {
             if (unreadable != null) {
                 throw new DamagedFileException(unreadable, "it ends in bytes that fail their checksum");
             }
@@ -75,20 +85,30 @@ final class LogRecovery {
             if (batch.position() != end) {
                 throw new DamagedFileException(name, "position " + batch.position() + " follows " + end);
             }
-            for (byte[] record : batch.records()) {
+            for (ByteBuffer record : batch.records()) {
+                int span = Batch.span(record.remaining());
                 reader.onRecord(end, record);
-                end += Batch.span(record);
+                end += span;
             }
             offset += batch.fileBytes();
         }
-        for (int at = offset; at < bytes.limit(); at++) {
-            if (bytes.get(at) != 0) {
-                unreadable = name;
-                if (Batch.decode(bytes, at) != null) {
-                    throw new DamagedFileException(name, "the bytes at offset " + offset + " fail their checksum");
-                }
+        for (int at = skipZeros(bytes, offset); at < bytes.limit(); at = skipZeros(bytes, at + 1)) {
+            unreadable = name;
+            if (Batch.decode(bytes, at) != null) {
+                throw new DamagedFileException(name, "the bytes at offset " + offset + " fail their checksum");
             }
         }
         return offset;
+    }
+
+    /** Files are filled with zeros ahead of use. */
+    private static int skipZeros(ByteBuffer bytes, int from) {
+        for (int at = from; at < bytes.limit(); at += ZEROS.limit()) {
+            int same = bytes.slice(at, bytes.limit() - at).mismatch(ZEROS);
+            if (same >= 0 && same < ZEROS.limit()) {
+                return at + same;
+            }
+        }
+        return bytes.limit();
     }
 }

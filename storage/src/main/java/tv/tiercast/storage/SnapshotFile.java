@@ -48,10 +48,20 @@ public final class SnapshotFile {
 
     /** The chunks, or nothing if there is no such file. */
     public static Optional<List<byte[]>> read(Disk disk, String name) throws IOException {
+        return read(disk, name, WholeFiles.COPIED)
+                .map(chunks -> chunks.stream().map(WholeFiles::toArray).toList());
+    }
+
+    /** The same without copying them. See {@link DiskFile#map}. */
+    public static Optional<List<ByteBuffer>> map(Disk disk, String name) throws IOException {
+        return read(disk, name, WholeFiles.MAPPED);
+    }
+
+    private static Optional<List<ByteBuffer>> read(Disk disk, String name, WholeFiles way) throws IOException {
         if (!disk.list().contains(name)) {
             return Optional.empty();
         }
-        ByteBuffer in = WholeFiles.read(disk, name);
+        ByteBuffer in = way.read(disk, name);
         int checkedBytes = in.limit() - Integer.BYTES;
         if (checkedBytes < HEADER_BYTES || in.getInt() != MAGIC) {
             throw new DamagedFileException(name, "it does not begin like a snapshot");
@@ -65,11 +75,11 @@ public final class SnapshotFile {
         if (format != FORMAT) {
             throw new IOException(name + " is in snapshot format " + format + "; this release reads format " + FORMAT);
         }
-        List<byte[]> chunks = new ArrayList<>();
+        List<ByteBuffer> chunks = new ArrayList<>();
         while (in.position() < checkedBytes) {
-            byte[] chunk = new byte[in.getInt()];
-            in.get(chunk);
-            chunks.add(chunk);
+            int length = in.getInt();
+            chunks.add(in.slice(in.position(), length));
+            in.position(in.position() + length);
         }
         return Optional.of(chunks);
     }

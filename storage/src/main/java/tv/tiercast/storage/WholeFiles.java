@@ -5,20 +5,26 @@ import java.nio.ByteBuffer;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.DiskFile;
 
-/** Reads files into memory. */
-final class WholeFiles {
+/** The ways to get at all of a file's bytes. */
+enum WholeFiles {
+    COPIED,
+    /** See {@link DiskFile#map}. */
+    MAPPED;
+
     static final int MAX_BYTES = 1 << 30;
 
-    private WholeFiles() {}
+    static byte[] toArray(ByteBuffer part) {
+        byte[] bytes = new byte[part.remaining()];
+        part.get(part.position(), bytes);
+        return bytes;
+    }
 
-    static ByteBuffer read(Disk disk, String name) throws IOException {
+    ByteBuffer read(Disk disk, String name) throws IOException {
         try (DiskFile file = disk.open(name)) {
             if (file.size() > MAX_BYTES) {
                 throw new DamagedFileException(name, "it is larger than " + MAX_BYTES + " bytes");
             }
-            ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
-            file.read(0, bytes);
-            return bytes.clear();
+            return this == MAPPED ? file.map() : file.copy();
         }
     }
 }

@@ -154,7 +154,7 @@ class AppendLogTest {
             disk = platform.disk(Path.of("data"));
             loop = platform.newLoop("test");
             found.clear();
-            log = AppendLog.open(platform, disk, "test", (position, record) -> found.add(ByteBuffer.wrap(record)));
+            log = AppendLog.open(platform, disk, "test", (position, record) -> found.add(record));
         }
 
         void plant(String name, ByteBuffer bytes) throws IOException {

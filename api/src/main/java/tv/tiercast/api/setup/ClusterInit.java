@@ -68,8 +68,8 @@ public final class ClusterInit {
     }
 
     /** The number in the name on a controller's certificate. */
-    public static int controllerId(Path controllerKeys) {
-        Identity identity = Credentials.load(controllerKeys).identity();
+    public static int controllerId(Path controllerKeys, Credentials loaded) {
+        Identity identity = loaded.identity();
         if (identity.role() != Identity.Role.CONTROLLER || !identity.name().matches("controller-\\d{1,4}")) {
             throw new BadInputException(
                     controllerKeys + " holds the keys of " + identity.name() + ", not a controller's");
@@ -81,7 +81,13 @@ public final class ClusterInit {
             Path controllerKeys, Path data, List<ControllerAddresses> controllers, int shards, Settings first) {
         List<Member> members = controllers.stream().map(Members::of).toList();
         try (RealPlatform platform = RealPlatform.withoutLinks()) {
-            ControllerNode.create(platform, data, controllerId(controllerKeys), members, shards, first);
+            ControllerNode.create(
+                    platform,
+                    data,
+                    controllerId(controllerKeys, Credentials.load(controllerKeys)),
+                    members,
+                    shards,
+                    first);
         }
     }
 }

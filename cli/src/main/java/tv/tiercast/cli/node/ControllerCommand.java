@@ -73,8 +73,10 @@ public final class ControllerCommand implements Runnable {
 
     @Override
     public void run() {
-        int id = ClusterInit.controllerId(keys);
+        WarmStart.beside(RealPlatform::loadLibraries);
+        WarmStart.beside(() -> WarmStart.loadModuleOf(ClusterSettings.class));
         Credentials credentials = Credentials.load(keys);
+        int id = ClusterInit.controllerId(keys, credentials);
         Address listen = bind == null ? null : new Address(bind, 0);
         ControllerSettings settings =
                 new ControllerSettings(new ClusterSettings(id, data, listen, peers, routes), listen, new Queries());

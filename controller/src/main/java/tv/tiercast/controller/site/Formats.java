@@ -52,7 +52,11 @@ public final class Formats {
 
     private static <T> T parse(Parser<T> parser, ByteString bytes, String what) {
         try {
-            return parser.parseFrom(bytes);
+            // What was found on disk is still in its file. A second kind of decoder would slow the compiled code for
+            // good.
+            return bytes.asReadOnlyByteBuffer().isDirect()
+                    ? parser.parseFrom(bytes.toByteArray())
+                    : parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
             throw new OperationFailedException("a shard's " + what + " cannot be read: " + e.getMessage(), e);
         }

@@ -140,6 +140,11 @@ public final class Degradation {
         }
 
         @Override
+        public ByteBuffer map() throws IOException {
+            return real.map();
+        }
+
+        @Override
         public void write(long position, ByteBuffer from) throws IOException {
             if (by.diskFull) {
                 throw new IOException("No space left on device");

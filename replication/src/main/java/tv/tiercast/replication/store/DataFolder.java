@@ -53,7 +53,7 @@ public record DataFolder(Disk disk) {
     }
 
     StoredShard readShard(int shard) throws IOException {
-        List<byte[]> file = SnapshotFile.read(disk, nameOf(shard)).orElseThrow();
+        List<ByteBuffer> file = SnapshotFile.map(disk, nameOf(shard)).orElseThrow();
         List<ByteString> chunks =
                 file.stream().skip(1).map(UnsafeByteOperations::unsafeWrap).toList();
         return new StoredShard(Checkpoint.parseFrom(file.get(0)), chunks);

@@ -1,6 +1,9 @@
 package tv.tiercast.replication.store;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +73,10 @@ final class Recovery {
         }
     }
 
-    private void onRecord(long position, byte[] bytes) throws IOException {
-        LogRecord record = LogRecord.parseFrom(bytes);
+    private void onRecord(long position, ByteBuffer bytes) throws IOException {
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+        in.enableAliasing(true);
+        LogRecord record = LogRecord.parseFrom(in);
         Replay replay = replays.get(record.getShard());
         if (replay != null && position >= replay.stored.checkpoint().getLogPosition()) {
             replay.apply(record);

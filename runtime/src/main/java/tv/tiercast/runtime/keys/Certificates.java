@@ -12,6 +12,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
@@ -25,6 +26,9 @@ import tv.tiercast.runtime.SiteSet;
  * tiercast:ROLE:NAME:SITES}.
  */
 public final class Certificates {
+    /** A certificate is valid from this long before it was issued. */
+    static final Duration CLOCK_ALLOWANCE = Duration.ofDays(1);
+
     private static final String SCHEME = "tiercast:";
 
     private Certificates() {}
@@ -47,7 +51,7 @@ public final class Certificates {
                             parts[2],
                             SiteSet.parse(parts[3]),
                             certificate.getSerialNumber().toString(16),
-                            certificate.getNotBefore().toInstant().plus(Pki.CLOCK_ALLOWANCE),
+                            certificate.getNotBefore().toInstant().plus(CLOCK_ALLOWANCE),
                             certificate.getNotAfter().toInstant());
                 }
             }

@@ -46,8 +46,6 @@ public final class Pki {
 
     private static final String AUTHORITY_KEY = "ca-key.pem";
     private static final int AUTHORITY_DAYS = 3650;
-    /** A certificate is valid from this long before it was issued. */
-    static final Duration CLOCK_ALLOWANCE = Duration.ofDays(1);
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -157,7 +155,7 @@ public final class Pki {
     private static X509v3CertificateBuilder builder(X500Principal issuer, X500Principal subject, KeyPair pair, int days)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
-        Date from = Date.from(now.minus(CLOCK_ALLOWANCE));
+        Date from = Date.from(now.minus(Certificates.CLOCK_ALLOWANCE));
         Date until = Date.from(now.plus(Duration.ofDays(days)));
         return new JcaX509v3CertificateBuilder(
                         issuer, new BigInteger(120, RANDOM), from, until, subject, pair.getPublic())

@@ -25,6 +25,7 @@ import tv.tiercast.runtime.OperationFailedException;
 /** A folder of the file system, locked while it is open. */
 final class RealDisk implements Disk, Closeable {
     private static final String LOCK = ".lock";
+    private static final int SCRATCH_BYTES = 64 << 10;
 
     private final Path folder;
     private final FileChannel lock;
@@ -117,6 +118,17 @@ final class RealDisk implements Disk, Closeable {
                 }
                 at += read;
             }
+        }
+
+        /** It is read through first, since a bad sector under a mapping would end the process without a cause. */
+        @Override
+        public ByteBuffer map() throws IOException {
+            long size = size();
+            ByteBuffer scratch = ByteBuffer.allocateDirect(SCRATCH_BYTES);
+            for (long at = 0; at < size; at += SCRATCH_BYTES) {
+                read(at, scratch.clear().limit((int) Math.min(SCRATCH_BYTES, size - at)));
+            }
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, size);
         }
 
         @Override

@@ -143,6 +143,7 @@ final class RealNetwork implements Network {
         if (tls == null) {
             throw new IllegalStateException("this platform was started without keys");
         }
+        tls.require();
         return tls;
     }
 

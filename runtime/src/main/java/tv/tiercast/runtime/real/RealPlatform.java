@@ -1,6 +1,8 @@
 package tv.tiercast.runtime.real;
 
 import com.google.common.base.Suppliers;
+import io.netty.channel.DefaultChannelId;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +36,13 @@ public final class RealPlatform implements Platform {
 
     public static RealPlatform start(Credentials credentials) {
         return new RealPlatform(new Tls(credentials));
+    }
+
+    /** Loads the native code for sockets and TLS, which a node that is in a hurry can do beside its other work. */
+    public static void loadLibraries() {
+        Transport.ioHandlers();
+        OpenSsl.isAvailable();
+        DefaultChannelId.newInstance();
     }
 
     /** For a program that needs only loops, datagrams and disks. */

@@ -6,6 +6,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.keys.Credentials;
@@ -15,12 +18,33 @@ import tv.tiercast.runtime.keys.Revocation;
 final class Tls {
     private record Contexts(Credentials.Material source, SslContext server, SslContext client) {}
 
-    private final Credentials credentials;
-    private Contexts contexts;
+    private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
 
+    private final Credentials credentials;
+    private volatile boolean built;
+    private @Nullable Contexts contexts;
+
+    /** The first contexts take half a second to build, in which the node can read its disk. */
     Tls(Credentials credentials) {
         this.credentials = credentials;
-        this.contexts = build(credentials.material());
+        Thread builder = new Thread(this::prepare, "tls-start");
+        builder.setDaemon(true);
+        builder.start();
+    }
+
+    /** Waits for the contexts, and throws if the keys cannot be used. */
+    void require() {
+        if (!built) {
+            current();
+        }
+    }
+
+    private void prepare() {
+        try {
+            require();
+        } catch (OperationFailedException e) {
+            LOG.debug("The first link will report this", e);
+        }
     }
 
     Identity identity() {
@@ -41,8 +65,9 @@ final class Tls {
 
     private synchronized Contexts current() {
         Credentials.Material material = credentials.material();
-        if (!material.equals(contexts.source())) {
+        if (contexts == null || !material.equals(contexts.source())) {
             contexts = build(material);
+            built = true;
         }
         return contexts;
     }
