@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     private final DatagramDoor door;
     private final long id;
     private final Pulse pulse;
+    private final Set<Site> cutSites = new HashSet<>();
     private List<Site> woken = new ArrayList<>();
 
     Lane(Platform platform, Loop loop, Loop pulses, LaneSettings settings, AgentSettings agent) {
@@ -147,6 +150,9 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
         Site site = sites.get(event.getSite());
         if (site != null) {
             site.onForwarderEvent(event);
+            if (site.isFallingBack()) {
+                cutSites.add(site);
+            }
         }
     }
 
@@ -170,7 +176,11 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
         door.open();
         controllers.start(agent.controllers());
         forwarder.start(platform.network(), settings.route(settings.forwarder()), loop);
-        loop.every(TICK_MS, MILLISECONDS, this::tick);
+        List<Runnable> chores = new ArrayList<>();
+        sites.values().forEach(site -> chores.add(() -> site.advance(clock.nowMs())));
+        chores.add(() -> flush(clock.nowMs()));
+        SiteSweep sweep = new SiteSweep(loop, chores, this::hasCutUnderWay);
+        loop.every(TICK_MS, MILLISECONDS, () -> tick(sweep));
     }
 
     private void wake(Site site) {
@@ -189,15 +199,16 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
         flush(nowMs);
     }
 
-    private void tick() {
+    private void tick(SiteSweep sweep) {
         pulse.onLaneTick();
-        long nowMs = clock.tick();
-        controllers.probe(nowMs);
-        for (Site site : sites.values()) {
-            site.advance(nowMs);
-        }
-        flush(nowMs);
+        controllers.probe(clock.tick());
+        sweep.onTick();
         door.readWaiting();
+    }
+
+    private boolean hasCutUnderWay() {
+        cutSites.removeIf(site -> !site.isFallingBack());
+        return !cutSites.isEmpty();
     }
 
     private void flush(long nowMs) {

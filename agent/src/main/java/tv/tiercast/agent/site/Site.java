@@ -92,6 +92,11 @@ public final class Site implements Standing {
         return backlog.delivered();
     }
 
+    /** Whether it waits for the forwarder, in order to fall back. */
+    public boolean isFallingBack() {
+        return fallback.state().isUnderWay();
+    }
+
     public Reception reception() {
         return audience.reception();
     }
