@@ -7,15 +7,17 @@ import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Urgency;
 
 /** A site agent. It starts serving when made, and stops with its platform. */
 public final class AgentNode {
     private final List<Lane> lanes = new ArrayList<>();
 
     public AgentNode(Platform platform, AgentSettings settings) {
-        Loop pulses = platform.newLoop("pulses");
+        Loop pulses = platform.newLoop("pulses", Urgency.PULSE);
         for (LaneSettings lane : settings.lanes()) {
-            lanes.add(new Lane(platform, platform.newLoop("lane-" + lanes.size()), pulses, lane, settings));
+            lanes.add(new Lane(
+                    platform, platform.newLoop("lane-" + lanes.size(), Urgency.SERVING), pulses, lane, settings));
         }
     }
 

@@ -163,7 +163,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
                 clock,
                 controllers,
                 forwarder,
-                new ViewerLane(ladders, door, clock::sleptUntilMs),
+                new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs),
                 id,
                 advertised.toString(),
                 agent.role(),

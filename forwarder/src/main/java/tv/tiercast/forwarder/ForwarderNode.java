@@ -20,6 +20,7 @@ import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
+import tv.tiercast.runtime.Urgency;
 
 /**
  * Holds the forwarding tables of one or many sites. It saves each change before it confirms it, or has
@@ -45,7 +46,7 @@ public final class ForwarderNode {
                 : Math.min(settings.sites().size(), Math.min(MOST_LOOPS_UNASKED, platform.cores() / 2));
         List<Loop> loops = new ArrayList<>();
         for (int i = 0; i < Math.max(1, count); i++) {
-            loops.add(platform.newLoop("forwarder-" + i));
+            loops.add(platform.newLoop("forwarder-" + i, Urgency.STEERING));
         }
         Loop first = loops.get(0);
         long startNanos = first.nowNanos();

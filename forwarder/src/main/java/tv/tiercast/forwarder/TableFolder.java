@@ -10,6 +10,7 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.runtime.Urgency;
 import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.UnknownFormatException;
 
@@ -32,7 +33,9 @@ final class TableFolder {
     /** Reads the saved tables into {@code tables}. */
     TableFolder(Platform platform, ForwarderSettings settings, Map<Integer, SavedTable> tables) throws IOException {
         disk = platform.disk(settings.folder());
-        loops = AppendLog.Loops.named(TableLog.NAME, platform);
+        loops = new AppendLog.Loops(
+                platform.newLoop(TableLog.NAME + "-sync", Urgency.STEERING),
+                platform.newLoop(TableLog.NAME + "-upkeep"));
         compactAfterBytes = settings.compactAfterBytes();
         log = new TableLog(compactAfterBytes);
         try {

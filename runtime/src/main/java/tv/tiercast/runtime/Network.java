@@ -23,6 +23,11 @@ public interface Network {
     /** Opens a UDP port (port 0: any free one). Throws if the address is taken. */
     DatagramPort bind(Address address, Loop loop, DatagramHandler handler);
 
+    /** For this network's ports. Ask for it well before the first burst, since it may have threads to start. */
+    default BurstSender bursts() {
+        return BurstSender.IN_TURN;
+    }
+
     /** Knows the certificates on all of this node's links, and takes revocations. */
     LinkGuard guard();
 

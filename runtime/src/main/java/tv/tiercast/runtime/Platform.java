@@ -10,6 +10,11 @@ public interface Platform extends AutoCloseable {
     /** Starts a loop. Blocking work, such as {@link DiskFile#sync}, gets a loop to itself. */
     Loop newLoop(String name);
 
+    /** The same for a loop that a link cut waits for. It goes ahead of other threads, where the system allows that. */
+    default Loop newLoop(String name, Urgency urgency) {
+        return newLoop(name);
+    }
+
     Network network();
 
     /** Opens a folder, creating it if need be, and locks it against other processes. */

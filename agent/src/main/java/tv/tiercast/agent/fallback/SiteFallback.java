@@ -80,6 +80,11 @@ public final class SiteFallback {
 
     /** Falls back if the site is over its link or an overdue cut and may, as soon as the forwarder has confirmed every earlier install. */
     public void advance(Shard shard, long capacityKbps, long nowMs) {
+        FallbackOverlay saving = installer.awaitedFallback();
+        if (saving != null) {
+            // A turn after the plan, so that the lane's other cut sites have sent theirs.
+            audience.prepareToTell(saving.delivered());
+        }
         Budget cut = cutToFit(capacityKbps, nowMs);
         Lineup lineup = ladders.lineup();
         boolean due =
@@ -151,7 +156,7 @@ public final class SiteFallback {
 
     private void review(boolean due, long nowMs) {
         FallbackOverlay fallback = backlog.fallback();
-        if (installer.awaitsFallback()) {
+        if (installer.awaitedFallback() != null) {
             state = FallbackState.SAVING;
         } else if (due) {
             state = FallbackState.DUE;

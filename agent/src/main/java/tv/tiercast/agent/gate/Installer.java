@@ -99,8 +99,9 @@ public final class Installer {
                 && sentVersion == backlog.installed().version();
     }
 
-    public boolean awaitsFallback() {
-        return sentFallback != null;
+    /** The fallback that the forwarder is saving for us, if any. */
+    public @Nullable FallbackOverlay awaitedFallback() {
+        return sentFallback;
     }
 
     /** Sends a fallback's next record. Call it only while {@link #isSettled}. */
@@ -237,7 +238,6 @@ public final class Installer {
             sentFallback = null;
             CutStage.CONFIRMED.reachedBy(site);
             lay(confirmed);
-            CutStage.TOLD.reachedBy(site);
         } else if (version <= sentVersion && backlog.stepAt(version) != null) {
             confirm(version);
         }

@@ -9,7 +9,7 @@ import tv.tiercast.protocol.viewer.ToViewer;
 
 /** Tells viewers of their assignments, and again at growing intervals until they confirm. */
 final class Announcer {
-    private static final long FIRST_REPEAT_MS = 50;
+    static final long FIRST_REPEAT_MS = 50;
     private static final long UNHURRIED_MS = 1_500;
     private static final int LONGEST_DOUBLING = 6;
     private static final int DOUBLINGS_BEHIND = 3;

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.viewer.ToViewer;
 public final class Audience {
     private final Announcer announcer;
     private final Sessions sessions;
+    private final FallbackTelling fallback;
     private final RequestQueue queue;
     private final Reception reception;
     private final Surveyor surveyor;
@@ -26,6 +27,7 @@ public final class Audience {
     public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
         announcer = new Announcer(site::wake);
         sessions = new Sessions(announcer);
+        fallback = new FallbackTelling(sessions, announcer, lane.bursts());
         loss = new LossWatch(sessions.table);
         addresses = new AddressGuard(lane.ladders());
         queue = new RequestQueue(announcer, site, addresses);
@@ -65,10 +67,19 @@ public final class Audience {
      * @param fromDisk the ledger before came from a disk that may be old, so these need not be moves that anyone makes now
      */
     public void onInstalled(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
+        SealedMoves told = fallback.onDelivered(ledger, nowMs);
         reception.onInstalled(ledger.version());
         sessions.follow(ledger, records, whole, fromDisk, nowMs);
+        if (told != null) {
+            told.countAsTold(nowMs);
+        }
         queue.onInstalled(ledger, records, nowMs);
         announcer.tell(nowMs);
+    }
+
+    /** Makes the datagrams that {@link #onInstalled} will send if it is given this very ledger. */
+    public void prepareToTell(Ledger fallen) {
+        fallback.prepare(fallen);
     }
 
     /** As a standby: tells these viewers once. They confirm to the owner, so repeats are left to it or to its successor. */
@@ -76,7 +87,7 @@ public final class Audience {
         for (Change move : moves) {
             Session session = sessions.find(move.getViewer());
             Endpoint to = session == null ? null : session.endpoint();
-            if (session != null && to != null) {
+            if (session != null && to != null && session.tellings == 0) {
                 announcer.send(session, to, ToViewer.newBuilder(), nowMs);
             }
         }
@@ -143,6 +154,7 @@ public final class Audience {
 
     /** Tells viewers of their assignments, and repeats what is unconfirmed. */
     public void tell(long nowMs) {
+        fallback.advance(nowMs);
         announcer.tell(nowMs);
         herald.advance(nowMs);
     }

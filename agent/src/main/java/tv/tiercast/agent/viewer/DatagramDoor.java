@@ -1,6 +1,7 @@
 package tv.tiercast.agent.viewer;
 
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,6 +11,7 @@ import tv.tiercast.protocol.viewer.Hello;
 import tv.tiercast.protocol.viewer.Identify.Cause;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BurstSender.Datagram;
 import tv.tiercast.runtime.DatagramBatch;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Network;
@@ -242,6 +244,12 @@ public final class DatagramDoor implements ViewerLane.Door {
         @Override
         public void send(ToViewer message) {
             replyPort.send(address, out, Datagrams.write(out, site, viewer, message, ticket.key()));
+        }
+
+        @Override
+        public Datagram seal(ToViewer message) {
+            return new Datagram(
+                    replyPort, address, Arrays.copyOf(out, Datagrams.write(out, site, viewer, message, ticket.key())));
         }
 
         @Override

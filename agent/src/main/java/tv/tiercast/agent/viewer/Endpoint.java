@@ -3,11 +3,17 @@ package tv.tiercast.agent.viewer;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.BurstSender.Datagram;
 
 /** Where one viewer's message came from, and so the way back to it, over whichever transport. */
 public interface Endpoint {
     /** May lose the message. Called on the lane's loop. */
     void send(ToViewer message);
+
+    /** The message as a datagram, to be sent later; null if the viewer speaks in none. */
+    default @Nullable Datagram seal(ToViewer message) {
+        return null;
+    }
 
     /** Differs when the viewer has changed address. Comparing it touches no other object. */
     long fingerprint();

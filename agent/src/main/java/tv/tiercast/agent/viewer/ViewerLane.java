@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import java.net.InetSocketAddress;
 import java.util.function.LongSupplier;
+import tv.tiercast.runtime.BurstSender;
 
 /**
  * What the audiences of one lane share.
@@ -10,7 +11,13 @@ import java.util.function.LongSupplier;
  * @param notices viewers that may be told, unasked, where an agent is
  * @param briefs viewers that may be described to the standbys
  */
-public record ViewerLane(Ladders ladders, Door door, LongSupplier sleptUntilMs, Allowance notices, Allowance briefs) {
+public record ViewerLane(
+        Ladders ladders,
+        Door door,
+        BurstSender bursts,
+        LongSupplier sleptUntilMs,
+        Allowance notices,
+        Allowance briefs) {
     private static final long NOTICES_PER_S = 20_000;
     private static final long BRIEFS_PER_S = 50_000;
     /** Two of the lane's ticks. */
@@ -21,10 +28,11 @@ public record ViewerLane(Ladders ladders, Door door, LongSupplier sleptUntilMs, 
         Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket);
     }
 
-    public ViewerLane(Ladders ladders, Door door, LongSupplier sleptUntilMs) {
+    public ViewerLane(Ladders ladders, Door door, BurstSender bursts, LongSupplier sleptUntilMs) {
         this(
                 ladders,
                 door,
+                bursts,
                 sleptUntilMs,
                 new Allowance(NOTICES_PER_S, BURST_MS),
                 new Allowance(BRIEFS_PER_S, BURST_MS));

@@ -20,6 +20,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.Urgency;
 
 /**
  * Keeps a site's forwarder told of the newest reading: at once, and again in every beat. That also keeps the code that
@@ -48,7 +49,7 @@ final class CapacityReporter implements LinkHandler {
     private LinkCapacity lowered = LinkCapacity.getDefaultInstance();
 
     CapacityReporter(Platform platform, Address forwarder, int site, LinkCapacity first) {
-        this.loop = platform.newLoop("monitor");
+        this.loop = platform.newLoop("monitor", Urgency.STEERING);
         this.forwarder = forwarder;
         this.site = site;
         this.frame = frameOf(site, first);

@@ -11,6 +11,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SkewedClock;
+import tv.tiercast.runtime.Urgency;
 import tv.tiercast.runtime.real.RealLoop;
 
 /** A slow or full disk and wrong clocks for the node in this process, as the runner orders them. */
@@ -54,8 +55,16 @@ public final class Degradation {
 
         @Override
         public Loop newLoop(String name) {
-            RealLoop loop = (RealLoop) real.newLoop(name);
-            loop.setClock(clock);
+            return skewed(real.newLoop(name));
+        }
+
+        @Override
+        public Loop newLoop(String name, Urgency urgency) {
+            return skewed(real.newLoop(name, urgency));
+        }
+
+        private Loop skewed(Loop loop) {
+            ((RealLoop) loop).setClock(clock);
             return loop;
         }
 

@@ -38,6 +38,7 @@ final class RealDatagramPort implements DatagramPort {
     private final Address address;
     private final Runnable flush = this::flush;
     private final Bundles bundles;
+    private final SharedSocket shared;
     private final @Nullable AddressPorts companions;
     private int unflushed;
     private boolean flushDue;
@@ -62,6 +63,7 @@ final class RealDatagramPort implements DatagramPort {
         this.handler = handler;
         this.channel = RealNetwork.bound(bootstrap.bind(local), wanted);
         this.bundles = new Bundles(channel);
+        this.shared = new SharedSocket(channel, loop);
         this.address = RealNetwork.addressOf(channel, wanted);
         this.companions = everyAddress ? new AddressPorts(channel, own -> new RealDatagramPort(own, this)) : null;
     }
@@ -76,6 +78,7 @@ final class RealDatagramPort implements DatagramPort {
                 .register()
                 .channel();
         this.bundles = new Bundles(channel);
+        this.shared = new SharedSocket(channel, loop);
         this.address = new Address(local.getAddress().getHostAddress(), local.getPort());
         this.companions = null;
         channel.bind(local).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).addListener(bind -> {
@@ -101,6 +104,10 @@ final class RealDatagramPort implements DatagramPort {
             bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, Network.MAX_DATAGRAM_BYTES);
         }
         return bootstrap;
+    }
+
+    SharedSocket shared() {
+        return shared;
     }
 
     boolean isOpen() {
@@ -202,7 +209,7 @@ final class RealDatagramPort implements DatagramPort {
     @Override
     public void close() {
         loop.afterTurn(() -> {
-            channel.close();
+            shared.close();
             if (companions != null) {
                 companions.close();
             }

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BurstSender;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.Urgency;
 
 /** TCP with mutual TLS, and UDP. */
 @SuppressWarnings("FutureReturnValueIgnored") // outcomes reach the link's handler
@@ -34,12 +36,15 @@ final class RealNetwork implements Network {
 
     private final @Nullable Tls tls;
     private final Supplier<RealLoop> acceptLoop;
+    private final Supplier<UrgentThreads> urgent;
     private final ExecutorService lookups = Executors.newCachedThreadPool(new DefaultThreadFactory("lookup", true));
     private final Supplier<Lobby> lobby = Suppliers.memoize(Lobby::new);
     private final LinkGuard guard;
+    private @Nullable SenderThreads senders;
     private volatile String lastRefusal = "";
 
-    RealNetwork(@Nullable Tls tls, Supplier<RealLoop> acceptLoop) {
+    RealNetwork(@Nullable Tls tls, Supplier<RealLoop> acceptLoop, Supplier<UrgentThreads> urgent) {
+        this.urgent = urgent;
         this.tls = tls;
         this.acceptLoop = acceptLoop;
         this.guard = new LinkGuard(revocation -> tls != null && tls.isGenuine(revocation));
@@ -137,6 +142,22 @@ final class RealNetwork implements Network {
     @Override
     public DatagramPort bind(Address address, Loop loop, DatagramHandler handler) {
         return new RealDatagramPort(address, (RealLoop) loop, handler);
+    }
+
+    @Override
+    public synchronized BurstSender bursts() {
+        if (senders == null && Transport.EPOLL) {
+            UrgentThreads threads = urgent.get();
+            senders =
+                    new SenderThreads(Runtime.getRuntime().availableProcessors(), () -> threads.enrol(Urgency.TELLING));
+        }
+        return senders == null ? BurstSender.IN_TURN : senders;
+    }
+
+    synchronized void stop() {
+        if (senders != null) {
+            senders.stop();
+        }
     }
 
     private Tls requireTls() {

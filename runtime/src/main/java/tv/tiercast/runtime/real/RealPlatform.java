@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Urgency;
 import tv.tiercast.runtime.keys.Credentials;
 
 /** Threads, sockets, files and clocks of this machine. Its threads are daemons. */
@@ -28,10 +30,12 @@ public final class RealPlatform implements Platform {
     private final List<RealDisk> disks = new CopyOnWriteArrayList<>();
     private final CompletableFuture<OperationFailedException> failure = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
+    private final Supplier<UrgentThreads> urgent =
+            Suppliers.memoize(() -> new UrgentThreads(newLoop("governor"), cores()));
     private final RealNetwork network;
 
     private RealPlatform(@Nullable Tls tls) {
-        this.network = new RealNetwork(tls, Suppliers.memoize(() -> newLoop("accept")));
+        this.network = new RealNetwork(tls, Suppliers.memoize(() -> newLoop("accept")), urgent);
     }
 
     public static RealPlatform start(Credentials credentials) {
@@ -54,6 +58,14 @@ public final class RealPlatform implements Platform {
     public RealLoop newLoop(String name) {
         RealLoop loop = new RealLoop(name, this::fail);
         loops.add(loop);
+        return loop;
+    }
+
+    @Override
+    public RealLoop newLoop(String name, Urgency urgency) {
+        UrgentThreads threads = urgent.get();
+        RealLoop loop = newLoop(name);
+        loop.netty().execute(() -> threads.enrol(urgency));
         return loop;
     }
 
@@ -128,6 +140,7 @@ public final class RealPlatform implements Platform {
     }
 
     private List<? extends Future<?>> stopLoops() {
+        network.stop();
         return loops.stream().map(RealLoop::stop).toList();
     }
 }

@@ -1,0 +1,101 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.BurstSender;
+import tv.tiercast.runtime.BurstSender.Datagram;
+import tv.tiercast.runtime.CutStage;
+
+/**
+ * The datagrams that tell a fallback's viewers of their moves. They are made while the forwarder saves it, so that
+ * nothing but the sending is left when it has.
+ */
+final class SealedMoves implements Runnable {
+    /** When all but one in so many have confirmed, the others' datagrams were more likely lost than slow. */
+    private static final int STRAGGLERS_ONE_IN = 10;
+
+    private record Move(Session session, Endpoint to, Datagram datagram) {}
+
+    private final Ledger ledger;
+    private final long number;
+    private final int site;
+    private final List<Move> unconfirmed = new ArrayList<>();
+    private final List<Datagram> datagrams = new ArrayList<>();
+    private volatile boolean sent;
+
+    /** For the viewers that this ledger's newest record has moved. */
+    SealedMoves(Ledger ledger, Sessions sessions) {
+        this.ledger = ledger;
+        number = ledger.version();
+        site = ledger.site();
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            if (ledger.number(slot) == number) {
+                seal(sessions, slot);
+            }
+        }
+    }
+
+    private void seal(Sessions sessions, int slot) {
+        Session session = sessions.find(ledger.viewer(slot));
+        Endpoint to = session == null ? null : session.endpoint();
+        if (session == null || to == null) {
+            return;
+        }
+        Assignment.Builder assignment = Assignment.newBuilder()
+                .setNumber(number)
+                .setChannel(ledger.channel(slot))
+                .setKbps(ledger.kbps(slot))
+                .setAddress(ledger.address(slot))
+                .setSource(ledger.source(slot))
+                .setReason(ledger.reason(slot));
+        Datagram datagram =
+                to.seal(ToViewer.newBuilder().setAssignment(assignment).build());
+        if (datagram != null) {
+            unconfirmed.add(new Move(session, to, datagram));
+            datagrams.add(datagram);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean areFor(Ledger delivered) {
+        return delivered == ledger;
+    }
+
+    void send(BurstSender sender) {
+        sender.send(datagrams, this);
+    }
+
+    @Override
+    public void run() {
+        sent = true;
+        CutStage.TOLD.reachedBy(site);
+    }
+
+    boolean areSent() {
+        return sent;
+    }
+
+    /** Call it once the sessions have followed the ledger. A viewer that has changed address meanwhile was not told. */
+    void countAsTold(long nowMs) {
+        for (Move move : unconfirmed) {
+            if (Objects.equals(move.session.endpoint(), move.to)) {
+                move.session.tellings = 1;
+                move.session.toldMs = nowMs;
+            }
+        }
+    }
+
+    /** Tells the last few again if all others have confirmed, and returns whether they have. */
+    boolean repeatToStragglers() {
+        unconfirmed.removeIf(move -> move.session.heldNumber() >= number || move.session.number() != number);
+        if (unconfirmed.size() > Math.max(1, datagrams.size() / STRAGGLERS_ONE_IN)) {
+            return false;
+        }
+        unconfirmed.forEach(move -> move.datagram.sendInTurn());
+        return true;
+    }
+}

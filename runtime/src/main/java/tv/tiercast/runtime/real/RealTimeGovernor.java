@@ -1,0 +1,66 @@
+package tv.tiercast.runtime.real;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Lets a node's urgent threads run in real time only while they leave room for the rest. Busy ones would starve the
+ * collector, the compiler, the kernel's workers and the machine's other programs.
+ */
+final class RealTimeGovernor {
+    private static final double MOST_OF_ONE_CORE = 0.75;
+    private static final double MOST_OF_ALL_CORES = 0.5;
+    private static final int CALM_REVIEWS = 4;
+
+    /** A thread. */
+    interface Subject {
+        /** Returns whether the system allowed it. */
+        boolean setRealTime(boolean on);
+
+        long cpuNanos();
+    }
+
+    private static final class Account {
+        final Subject thread;
+        long cpuNanos;
+        boolean realTime;
+
+        Account(Subject thread) {
+            this.thread = thread;
+            cpuNanos = thread.cpuNanos();
+        }
+    }
+
+    private final int cores;
+    private final List<Account> accounts = new ArrayList<>();
+    private int calmReviews;
+
+    RealTimeGovernor(int cores) {
+        this.cores = cores;
+    }
+
+    void add(Subject thread) {
+        accounts.add(new Account(thread));
+    }
+
+    /** Call it a few times a second, with the time since the last call. */
+    void review(long elapsedNanos) {
+        long busiestNanos = 0;
+        long totalNanos = 0;
+        for (Account account : accounts) {
+            long beforeNanos = account.cpuNanos;
+            account.cpuNanos = account.thread.cpuNanos();
+            busiestNanos = Math.max(busiestNanos, account.cpuNanos - beforeNanos);
+            totalNanos += account.cpuNanos - beforeNanos;
+        }
+        boolean busy =
+                busiestNanos > MOST_OF_ONE_CORE * elapsedNanos || totalNanos > MOST_OF_ALL_CORES * cores * elapsedNanos;
+        calmReviews = busy ? 0 : Math.min(CALM_REVIEWS, calmReviews + 1);
+        boolean realTime = calmReviews == CALM_REVIEWS;
+        for (Account account : accounts) {
+            if (account.realTime != realTime && account.thread.setRealTime(realTime)) {
+                account.realTime = realTime;
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package tv.tiercast.runtime.real;
+
+import java.util.concurrent.TimeUnit;
+
+/** Linux's scheduling of one thread of this process. */
+final class ThreadScheduling implements RealTimeGovernor.Subject {
+    private static final int SCHED_OTHER = 0;
+    private static final int SCHED_FIFO = 1;
+    private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
+    private static final int PRIO_PROCESS = 0;
+
+    private static final class Libc {
+        static {
+            NativeCalls.bind(Libc.class);
+        }
+
+        static native int gettid();
+
+        static native int getpriority(int kind, int thread);
+
+        static native int sched_setscheduler(int thread, int policy, int[] priority);
+
+        static native int clock_gettime(int clock, long[] secondsAndNanos);
+    }
+
+    private final int thread = Libc.gettid();
+    private final int priority;
+
+    /** Of the calling thread. Throws {@link LinkageError} if the C library lacks a function. */
+    ThreadScheduling(int priority) {
+        this.priority = priority;
+    }
+
+    /** Whether whoever started the process asked it to give way to others. */
+    boolean isNiced() {
+        return Libc.getpriority(PRIO_PROCESS, thread) > 0;
+    }
+
+    @Override
+    public boolean setRealTime(boolean on) {
+        // Without the flag, the threads that this one starts would be out of the governor's sight.
+        int policy = (on ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK;
+        return Libc.sched_setscheduler(thread, policy, new int[] {on ? priority : 0}) == 0;
+    }
+
+    @Override
+    public long cpuNanos() {
+        int threadsCpuClock = ~thread << 3 | 6; // as pthread_getcpuclockid makes it
+        long[] time = new long[2];
+        Libc.clock_gettime(threadsCpuClock, time);
+        return TimeUnit.SECONDS.toNanos(time[0]) + time[1];
+    }
+}

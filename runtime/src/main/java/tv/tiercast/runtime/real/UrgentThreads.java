@@ -1,0 +1,68 @@
+package tv.tiercast.runtime.real;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Urgency;
+
+/**
+ * Gives a node's urgent threads real-time priority, where Linux allows it. A cut wakes some ten threads in a row, and on
+ * a busy machine each would wait milliseconds for a core. The figures are in journal/waiting-for-a-core.md.
+ */
+final class UrgentThreads {
+    private static final Logger LOG = LoggerFactory.getLogger(UrgentThreads.class);
+    private static final long REVIEW_MS = 250;
+
+    /** Above its subjects, or they could keep it from running, and far below the kernel's own threads. */
+    private static final int GOVERNORS_PRIORITY = Urgency.values().length + 1;
+
+    private final Loop loop;
+    private final RealTimeGovernor governor;
+    private final boolean allowed;
+    private long reviewedNanos;
+
+    /** The loop is for this class alone. */
+    UrgentThreads(RealLoop loop, int cores) {
+        this.loop = loop;
+        governor = new RealTimeGovernor(cores);
+        allowed = Transport.EPOLL
+                && CompletableFuture.supplyAsync(this::start, loop.netty()).join();
+    }
+
+    /** Call it on the thread that is urgent. */
+    @SuppressWarnings("EnumOrdinal")
+    void enrol(Urgency urgency) {
+        if (allowed) {
+            ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
+            loop.execute(() -> governor.add(thread));
+        }
+    }
+
+    private boolean start() {
+        try {
+            ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
+            if (own.isNiced() || !own.setRealTime(true)) {
+                LOG.info(
+                        "Running without real-time priority, so a cut is slower on a busy machine. It needs 'ulimit -r {}'"
+                                + " or CAP_SYS_NICE, and no 'nice'",
+                        GOVERNORS_PRIORITY);
+                return false;
+            }
+        } catch (LinkageError e) {
+            LOG.info("Running without real-time priority: {}", e.getMessage());
+            return false;
+        }
+        reviewedNanos = System.nanoTime();
+        loop.every(REVIEW_MS, MILLISECONDS, this::review);
+        return true;
+    }
+
+    private void review() {
+        long beforeNanos = reviewedNanos;
+        reviewedNanos = System.nanoTime();
+        governor.review(reviewedNanos - beforeNanos);
+    }
+}
