@@ -46,6 +46,20 @@ class FallbackTest {
     }
 
     @Test
+    void aReadingCountsFromWhenItWasDueThoughTheLabWritesItDownLate() {
+        assertThat(twoViewers()
+                        .linkHasRead(5_000, 200_000)
+                        .fallsBackAfterSaving(190_000, 5_000, holds(4, 2, 400, BUDGET))
+                        .broken())
+                .isEmpty();
+        assertThat(twoViewers()
+                        .linkHasRead(5_000, 100_000)
+                        .fallsBackAfterSaving(190_000, 5_000, holds(4, 2, 400, BUDGET))
+                        .broken())
+                .containsExactly("durable");
+    }
+
+    @Test
     void itOnlyLowersOrParks() {
         assertThat(twoViewers()
                         .linkReads(400)

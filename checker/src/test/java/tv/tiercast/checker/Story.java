@@ -229,12 +229,16 @@ final class Story {
 
     /** The site lowers viewers by itself, and tells them. */
     Story fallsBack(long kbps, Holding.Builder... holdings) {
+        return fallsBackAfterSaving(0, kbps, holdings);
+    }
+
+    Story fallsBackAfterSaving(long savingUs, long kbps, Holding.Builder... holdings) {
         fallbackNumber = Math.max(version, fallbackNumber) + 1;
         budgetKbps = kbps;
         for (Holding.Builder holding : holdings) {
             told(holding.setNumber(fallbackNumber));
         }
-        return shows(delivery(), holdings);
+        return shows(delivery().setSavingUs(savingUs), holdings);
     }
 
     /** The controllers answer a fallback, under a number above it. */
@@ -258,9 +262,14 @@ final class Story {
 
     /** What the link monitor reads from now on. */
     Story linkReads(long kbps) {
+        return linkHasRead(kbps, 0);
+    }
+
+    /** The same, written down late. */
+    Story linkHasRead(long kbps, long lateUs) {
         return site(SiteEvent.newBuilder()
                 .setUplink(
-                        Uplink.newBuilder().setKbps(kbps).setReadingKbps(kbps).setDueUs(nowUs)));
+                        Uplink.newBuilder().setKbps(kbps).setReadingKbps(kbps).setDueUs(nowUs - lateUs)));
     }
 
     /** A record that reaches the forwarder only with the next. */

@@ -51,6 +51,7 @@ public final class Site {
     private long seenUntilUs = Long.MIN_VALUE / 2;
     private long readingKbps = Long.MAX_VALUE;
     private long readingSinceUs;
+    private long readingDueUs;
     private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
     private final List<Cap> pastReadings = new ArrayList<>(0);
 
@@ -116,7 +117,7 @@ public final class Site {
         return Stream.of(
                         declarations().caps(),
                         pastReadings.stream(),
-                        Stream.of(new Cap(readingKbps, readingSinceUs, History.NEVER_US)))
+                        Stream.of(new Cap(readingKbps, readingDueUs, History.NEVER_US)))
                 .flatMap(caps -> caps)
                 .toList();
     }
@@ -218,10 +219,12 @@ public final class Site {
                         promise, id, viewer == null ? 0 : viewer.id(), run.seconds(atUs), what, events(viewer, atUs)));
     }
 
-    void setReading(long kbps, long atUs) {
+    /** The monitor sends a reading once it is due, which may be well before a busy lab writes it down. */
+    void setReading(long kbps, long dueUs, long atUs) {
         if (kbps != readingKbps && readingKbps != Long.MAX_VALUE) {
-            pastReadings.add(new Cap(readingKbps, readingSinceUs, atUs));
+            pastReadings.add(new Cap(readingKbps, readingDueUs, atUs));
         }
+        readingDueUs = kbps == readingKbps ? readingDueUs : dueUs;
         readingSinceUs = kbps == readingKbps ? readingSinceUs : atUs;
         readingKbps = kbps;
     }

@@ -57,6 +57,7 @@ public final class SiteReplay {
             case UPLINK ->
                 site.setReading(
                         event.getUplink().hasReadingKbps() ? event.getUplink().getReadingKbps() : Long.MAX_VALUE,
+                        event.getUplink().getDueUs(),
                         Math.max(atUs, event.getUplink().getDueUs()));
             default -> {}
         }
