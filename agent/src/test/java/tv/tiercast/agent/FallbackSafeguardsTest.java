@@ -86,6 +86,27 @@ class FallbackSafeguardsTest {
     }
 
     @Test
+    void aStandbyThatAwaitsTheTableKeepsOneThatIsSavedMeanwhile() {
+        rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(400));
+        rig.setCapacity(1_000);
+        rig.run(5);
+        // The standby is granted the site, and its fence waits behind the fallback for the disk.
+        rig.agent.kill();
+        rig.await("the fallback", 1_000, () -> rig.holdings.get(1L).getKbps() == 800);
+        rig.run(5);
+        rig.forwarder.powerLoss();
+        rig.forwarder.disk().erase();
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(1));
+        rig.forwarder.restart();
+        rig.run(3_000);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+    }
+
+    @Test
     void aCutThatWasPlannedWithoutItDoesNotEndIt() {
         rig.forwarder.disk().setSyncTime(Duration.ofMillis(100));
         rig.setCapacity(1_000);

@@ -203,22 +203,25 @@ public final class Installer {
      * @param epoch ours; 0 if we do not own the site
      */
     public void onApplied(Applied applied, long epoch) {
-        if (inStep()
-                && applied.hasFallback()
-                && applied.getVersion() == backlog.installed().version()) {
-            follow(applied.getFallback());
-        }
-        // A table that is on its way will hold it.
-        if (!inStep() || applied.getVersion() <= backlog.installed().version()) {
+        long version = applied.getVersion();
+        if (version <= backlog.installed().version()) {
+            if (applied.hasFallback() && version == backlog.installed().version()) {
+                follow(applied.getFallback());
+            }
             return;
         }
         if (epoch == 0 && backlog.steps().isEmpty()) {
             applied.getRecordsList().forEach(record -> gate.receive(record, 0));
         }
-        if (epoch == 0 && backlog.version() == applied.getVersion() && !applied.hasFallback()) {
-            sentVersion = applied.getVersion();
-            confirm(sentVersion);
-        } else {
+        // A table that we have asked for would show it too, but the forwarder may lose its disk before it answers.
+        boolean follows = inStep()
+                ? epoch == 0 && backlog.version() == version && !applied.hasFallback()
+                : applied.getRecordsCount() > 0 && backlog.stepAt(version) != null;
+        if (follows) {
+            gate.forgetMend();
+            sentVersion = version;
+            confirm(version);
+        } else if (inStep()) {
             readTable(epoch);
         }
     }
