@@ -75,6 +75,7 @@ forwarder's table.
 
 An agent that cannot hear the leader sets `relay` and writes to a follower. The follower passes the message on, and sends all
 the site's records itself for 2 s. Followers pass on requests, mends and new link capacities without being asked.
+A digest that a follower has echoed, but the leader has not within 200 ms, is sent again through the followers.
 
 ## Limits
 

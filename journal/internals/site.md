@@ -32,7 +32,7 @@ A record reaches the forwarder only if it passes three checks, and a record that
    cannot show that and counts as expired. The agent then asks for [a mend](#the-mend).
    If two answers in a row expire too, the third is planned without measurements, so it cannot.
    The deadline travels with the install, on the forwarder's clock, in case either process is paused after the check.
-2. **Not a cut that is over.** A cut counts as expired if a later record or the link's reading allows more, if it arrives just after a
+2. **Not a cut that is over.** A cut that moves anyone or starts a hold counts as expired if a later record or the link's reading allows more, if it arrives just after a
    silence, or if it is 2 s old. Only the first applies to an answer, which is a cut if its budget is below the delivered load.
 3. **Within the link.** It does not raise the load past the link monitor's newest reading. The controllers have been sent
    that reading, and their refit is on its way.

@@ -11,6 +11,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ledger.UplinkHold;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.simulator.SimNetwork;
 
@@ -37,6 +38,19 @@ class HeldCutsTest {
         assertThat(question.getTable()).isEqualTo(table);
         assertThat(question.getLinkKbps()).isEqualTo(90_000);
         assertThat(question.getUnheardCut().getBudgetKbps()).isEqualTo(BUDGET_KBPS);
+    }
+
+    @Test
+    void underAFallbackItAlsoCarriesAReadingThatHasRisenSince() {
+        controllers.allowFallbacks();
+        rig.run(300);
+        rig.setCapacity(2_000);
+        rig.run(10);
+        rig.setCapacity(3_000);
+        rig.await("the question", 200, () -> !controllers.mends.isEmpty());
+
+        assertThat(controllers.mends.get(0).getLinkKbps()).isEqualTo(2_000);
+        assertThat(controllers.mends.get(0).getNewestLinkKbps()).isEqualTo(3_000);
     }
 
     @ParameterizedTest
@@ -104,6 +118,23 @@ class HeldCutsTest {
 
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 1_500);
         assertThat(controllers.mends).extracting(Mend::getFallen).containsExactly(true, false);
+    }
+
+    /** The planner counts a cut that moves nobody only while someone waits for uplink. */
+    @ParameterizedTest
+    @CsvSource({"5000, 1", "0, 0"})
+    void anEndedCutThatMovedNobodyIsAskedAboutIfItStartedAHold(long lastCutMs, int questions) {
+        Holds.Builder holds =
+                Holds.newBuilder().setUplink(UplinkHold.newBuilder().setLastCutMs(lastCutMs));
+        controllers.commitTogether(
+                SiteRecord.newBuilder().setBudget(Budgets.of(BUDGET_KBPS - 50)).setHolds(holds),
+                SiteRecord.newBuilder().setBudget(Budgets.of(BUDGET_KBPS)));
+        rig.run(100);
+
+        assertThat(controllers.mends)
+                .hasSize(questions)
+                .allMatch(question ->
+                        question.getUnheardCut().getHolds().getUplink().getLastCutMs() == 0);
     }
 
     private void askQuestion() {

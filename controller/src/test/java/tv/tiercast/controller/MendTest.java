@@ -98,6 +98,19 @@ class MendTest {
     }
 
     @Test
+    void aFallbackFromAnOldDiskIsAnsweredWithTheLinksPresentReading() {
+        Mend.Builder question = fallen(20_000).setWitnessed(false).setNewestLinkKbps(CUT_KBPS);
+        agent.installs = true;
+        agent.request(21, 1);
+        cluster.run(600);
+        takeOver();
+
+        SiteRecord answer = answerTo(question);
+
+        assertThat(Budgets.effectiveKbps(answer.getBudget())).isEqualTo(CUT_KBPS);
+    }
+
+    @Test
     void theAnswerToAFallbackMovesNobodyForThePlanThatTheLeaderMadeForTheSameCut() {
         Mend.Builder question = fallen(20_000);
         declare(20_000 - 1);

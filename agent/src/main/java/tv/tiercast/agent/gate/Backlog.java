@@ -8,6 +8,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -137,6 +138,12 @@ public final class Backlog {
         predecessor = new Predecessor(clockId, theirMs, ourMs);
     }
 
+    /** Whether these holds count a cut that the installed ones do not. A cut may start a hold without moving anyone. */
+    boolean countsNewCut(Holds holds) {
+        return holds.getUplink().getLastCutMs()
+                > installed.holds().saved().getUplink().getLastCutMs();
+    }
+
     List<Step> steps() {
         return steps;
     }
@@ -149,6 +156,7 @@ public final class Backlog {
         }
         version = record.getVersion();
         throughSeq = Math.max(throughSeq, record.getThroughSeq());
+        long beforeKbps = budgetKbps;
         if (record.hasBudget()) {
             setBudget(record.getBudget());
         }
@@ -156,7 +164,8 @@ public final class Backlog {
         // An answer starts from what is delivered, so it makes any cut that is in force.
         step.cut = step.isAnswer()
                 ? budgetKbps < delivered().loadKbps()
-                : record.hasBudget() && budgetKbps < installed.loadKbps();
+                : (record.hasBudget() && budgetKbps < installed.loadKbps())
+                        || (budgetKbps < beforeKbps && countsNewCut(record.getHolds()));
         if (record.hasOldestMeasurementMs()) {
             step.deadlineMs = record.hasOwner()
                     ? Step.EXPIRED

@@ -157,7 +157,7 @@ public final class Gate {
         return loadKbps > capacityKbps && loadKbps > backlog.loadAfter(before);
     }
 
-    /** Returns false, and clears the way, if the waiting steps move nobody in the end. */
+    /** Returns false, and clears the way, if the waiting steps leave nothing to mend. */
     private boolean askForMend(long capacityKbps) {
         Mend.Builder question = MendQuestions.about(backlog, capacityKbps);
         boolean needed = question != null;

@@ -11,13 +11,14 @@ import tv.tiercast.protocol.site.Mend;
 final class MendQuestions {
     private MendQuestions() {}
 
-    /** Null if there is nothing to ask, as the waiting steps move nobody in the end. */
+    /** Null if there is nothing to ask, as the waiting steps move nobody in the end and start no hold. */
     static Mend.@Nullable Builder about(Backlog backlog, long capacityKbps) {
         Ledger installed = backlog.installed();
         Mend.Builder question =
                 Mend.newBuilder().setHeldThrough(backlog.version()).setTableVersion(installed.version());
         backlog.witness().describeIn(question);
-        listMoved(backlog, question);
+        Ledger planned = backlog.newest();
+        listMoved(backlog.delivered(), planned, question);
         FallbackOverlay fallback = backlog.fallback();
         long linkKbps = capacityKbps;
         if (fallback == null) {
@@ -26,6 +27,9 @@ final class MendQuestions {
             question.setFallen(true).setAboveVersion(fallback.number());
             question.setBeforeFallback(
                     installed.uplink().setCutKbps(fallback.delivered().budgetKbps()));
+            if (capacityKbps != Long.MAX_VALUE) {
+                question.setNewestLinkKbps(capacityKbps);
+            }
             // A link that has returned is told of afterwards, so that damping sees the dip.
             Budget fitted = fallback.delivered().budget();
             linkKbps = fitted.hasLinkKbps() ? Math.min(linkKbps, fitted.getLinkKbps()) : linkKbps;
@@ -36,7 +40,9 @@ final class MendQuestions {
         if (backlog.mayHaveLostFallback()) {
             question.setAboveVersion(backlog.version() + FallbackOverlay.MAX_RECORDS);
         }
-        boolean needed = question.getViewerCount() > 0 || question.getAboveVersion() > 0;
+        boolean needed = question.getViewerCount() > 0
+                || question.getAboveVersion() > 0
+                || backlog.countsNewCut(planned.holds().saved());
         return needed ? question.setTable(backlog.delivered().snapshot()) : null;
     }
 
@@ -47,9 +53,7 @@ final class MendQuestions {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    private static void listMoved(Backlog backlog, Mend.Builder question) {
-        Ledger held = backlog.delivered();
-        Ledger planned = backlog.newest();
+    private static void listMoved(Ledger held, Ledger planned, Mend.Builder question) {
         for (int slot = 0; slot < planned.size(); slot++) {
             int was = held.slotOf(planned.viewer(slot));
             int channel = was == Ledger.NONE ? 0 : held.channel(was);

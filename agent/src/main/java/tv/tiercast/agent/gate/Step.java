@@ -18,7 +18,7 @@ final class Step {
     /** The budget in force after this step. */
     final long budgetKbps;
 
-    /** Whether its budget is too small for what viewers held when it arrived. */
+    /** Whether its budget is too small for what viewers held when it arrived, or starts a hold. */
     boolean cut;
 
     /** The last site time at which it may take effect on its own. */

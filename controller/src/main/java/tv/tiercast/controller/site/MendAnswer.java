@@ -107,7 +107,10 @@ final class MendAnswer {
 
     private Budget withReading(Budget wanted) {
         if (question.getFallen() && isOutdated()) {
-            return wanted; // the reading is that of a fallback which has been answered
+            // The fallback is from an old disk, and so is its reading. Yet no digest's counts while it stands.
+            return question.hasNewestLinkKbps() && question.getNewestLinkKbps() >= 0
+                    ? Budgets.withLink(wanted, OptionalLong.of(question.getNewestLinkKbps()))
+                    : wanted;
         }
         if (question.hasLinkKbps() && question.getLinkKbps() >= 0) {
             return Budgets.withLink(wanted, OptionalLong.of(question.getLinkKbps()));
