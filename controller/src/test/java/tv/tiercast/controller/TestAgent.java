@@ -44,6 +44,7 @@ final class TestAgent implements LinkHandler {
     ShardPresence presence = ShardPresence.getDefaultInstance();
     boolean installs = true;
     long installedVersion;
+    long lateMs;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean datesFrames = true;
     Priority priority = Priority.STANDARD;
@@ -209,6 +210,6 @@ final class TestAgent implements LinkHandler {
     }
 
     private long nowMs() {
-        return loop.nowMs() & 0xff_ffff_ffffL;
+        return (loop.nowMs() - lateMs) & 0xff_ffff_ffffL;
     }
 }

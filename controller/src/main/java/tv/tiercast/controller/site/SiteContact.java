@@ -16,10 +16,16 @@ final class SiteContact {
     /** What waited while we slept is read within this time. If the site still seems behind, our wall clock was set. */
     private static final long STEPPED_AFTER_MS = 500;
 
+    /** No message waits longer on a link. */
+    private static final long LONGEST_DELAY_MS = 10_000;
+
     private final ClockOffset offset = new ClockOffset(SLEPT_AFTER_MS);
     private final ClockOffset wallOffset = new ClockOffset(STEPPED_AFTER_MS);
     private boolean heard;
     private long heardMs;
+    private long firstHeardMs;
+    private long firstOffsetMs;
+    private long firstDelayMs;
     private long newestSiteMs;
     private long haveVersion;
     private long installedVersion;
@@ -36,6 +42,12 @@ final class SiteContact {
     void onMessage(FromSite message, long nowMs, long wallMs) {
         offset.onSeen(message.getNowMs() - nowMs, nowMs);
         wallOffset.onSeen(message.getNowMs() - wallMs, nowMs);
+        if (!heard) {
+            firstHeardMs = nowMs;
+            firstOffsetMs = offset.ms();
+        } else if (nowMs - firstHeardMs <= LONGEST_DELAY_MS) {
+            firstDelayMs = Math.max(firstDelayMs, offset.ms() - firstOffsetMs);
+        }
         if (message.getNowMs() >= newestSiteMs) {
             unsavedAfterVersion = message.hasSavedVersion() ? message.getSavedVersion() : Long.MAX_VALUE;
             fallback = message.hasFallback() ? message.getFallback() : null;
@@ -88,6 +100,11 @@ final class SiteContact {
 
     long siteNowMs(long nowMs) {
         return heard ? nowMs + offset.ms() : 0;
+    }
+
+    /** How late the first message has turned out to be. {@link #siteNowMs} has leapt by that much, with no time passing. */
+    long firstDelayMs() {
+        return firstDelayMs;
     }
 
     /** The site time by which to age measurements. While this machine sleeps, only its wall clock runs. */

@@ -247,6 +247,7 @@ public final class SiteLead {
             Ledger ledger, List<SiteRequest> requests, Budget budget, @Nullable Mend mend, long commitMs) {
         Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
         long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
+        planner.noteClockLeaps(site.session.contact.firstDelayMs());
         return planner.plan(ledger, host.node().fleet().lineup(), measurements(commitMs), work, siteNowMs);
     }
 

@@ -58,6 +58,7 @@ public final class SitePlanner {
     private @Nullable SiteHolds holds;
     private @Nullable SiteSurvey survey;
     private boolean wasFresh;
+    private long leaptMs;
 
     /** The last record left too little room for the dearest tier, or someone waiting for uplink. */
     private boolean wasTight;
@@ -73,6 +74,11 @@ public final class SitePlanner {
         this.exhaustive = exhaustive;
     }
 
+    /** So much of the site time's advance under its present agent has only corrected an estimate that was late. */
+    public void noteClockLeaps(long totalMs) {
+        leaptMs = totalMs;
+    }
+
     /**
      * The ledger's next record, or null if there is nothing to say. The caller adds {@code wall_ms}. Any work gives a
      * record, but not every record settles requests: the caller applies it and asks again.
@@ -84,6 +90,7 @@ public final class SitePlanner {
         SiteHolds holds = holdsFor(ledger, asExpected);
         boolean timed = siteNowMs != NO_SITE_TIME;
         boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
+        holds.discountLeaps(leaptMs);
         holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty(), fresh);
         LongList listed = measurements.takeChanges();
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;

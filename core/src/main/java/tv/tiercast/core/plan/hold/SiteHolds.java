@@ -20,6 +20,9 @@ import tv.tiercast.protocol.site.UnheardCut;
  * in the site's records: the uplink's hold, who has a claim, and when requests were refused.
  */
 public final class SiteHolds {
+    /** A smaller correction of the clock is not worth a record. */
+    private static final long TIE_SLACK_MS = 20;
+
     private final long clockId;
 
     /** From 0 to 1, and far apart for neighbouring sites. */
@@ -27,6 +30,12 @@ public final class SiteHolds {
 
     /** The holds' clock, less site time; null until both are known. */
     private @Nullable Long offsetMs;
+
+    /** Whether this planner chose that offset, and so must correct it. */
+    private boolean tiedHere;
+
+    private long leaptMs;
+    private long unsavedLeapMs;
 
     private final ReviewClock reviews;
     private final SilentViewers silent = new SilentViewers();
@@ -93,6 +102,7 @@ public final class SiteHolds {
     public void observe(Ledger ledger, long budgetKbps, OptionalLong siteNowMs, boolean nowFresh) {
         followClock(ledger);
         if (siteNowMs.isPresent()) {
+            tiedHere |= offsetMs == null;
             offsetMs = offsetMs == null ? nowMs - siteNowMs.getAsLong() : offsetMs;
             nowMs = Math.max(nowMs, siteNowMs.getAsLong() + offsetMs);
             reviews.startAt(nowMs);
@@ -105,12 +115,26 @@ public final class SiteHolds {
         }
     }
 
+    /** A new agent's clock is tied to the holds' by its claim, which may have been on its way for seconds. */
+    public void discountLeaps(long totalMs) {
+        if (tiedHere && offsetMs != null) {
+            offsetMs = offsetMs - (totalMs - leaptMs);
+            unsavedLeapMs += totalMs - leaptMs;
+        }
+        leaptMs = totalMs;
+    }
+
+    /** Whether the ledger has the holds' clock tied to site time, and rightly. */
+    private boolean isTiedIn(Ledger ledger) {
+        return ledger.holds().saved().hasSiteMs() && unsavedLeapMs <= TIE_SLACK_MS;
+    }
+
     /** The ledger carries the clock over a change of agent, until a record ties it to the new one's site time. */
     private void followClock(Ledger ledger) {
         Holds saved = ledger.holds().saved();
         nowMs = Math.max(nowMs, saved.getNowMs());
         if (saved.hasSiteMs()) {
-            offsetMs = saved.getNowMs() - saved.getSiteMs();
+            offsetMs = saved.getNowMs() - saved.getSiteMs() - unsavedLeapMs;
         }
     }
 
@@ -255,27 +279,24 @@ public final class SiteHolds {
         if (silent.mustSave()) {
             return true;
         }
-        return scarce
-                && offsetMs != null
-                && ledger.holds().saved().hasUplink()
-                && !ledger.holds().saved().hasSiteMs();
+        return scarce && offsetMs != null && ledger.holds().saved().hasUplink() && !isTiedIn(ledger);
     }
 
     /** Adds to a record whatever its ledger would otherwise not know. */
     public void save(Draft draft, SiteRecord.Builder record) {
         Ledger ledger = draft.ledger;
         silent.save(draft, record, scarce);
-        boolean routine =
-                !scarce && !record.hasBudget() && ledger.holds().saved().hasSiteMs() && ledger.rationed() == 0;
+        boolean routine = !scarce && !record.hasBudget() && isTiedIn(ledger) && ledger.rationed() == 0;
         if (routine && record.getRefusalsCount() == 0) {
             return;
         }
         UplinkHold uplink = damper.save();
         if (record.getRefusalsCount() > 0
-                || !ledger.holds().saved().hasSiteMs()
+                || !isTiedIn(ledger)
                 || !uplink.equals(ledger.holds().saved().getUplink())) {
             Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(uplink);
             record.setHolds(offsetMs == null ? holds : holds.setSiteMs(nowMs - offsetMs));
+            unsavedLeapMs = 0;
         }
     }
 }

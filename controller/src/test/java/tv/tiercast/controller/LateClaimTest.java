@@ -1,0 +1,37 @@
+package tv.tiercast.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.runtime.SiteSet;
+
+/** A new agent's claim was 3 s on its way, so its clock seems to leap when its next message comes on time. */
+class LateClaimTest {
+    private final TestCluster cluster = new TestCluster();
+
+    @ParameterizedTest
+    @CsvSource({"9000, false", "11000, true"})
+    void roomIsStillKeptForTenSeconds(long afterMs, boolean admitted) {
+        TestAgent first = cluster.audience(0, 20);
+        cluster.declare(0, 0, TestCluster.declaration(1, 4_000));
+        first.priority = Priority.PREMIUM;
+        first.request(21, 15);
+        cluster.await("the refusal", () -> first.ledger.throughSeq() == 21);
+        long refusedMs = cluster.world.nowMs();
+        first.machine.kill();
+
+        TestAgent next = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        next.lateMs = 3_000;
+        cluster.await("the grant", next::owns);
+        cluster.run(100);
+        next.lateMs = 0;
+        cluster.declare(0, 0, TestCluster.declaration(2, 4_400));
+        cluster.run(refusedMs + afterMs - cluster.world.nowMs());
+        next.request(22, 16);
+        cluster.await("the answer", () -> next.ledger.throughSeq() == 1);
+
+        assertThat(next.ledger.contains(22)).isEqualTo(admitted);
+    }
+}
