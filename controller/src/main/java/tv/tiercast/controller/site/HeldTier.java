@@ -13,6 +13,7 @@ final class HeldTier {
     private int dueKbps;
     private int mostKbps;
     private long lastVersion;
+    private boolean guessForgotten;
 
     HeldTier(int channel, int tableChannel, int tableKbps, InstalledVersions.Span span) {
         this.channel = channel;
@@ -40,6 +41,11 @@ final class HeldTier {
             dueKbps = move.kbps();
             mostKbps = move.noRise() || span.evidence() == InstalledVersions.Evidence.WITNESSED ? move.kbps() : 0;
             firstKbps = mostKbps;
+            guessForgotten = span.evidence() == InstalledVersions.Evidence.WITNESSED;
+        } else if (guessForgotten) {
+            // The first move that is remembered may be a dip that later records undid.
+            dueKbps = Math.max(firstKbps, move.kbps());
+            mostKbps = dueKbps;
         } else if (delivered) {
             dueKbps = move.version() <= span.due() ? move.kbps() : dueKbps;
             // Where the last moments are all that is in doubt, a dip that a later record undid counts for nothing.
@@ -60,6 +66,7 @@ final class HeldTier {
 
     private void start(boolean holds, int kbps) {
         holdsChannel = holds;
+        guessForgotten = false;
         dueKbps = kbps;
         mostKbps = kbps;
         firstKbps = kbps;
