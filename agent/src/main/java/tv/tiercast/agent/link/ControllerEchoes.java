@@ -20,6 +20,7 @@ final class ControllerEchoes {
     private @Nullable InetSocketAddress address;
     private long stampMs;
     private long provedMs;
+    private long readMs;
     private long probedMs;
     private long answeredProbeMs;
     private long datagramMs;
@@ -34,6 +35,7 @@ final class ControllerEchoes {
     }
 
     void onEcho(Echo echo) {
+        readMs = Math.max(readMs, echo.getAgentMs());
         // The hold is on the controller's clock, which may run a little fast.
         prove(echo.getAgentMs(), Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8);
     }
@@ -58,6 +60,11 @@ final class ControllerEchoes {
     /** The controller spoke no earlier than this; 0 if nothing proves that it has since the machine last slept. */
     long provedMs() {
         return clock.hasSleptSince(stampMs) ? 0 : provedMs;
+    }
+
+    /** Whether the controller has said that it has what the link carried at this time. */
+    boolean hasRead(long sentMs) {
+        return readMs >= sentMs;
     }
 
     /** When a probe was last answered. */

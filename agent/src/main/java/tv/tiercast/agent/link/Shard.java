@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.runtime.DatagramPort;
 
@@ -51,6 +52,8 @@ public final class Shard {
     private List<ControllerLink> replicas = List.of();
     private List<ControllerLink> relays = List.of();
     private @Nullable Route route;
+    private @Nullable ControllerLink leaderLink;
+    private final DigestDetour detour = new DigestDetour();
     private long servedMs;
     private long heardMs = NEVER;
     private long datagramMs;
@@ -76,6 +79,14 @@ public final class Shard {
     /** A replica other than the leader, a different one for each attempt; null if none is in reach. */
     public @Nullable ControllerLink relay(int attempt) {
         return relays.isEmpty() ? null : relays.get(Math.floorMod(attempt, relays.size()));
+    }
+
+    /** Sends a replica its copy of a digest, and sees to it that the leader's arrives. */
+    public void sendDigest(ControllerLink replica, FromSite digest) {
+        replica.send(digest);
+        if (replica.equals(leaderLink)) {
+            detour.onSentToLeader(digest);
+        }
     }
 
     /** False for a leader that others know to have been deposed. */
@@ -150,8 +161,11 @@ public final class Shard {
         return stallEndedMs;
     }
 
-    /** Probes the replicas while their links say too little. Call it every few milliseconds. */
+    /** Probes the replicas while their links say too little, and repeats digests that are stuck. Call it every few milliseconds. */
     void probe(DatagramPort port, long nowMs) {
+        if (leaderLink != null) {
+            detour.advance(leaderLink, relays, nowMs);
+        }
         long quietMs = nowMs - lastWordMs;
         boolean eager = quietMs >= OVERDUE_MS && quietMs < EAGER_PROBES_UNTIL_MS;
         if (eager || nowMs - provedMs() >= RENEW_AFTER_MS) {
@@ -214,6 +228,14 @@ public final class Shard {
             return false;
         }
         route = next;
+        ControllerLink leading = replicas.stream()
+                .filter(replica -> replica.id == leader)
+                .findFirst()
+                .orElse(null);
+        if (!Objects.equals(leading, leaderLink)) {
+            leaderLink = leading;
+            detour.clear();
+        }
         return true;
     }
 

@@ -160,11 +160,13 @@ final class Courier {
                     gate.blind(),
                     forwarderDown,
                     nowMs,
-                    (replica, digest) -> replica.send(header(nowMs)
-                            .setDigest(digest)
-                            .addAllMissedFallbacks(fallback.missed())
-                            .setRelay(replica.equals(usualRelay) || replica.equals(relay))
-                            .build()));
+                    (replica, digest) -> shard.sendDigest(
+                            replica,
+                            header(nowMs)
+                                    .setDigest(digest)
+                                    .addAllMissedFallbacks(fallback.missed())
+                                    .setRelay(replica.equals(usualRelay) || replica.equals(relay))
+                                    .build()));
         } else if (installedDue) {
             FromSite report = header(nowMs).build();
             shard.replicas().forEach(replica -> replica.send(report));
