@@ -32,6 +32,20 @@ class RaisingTest {
     }
 
     @Test
+    void aWaitCountsFromALaterRiseOnlyIfAnEqualHasTakenTheEarlierRoom() {
+        assertThat(risesWhileItWaits(true).waitsUntil(21).broken()).isEmpty();
+        assertThat(risesWhileItWaits(true).waitsUntil(24).broken()).containsExactly("priority");
+        assertThat(risesWhileItWaits(false).waitsUntil(21).broken()).containsExactly("priority");
+    }
+
+    /** There is room for a critical viewer's next tier from 9 s, and for much more from 14 s. */
+    private static Story risesWhileItWaits(boolean equalTakesIt) {
+        Story story = new Story().budget(400).at(1).measures(1, AMPLE).joins(1, 1, 400);
+        story.at(9).budget(2_000).delivers().waitsUntil(14).budget(10_000).delivers();
+        return equalTakesIt ? story.waitsUntil(15).joins(11, 2, 1_500) : story;
+    }
+
+    @Test
     void aFailoverStopsTheClockButDoesNotRestartIt() {
         assertThat(recovered(AMPLE)
                         .waitsUntil(15)

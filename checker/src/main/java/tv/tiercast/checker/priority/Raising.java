@@ -95,7 +95,7 @@ final class Raising {
                         priority -> HigherClaims.mostKbps(site, priority, state, atUs - elapsedUs, atUs));
                 kbps = state.lessKbps(claimedKbps).tierKbps(viewer, ceiling);
             }
-            long waitedUs = waiting.note(viewer, kbps, elapsedUs, atUs - unchangedSinceUs);
+            long waitedUs = waiting.note(viewer, kbps, state.budgetKbps(), elapsedUs, atUs - unchangedSinceUs);
             if (kbps != 0) {
                 site.judge(Promise.PRIORITY);
             }
