@@ -120,7 +120,7 @@ cat "$work/summary.txt"
 # The checker is not told of these restarts, so it gives a raise that falls due during one no more time.
 "$new/bin/tiercast" check "$work/run" --json >"$work/verdict.json" || true
 jq -e --argjson restarts "[$(IFS=,; echo "${site_restarts_s[*]}")]" '(.doubts == []) and (.violations | add) == ([.details[]
-  | select(.promise == "priority" and (.what | test("could have had")) and (.at_s as $at | any($restarts[]; . <= $at + 1 and $at <= . + 10)))]
+  | select(.promise == "priority" and (.what | test("could have had [0-9]+ for [0-9]+ ms")) and (.at_s as $at | any($restarts[]; . <= $at + 1 and $at <= . + 10)))]
   | length)' "$work/verdict.json" >/dev/null || fail "a promise was broken"
 TIERCAST_MAIN=tv.tiercast.cli.lab.FallbackTimes "$new/bin/tiercast" "$work/run" >"$work/fallbacks.txt"
 for at in $all_new_s $all_old_s; do

@@ -221,6 +221,34 @@ class FallbackTest {
     }
 
     @Test
+    void itsOwnAnswerHasNoSuchExcuseThoughARecordFollowsIt() {
+        Story story = twoViewers().measures(1, 50_000).measures(4, 50_000).at(20);
+        story.linkReads(800).fallsBack(800, holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
+        story.commits(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET))
+                .at(20.5)
+                .linkReads(5_000)
+                .budget(5_000)
+                .commitsMend(holds(1, 1, 400, BUDGET), holds(4, 2, 4_500, RECOVERY))
+                .delivers();
+        assertThat(story.broken()).containsExactly("priority");
+    }
+
+    @Test
+    void itsAnswerMayWithdrawOnlyAnAdmissionThatWasNeverDelivered() {
+        for (boolean delivered : new boolean[] {false, true}) {
+            Story story = twoViewers().asks(4, 3);
+            if (delivered) {
+                story.delivers(holds(4, 3, 4_500, REQUESTED)).hears(4, Answer.Outcome.ADMITTED, REQUESTED);
+            }
+            story.at(3).linkReads(5_000).fallsBack(5_000, holds(4, delivered ? 3 : 2, 400, BUDGET));
+            story.budget(10_000).commits(holds(4, 3, 400, delivered ? BUDGET : REQUESTED));
+            story.budget(5_000).withdraws(holds(4, 2, 400, BUDGET));
+            assertThat(story.broken().contains("durable")).isEqualTo(delivered);
+            assertThat(story.broken().isEmpty()).isNotEqualTo(delivered);
+        }
+    }
+
+    @Test
     void aControllerThatJoinedLaterMayKeepTheLeaseAlive() {
         for (String earlier : List.of("MEMBERSHIP_CHANGE", "RESETS")) {
             Story story = twoViewers()

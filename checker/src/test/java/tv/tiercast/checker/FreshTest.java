@@ -234,6 +234,26 @@ class FreshTest {
                 .containsExactly("priority");
     }
 
+    @Test
+    void butItMayNotParkThatViewerBesideFreeRoom() {
+        Story changing =
+                new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
+        assertThat(changing.commitsSnapshot(holds(4, 3, 4_500, RECOVERY).setNumber(2))
+                        .mends(holds(4, 3, 0, BUDGET))
+                        .broken())
+                .contains("priority");
+    }
+
+    @Test
+    void aMendMayLeaveAViewerOnItsInstalledTierThoughItsRepeatedRequestWasGivenLess() {
+        for (int kbps : new int[] {1_500, 4_500}) {
+            Story story =
+                    new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 2);
+            story.commits(holds(4, 2, 400, REQUESTED)).mends(holds(4, 2, kbps, RECOVERY));
+            assertThat(story.broken().contains("fresh")).isEqualTo(kbps > 1_500);
+        }
+    }
+
     /** A silent viewer on 1,500 of channel 2 asks for a channel, and a snapshot then has it on another tier. */
     private static Story snapshotWhileAsking(int channel, int kbps) {
         Story story = new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, channel);

@@ -201,6 +201,12 @@ final class Story {
         return commitsMend(holdings).install();
     }
 
+    /** A mend puts a viewer back where it was before its last admission. */
+    Story withdraws(Holding.Builder holding) {
+        return commits(SiteRecord.newBuilder().setMendId(1).addWithdrawn(holding.getViewer()), holding)
+                .install();
+    }
+
     Story changesOwner() {
         return commits(SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(version)))
                 .install();

@@ -264,7 +264,7 @@ public final class PriorityRule implements Rule {
         for (Placement move : commit.placements()) {
             int presentKbps = commit.presentKbps(move);
             if (!move.isMove()
-                    || commit.makesHiddenGuess(move)
+                    || (commit.makesHiddenGuess(move) && !move.to().isParked())
                     || move.to().kbps() >= presentKbps
                     || !(commit.kind().isOneRecord() || move.to().isParked())) {
                 continue;
@@ -272,7 +272,10 @@ public final class PriorityRule implements Rule {
             Viewer viewer = move.viewer();
             // A tier that was never delivered may have been a rise from one that a snapshot hides.
             boolean undelivered = move.from().number() > site.table().version();
-            int sureKbps = !forgot ? presentKbps : undelivered ? 0 : viewer.lowestKbpsOnChannel();
+            // Whatever guess a snapshot hides, it was a picture.
+            int sureKbps = commit.makesHiddenGuess(move) || (forgot && undelivered)
+                    ? 0
+                    : forgot ? viewer.lowestKbpsOnChannel() : presentKbps;
             Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
             boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());

@@ -10,6 +10,7 @@ import tv.tiercast.protocol.ledger.Reason;
  * @param catalog the one that it was planned with; null if the history does not say
  * @param decidedAfterUs it was planned between this time and {@code acceptedUs}, when the forwarder took it
  * @param endsInstall no later record of its install can have taken it back
+ * @param replanned a later mend of its install has planned it again
  */
 public record Commit(
         Kind kind,
@@ -19,6 +20,7 @@ public record Commit(
         long decidedAfterUs,
         long acceptedUs,
         boolean endsInstall,
+        boolean replanned,
         List<Placement> placements,
         List<Refused> refusals) {
     public enum Kind {
@@ -102,7 +104,7 @@ public record Commit(
 
     /** A mend that was overtaken on its way started from what the viewer held then, which is at most this. Otherwise 0. */
     public int heldWhenPlannedKbps(Placement move) {
-        if (kind != Kind.MEND || endsInstall) {
+        if (kind != Kind.MEND || !replanned) {
             return 0;
         }
         List<Place> places = move.viewer.delivered();

@@ -27,6 +27,7 @@ final class CommitFeed {
     private long acceptedUs;
     private long atUs;
     private long lastVersion;
+    private long lastMendVersion;
 
     /** The table was first seen under a fallback, which hides the committed one until it ends. */
     private boolean hidden;
@@ -45,7 +46,7 @@ final class CommitFeed {
             decidedAfterUs = Math.max(
                     decidedAfterUs, site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs));
         }
-        long answer = delivery.getDecisionsList().stream()
+        lastMendVersion = delivery.getDecisionsList().stream()
                 .map(Decision::getRecord)
                 .filter(record -> record.getMendId() != 0)
                 .mapToLong(SiteRecord::getVersion)
@@ -58,7 +59,7 @@ final class CommitFeed {
                 onSnapshot(decision.getSnapshot());
             } else if (decision.getRecord().getVersion() == version + 1 && !hidden) {
                 if (decision.getRecord().getMendId() != 0) {
-                    startFromFallback(decision.getRecord(), version + 1 == answer, held);
+                    startFromFallback(decision.getRecord(), version + 1 == lastMendVersion, held);
                 }
                 budgetKbps = decision.getBudgetKbps();
                 onRecord(decision.getRecord(), held);
@@ -206,6 +207,7 @@ final class CommitFeed {
                 decidedAfterUs,
                 acceptedUs,
                 version == lastVersion,
+                version < lastMendVersion,
                 placements,
                 refusals);
         rules.forEach(rule -> rule.onCommit(commit));

@@ -130,10 +130,10 @@ public final class Viewer {
         // A fallback's number may be above that of a request which was held back.
         Place settled =
                 requested.number() > place.number() || requested.sinceUs() > place.sinceUs() ? requested : place;
-        // A snapshot may show a later cut in place of what the request was given, and the viewer may hold that already.
-        boolean hidden = settled.reason() == Reason.REASON_UNSPECIFIED && place.channel() == channel;
+        // A request that was repeated, or that a snapshot hides, may show a later cut. What the viewer holds still
+        // counts.
         return settled.channel() == channel
-                ? Math.max(settled.kbps(), hidden ? place.kbps() : 0)
+                ? Math.max(settled.kbps(), place.channel() == channel ? place.kbps() : 0)
                 : Commit.Placement.NOT_HELD;
     }
 
