@@ -29,6 +29,8 @@ public final class CohortRuleWriter {
     }
 
     /**
+     * Adds the rule for one cohort.
+     *
      * @param forBudget whether the reason is the budget, and not consolidation
      * @param rationed whether the move puts the cohort below its goal
      */
