@@ -21,11 +21,6 @@ public final class AgentNode {
         }
     }
 
-    /** Rehearses fallbacks from now on, on a loop that does nothing else. */
-    public void startDrills(Platform platform) {
-        new FallbackDrills(platform.newLoop("drills"), lanes, platform.cores()).start();
-    }
-
     /** Gives the sites to their standbys. Completes, within a few seconds, when the agent may stop. */
     public CompletableFuture<Void> handOver() {
         return CompletableFuture.allOf(lanes.stream().map(Lane::handOver).toArray(CompletableFuture<?>[]::new));

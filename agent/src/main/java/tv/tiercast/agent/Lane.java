@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
@@ -24,8 +23,6 @@ import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Ladders;
 import tv.tiercast.agent.viewer.Reception;
 import tv.tiercast.agent.viewer.ViewerLane;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Reason;
@@ -98,23 +95,6 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
         return site != null
                 && !(site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs))
                 && (site.whereabouts().toUs() != null || site.whereabouts().standsIn(nowMs));
-    }
-
-    /** Gives a copy of the n-th site, counting round, or null if it could not fall back. Any thread may call it. */
-    void copySite(int n, Consumer<FallbackDrills.@Nullable SiteCopy> then) {
-        loop.execute(() -> {
-            Site site = List.copyOf(sites.values()).get(n % sites.size());
-            Ledger table = site.delivered();
-            Lineup lineup = ladders.lineup();
-            boolean usable = lineup != null && lineup.version() == table.configVersion() && table.loadKbps() > 0;
-            then.accept(
-                    usable && lineup != null
-                            ? new FallbackDrills.SiteCopy(
-                                    new Ledger(table),
-                                    lineup,
-                                    site.whereabouts().toUs() != null)
-                            : null);
-        });
     }
 
     /** Completes when the lane may stop. */

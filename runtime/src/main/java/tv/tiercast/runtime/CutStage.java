@@ -32,6 +32,8 @@ public enum CutStage {
     }
 
     public void reachedBy(int site) {
-        listener.accept(this, site);
+        if (!Backstage.isHere()) {
+            listener.accept(this, site);
+        }
     }
 }

@@ -19,7 +19,7 @@ import tv.tiercast.agent.StartingRole;
 import tv.tiercast.agent.web.WebGateway;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.cli.Main;
-import tv.tiercast.cli.WarmStart;
+import tv.tiercast.cli.rehearsal.Rehearsals;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -89,6 +89,7 @@ public final class AgentCommand implements Runnable {
 
     @Override
     public void run() {
+        HeapLimit.keep();
         if (config != null
                 && spec.commandLine().getParseResult().matchedOptionsSet().size() > 1) {
             throw new BadInputException("--config takes the place of all other flags");
@@ -96,17 +97,16 @@ public final class AgentCommand implements Runnable {
         AgentFile file = config != null ? AgentFile.read(config) : fromFlags();
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
-        WarmStart.begin(AgentNode.class);
         CompletableFuture<Object> failed = new CompletableFuture<>();
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             AgentNode agent = new AgentNode(main.adapt(platform), file.settings());
-            agent.startDrills(platform);
             WebSettings web = file.web();
             if (web != null) {
                 agent.entrances().forEach(lane -> WebGateway.start(platform, lane, web));
             }
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(agent, failed)));
             spec.commandLine().getOut().println("agent ready: viewers at " + agent.viewerAddresses());
+            Rehearsals.begin(credentials);
             platform.awaitFailure();
         } finally {
             failed.complete(true);

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.Main;
-import tv.tiercast.cli.WarmStart;
+import tv.tiercast.cli.rehearsal.Rehearsals;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.runtime.Address;
@@ -56,6 +56,7 @@ public final class ForwarderCommand implements Runnable {
 
     @Override
     public void run() {
+        HeapLimit.keep();
         Credentials credentials = Credentials.load(keys);
         Identity identity = credentials.identity();
         SiteSet hosted = sites != null ? sites : identity.sites();
@@ -65,10 +66,10 @@ public final class ForwarderCommand implements Runnable {
         }
         ForwarderSettings settings =
                 new ForwarderSettings(listen, data, hosted, threads, ForwarderSettings.COMPACT_AFTER_BYTES);
-        WarmStart.begin(ForwarderNode.class);
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             ForwarderNode forwarder = new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted));
             spec.commandLine().getOut().println("forwarder ready: listening on " + forwarder.address());
+            Rehearsals.begin(credentials);
             platform.awaitFailure();
         }
     }

@@ -136,6 +136,11 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         return Objects.requireNonNull(peer);
     }
 
+    /** For a {@link PrivateNetwork}, whose links have the same certificate at both ends. */
+    void castPeerAs(Identity part) {
+        peer = part;
+    }
+
     @Override
     public @Nullable InetSocketAddress dialled() {
         return channel.parent() == null ? (InetSocketAddress) channel.remoteAddress() : null;

@@ -1,0 +1,57 @@
+package tv.tiercast.cli.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+
+/**
+ * Keeps the heap in proportion to what the node holds, so that one set of options suits one site and hundreds. Left to
+ * itself, a concurrent collector fills the heap with garbage up to its hard limit. See journal/a-sites-memory.md.
+ */
+final class HeapLimit {
+    private static final long MB = 1 << 20;
+    private static final long PERIOD_MS = 50;
+
+    /** What a process with one usual site holds after a collection, at most. */
+    private static final long BASE_BYTES = 20 * MB;
+
+    private static final long LEAST_ROOM_BYTES = 10 * MB;
+
+    /** More viewers also make more garbage, so collections stay about as far apart. */
+    private static final int ROOM_PER_BYTE = 4;
+
+    private HeapLimit() {}
+
+    /** Leaves alone a heap whose size an operator has fixed, and a collector that would stop the node to collect it. */
+    static void keep() {
+        MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+        boolean concurrent = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .anyMatch(collector -> collector.getName().endsWith(" Cycles"));
+        if (concurrent && heap.getInit() < heap.getMax() / 2) {
+            Thread thread = new Thread(HeapLimit::watch, "heap");
+            thread.setDaemon(true);
+            thread.start();
+        }
+    }
+
+    static long limitBytes(long heldBytes) {
+        return heldBytes + LEAST_ROOM_BYTES + ROOM_PER_BYTE * Math.max(0, heldBytes - BASE_BYTES);
+    }
+
+    private static void watch() {
+        long heldBytes = BASE_BYTES / 2;
+        while (true) {
+            if (usedBytes() > limitBytes(heldBytes)) {
+                System.gc();
+                heldBytes = usedBytes();
+            }
+            Uninterruptibles.sleepUninterruptibly(PERIOD_MS, MILLISECONDS);
+        }
+    }
+
+    private static long usedBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+}

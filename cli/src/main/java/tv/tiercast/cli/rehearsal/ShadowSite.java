@@ -1,0 +1,184 @@
+package tv.tiercast.cli.rehearsal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tv.tiercast.agent.AgentNode;
+import tv.tiercast.agent.AgentSettings;
+import tv.tiercast.agent.LaneSettings;
+import tv.tiercast.forwarder.ForwarderNode;
+import tv.tiercast.forwarder.ForwarderSettings;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Backstage;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkHandler;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.real.PrivateNetwork;
+import tv.tiercast.runtime.real.RealPlatform;
+
+/**
+ * A real agent and a real forwarder, which serve a made-up site inside this process. They share only code with the
+ * process's own node: they have their own threads and ticket keys, a private network, a disk that keeps nothing, and no
+ * log. This class is the site's link monitor, and cuts the site as soon as the last cut is undone.
+ */
+public final class ShadowSite implements LinkHandler {
+    static final int SITE = 0;
+    static final Address CONTROLLER = new Address("shadow-controller", 1);
+    private static final Address FORWARDER = new Address("shadow-forwarder", 1);
+    private static final long SILENCE_MS = 3_000;
+    private static final long PATIENCE_MS = 20_000;
+
+    /** Of the load, for the cuts of one round. None parks a viewer, since the agent would then damp the flapping link. */
+    private static final double[] SHARES = {0.5, 0.3, 0.2};
+
+    /** For an operator's cut. */
+    private static final double PARKING_SHARE = 0.03;
+
+    /** An agent takes an operator's cut only after it has been served for 2 s, so these come last. */
+    private static final long OPERATOR_AFTER_MS = 2_200;
+
+    private static final int OPERATOR_CUTS = 3;
+
+    private final CompletableFuture<Integer> finished = new CompletableFuture<>();
+    private final Loop loop;
+    private final ShadowController controller;
+    private final ShadowViewers viewers;
+    private final Redialer monitor;
+    private final int cuts;
+    private int cutsMade;
+    private int rounds;
+    private int depth;
+    private int heardBeforeCut;
+    private long steppedMs;
+    private long readingKbps = ShadowController.BUDGET_KBPS;
+
+    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts) {
+        this.cuts = cuts;
+        Platform outside = parts.apply(Identity.Role.CONTROLLER);
+        TicketKey master = MasterKeys.generate(1, outside::randomLong);
+        SiteSet sites = SiteSet.of(IntStream.of(SITE));
+        loop = outside.newLoop("outside");
+        controller = new ShadowController(master, loop);
+        outside.network().listen(CONTROLLER, () -> loop, controller);
+        new ForwarderNode(parts.apply(Identity.Role.FORWARDER), new ForwarderSettings(FORWARDER, Path.of(""), sites));
+        AgentNode agent = new AgentNode(
+                parts.apply(Identity.Role.AGENT),
+                new AgentSettings(
+                        List.of(CONTROLLER), List.of(new LaneSettings(sites, Address.loopback(0), FORWARDER))));
+        viewers = new ShadowViewers(
+                outside,
+                loop,
+                SiteKey.derive(master, SITE),
+                agent.viewerAddresses().get(0),
+                controller.ledger());
+        monitor = new Redialer(parts.apply(Identity.Role.MONITOR).network(), FORWARDER, loop, SILENCE_MS, this);
+        steppedMs = loop.nowMs();
+    }
+
+    /**
+     * Makes a site, cuts it so many times and takes it down again.
+     *
+     * @return how often a viewer heard of a fallback
+     * @throws OperationFailedException if the site fails or stands still
+     */
+    public static int play(Credentials credentials, int cuts) {
+        try (Backstage unused = Backstage.enter();
+                RealPlatform real = RealPlatform.start(credentials)) {
+            PrivateNetwork network = new PrivateNetwork(real, credentials.identity());
+            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts);
+            site.loop.every(2, MILLISECONDS, site::step);
+            Object outcome = CompletableFuture.anyOf(site.finished, real.failure())
+                    .exceptionally(Throwable::getCause)
+                    .join();
+            if (outcome instanceof OperationFailedException failure) {
+                throw failure;
+            }
+            return (Integer) outcome;
+        }
+    }
+
+    private void step() {
+        long nowMs = loop.nowMs();
+        if (nowMs - steppedMs > PATIENCE_MS) {
+            finished.completeExceptionally(new OperationFailedException("it stood still after " + cutsMade + " cuts"));
+        }
+        if (!controller.isInStep() || monitor.link() == null) {
+            return;
+        }
+        viewers.joinMore();
+        if (controller.ledger().budgetKbps() < ShadowController.BUDGET_KBPS) {
+            if (viewers.allKnowTheirPlaces()) {
+                read(ShadowController.BUDGET_KBPS);
+                controller.liftCut();
+                depth = 0;
+            }
+        } else if (depth > 0) {
+            // The answer takes 20 ms, which is time for more cuts.
+            if (depth < SHARES.length && viewers.fallbacksHeard() > heardBeforeCut) {
+                cutLink();
+            }
+        } else if (viewers.allKnowTheirPlaces()) {
+            beginRound(nowMs);
+        }
+    }
+
+    private void beginRound(long nowMs) {
+        steppedMs = nowMs;
+        if (cutsMade >= cuts) {
+            finished.complete(viewers.fallbacksHeard());
+        } else if (cutsMade < cuts - OPERATOR_CUTS) {
+            rounds++;
+            cutLink();
+        } else if (nowMs - controller.servingSinceMs() > OPERATOR_AFTER_MS) {
+            controller.passOnCut((long) (controller.ledger().loadKbps() * PARKING_SHARE));
+            depth = SHARES.length;
+            cutsMade++;
+        }
+    }
+
+    private void cutLink() {
+        heardBeforeCut = viewers.fallbacksHeard();
+        read((long) (controller.ledger().loadKbps() * SHARES[depth++] * (1 + rounds % 3 * 0.1)));
+        cutsMade++;
+    }
+
+    private void read(long kbps) {
+        readingKbps = kbps;
+        Link link = monitor.link();
+        if (link != null) {
+            link.send(ToForwarder.newBuilder()
+                    .addCalls(ForwarderCall.newBuilder()
+                            .setSite(SITE)
+                            .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)))
+                    .build()
+                    .toByteArray());
+        }
+    }
+
+    @Override
+    public void onOpen(Link link) {}
+
+    @Override
+    public void onFrame(Link link, byte[] heartbeat) {
+        read(readingKbps);
+    }
+
+    @Override
+    public void onClose(Link link) {}
+}
