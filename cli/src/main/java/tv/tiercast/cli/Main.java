@@ -58,7 +58,7 @@ public final class Main {
         return commandLine(adapter, CommandGroups.ALL);
     }
 
-    private static CommandLine commandLine(UnaryOperator<Platform> adapter, List<Class<?>> commands) {
+    static CommandLine commandLine(UnaryOperator<Platform> adapter, List<Class<?>> commands) {
         CommandLine root = new CommandLine(new Main(adapter));
         commands.forEach(root::addSubcommand);
         root.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);

@@ -1,0 +1,56 @@
+package tv.tiercast.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.runtime.Release;
+
+class LauncherIT {
+    private static final String FROM_ARCHIVE = "tv.tiercast.cli.Main source: shared objects file";
+
+    @TempDir
+    Path home;
+
+    @Test
+    void nodesStartFromTheArchiveAndWithoutOneThatDoesNotFit() throws Exception {
+        assertThat(launch("-Xlog:class+load", "agent", "--version")).doesNotContain(FROM_ARCHIVE);
+
+        launch("", "--make-class-archive");
+        assertThat(launch("-Xlog:class+load", "agent", "--version")).contains(FROM_ARCHIVE);
+        assertThat(launch("-Xlog:class+load", "status", "--version")).contains(FROM_ARCHIVE);
+
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path archive :
+                    files.filter(file -> file.toString().endsWith(".jsa")).toList()) {
+                Files.delete(archive);
+                Files.writeString(archive, "of another JDK");
+            }
+        }
+        assertThat(launch("", "agent", "--version")).isEqualTo("tiercast " + Release.VERSION + "\n");
+    }
+
+    @Test
+    void anOperatorsCollectorReplacesTheUsualOne() throws Exception {
+        assertThat(launch("-XX:+UseG1GC -Xlog:gc", "agent", "--version")).contains("Using G1");
+        assertThat(launch("-XX:-UseG1GC -XX:+UseSerialGC -Xlog:gc", "forwarder", "--version"))
+                .contains("Using Serial");
+    }
+
+    private String launch(String javaOptions, String... arguments) throws Exception {
+        List<String> words = new ArrayList<>(List.of(
+                "env",
+                "XDG_CACHE_HOME=" + home.resolve("cache"),
+                "TIERCAST_JAVA_OPTS=" + javaOptions,
+                Distribution.ROOT.resolve("cli/target/tiercast/bin/tiercast").toString()));
+        words.addAll(List.of(arguments));
+        try (Distribution tiercast = new Distribution(home)) {
+            return tiercast.startProgram(words).ends(0).all();
+        }
+    }
+}
