@@ -27,6 +27,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.Urgency;
 
 /** Plays one share of a scenario's audience, on some {@link Lane}s, in step with the run's coordinator. */
 public final class ShareNode {
@@ -67,7 +68,7 @@ public final class ShareNode {
         this.loop = platform.newLoop("share");
         this.files = store == null ? null : new ChunkFiles(store, platform.newLoop("history"));
         Population population = new Population(settings.scenario());
-        Loop monitors = platform.newLoop("monitors");
+        Loop monitors = platform.newLoop("monitors", Urgency.STEERING); // as the real monitor's
         for (List<SiteRoute> routes : LaneSplit.of(settings.routes(), population, settings.loops())) {
             Recorder recorder = new Recorder(settings.name() + "-" + lanes.size(), this::keep);
             lanes.add(new Lane(
