@@ -5,6 +5,8 @@
 # Usage: tools/controller-load.sh NEW_FOLDER [SCENARIO]
 #   CONTROLLER_OPTS  extra JVM options for the controllers
 #   CONTROLLERS_UP   2 kills one controller before measuring (default 3)
+#   PLAY_OPTS        extra options for the sites, such as --lanes 3000 --standbys 1
+#   SITE_CORES       cores for the sites (default 4)
 #   FIRST_CORE       the first of the 16 cores (default 0); it also shifts the ports
 set -eu
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -17,7 +19,7 @@ tiercast=$root/cli/target/tiercast/bin/tiercast
 
 # Replaces the calling subshell with Tiercast, on the nth group of four cores.
 pinned() {
-  exec taskset -c "$((core + 4 * $1))-$((core + 4 * $1 + 3))" "$tiercast" "${@:2}"
+  exec taskset -c "$((core + 4 * $1))-$((core + 4 * $1 + ($1 == 3 ? ${SITE_CORES:-4} : 4) - 1))" "$tiercast" "${@:2}"
 }
 
 cpu_ticks() {
@@ -49,8 +51,9 @@ for i in 0 1 2; do
 done
 sleep 7
 
+# shellcheck disable=SC2086 # the extra options are a list of words
 TIERCAST_JAVA_OPTS="-XX:-UseParallelGC -XX:+UseZGC -Xms4g -Xmx4g -XX:+AlwaysPreTouch" \
-  pinned 3 synthetic play "$scenario" --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 \
+  pinned 3 synthetic play "$scenario" --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 ${PLAY_OPTS:-} \
   --controller=127.0.0.1:{$((port + 1)),$((port + 4)),$((port + 7))} > "$out/figures.json" 2> "$out/sites.log" &
 sites=$!
 await() { until grep -qs "$1" "$out/sites.log"; do kill -0 $sites; sleep 0.1; done; }

@@ -93,6 +93,12 @@ public final class SyntheticCommand {
         private int lanes = 20;
 
         @Option(
+                names = "--standbys",
+                paramLabel = "N",
+                description = "Idle links beside each lane's, as standbys have.")
+        private int standbys;
+
+        @Option(
                 names = "--cluster",
                 paramLabel = "FILE",
                 description = "An operator's profile. Without one, link monitors report every cut.")
@@ -118,7 +124,7 @@ public final class SyntheticCommand {
                 }
                 CompletableFuture<Map<String, Object>> figures = new SyntheticRun(
                                 platform, fleet.scenario(), share, lanes, operator)
-                        .play(controllers, settleS, 1000 * startAtS, progress::println);
+                        .play(controllers, standbys, settleS, 1000 * startAtS, progress::println);
                 CompletableFuture<?> failure = CompletableFuture.runAsync(platform::awaitFailure);
                 OperatorClient.await(CompletableFuture.anyOf(figures, failure));
                 spec.commandLine()

@@ -26,6 +26,7 @@ import tv.tiercast.runtime.Redialer;
 /** One lane's links to the listed controllers, and what they say of who holds and leads each shard. */
 final class ControllerLinks implements LinkHandler {
     private static final long SILENCE_MS = 3000;
+    private static final long HEARTBEAT_MS = 200;
 
     private final Consumer<ToSite> sites;
     private final IntConsumer onNewLeader;
@@ -33,6 +34,7 @@ final class ControllerLinks implements LinkHandler {
     private final Map<Integer, AgentFrame.Builder> frames = new TreeMap<>();
     private final Map<Integer, ShardPresence> leaders = new HashMap<>();
     private final Map<Integer, List<Integer>> replicas = new HashMap<>();
+    private final Map<Integer, Long> sentMs = new HashMap<>();
     private Topology topology = Topology.getDefaultInstance();
 
     ControllerLinks(Consumer<ToSite> sites, IntConsumer onNewLeader) {
@@ -60,12 +62,16 @@ final class ControllerLinks implements LinkHandler {
         replicas.getOrDefault(shardOf(message.getSite()), List.of()).forEach(replica -> add(replica, message));
     }
 
-    /** Sends what has gathered; with {@code evenIfEmpty}, a frame to every controller. */
-    void flush(boolean evenIfEmpty) {
+    /** Sends what has gathered, and a heartbeat where one is due, as an agent does. */
+    void flush() {
         frames.forEach((controller, frame) -> {
             Link link = links.get(controller);
-            if (link != null && (evenIfEmpty || frame.getMessagesCount() > 0)) {
-                link.send(frame.build().toByteArray());
+            if (link != null) {
+                long nowMs = link.loop().nowMs();
+                if (frame.getMessagesCount() > 0 || nowMs - sentMs.getOrDefault(controller, 0L) >= HEARTBEAT_MS) {
+                    link.send(frame.setNowMs(nowMs).build().toByteArray());
+                    sentMs.put(controller, nowMs);
+                }
             }
             frame.clear();
         });
@@ -86,7 +92,7 @@ final class ControllerLinks implements LinkHandler {
             frame.getPresence().getShardsList().forEach(this::onPresence);
         }
         frame.getMessagesList().forEach(sites);
-        flush(false);
+        flush();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package tv.tiercast.lab.synthetic;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,12 @@ import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteSet;
 
-/** Synthetic sites that share one loop and one link to each controller, as an agent's lane does. */
+/** Synthetic sites that share one loop and one link to each controller, as an agent's lane does. It wakes only
+ * when something is due, since one process may play thousands. */
 final class SyntheticLane {
     private static final long BEAT_NANOS = MILLISECONDS.toNanos(500);
-    private static final long BEATS_EVERY_MS = 10;
-    private static final long KEEP_ALIVE_MS = 250;
+    private static final long LEAST_BEAT_GAP_NANOS = MILLISECONDS.toNanos(10);
+    private static final long LEAST_ZAP_GAP_NANOS = MILLISECONDS.toNanos(1);
 
     /** Channel changes at random moments, open loop: each is timed from when it was due. */
     private final class Zaps {
@@ -52,7 +54,6 @@ final class SyntheticLane {
     private final Map<Integer, SyntheticSite> sites = new TreeMap<>();
     private final List<SyntheticSite> inTurn;
     private final ControllerLinks links = new ControllerLinks(this::onMessage, this::onNewLeader);
-    private final List<Zaps> zaps = new ArrayList<>();
     private Tally tally = new Tally();
     private long nextBeatNanos;
     private int beats;
@@ -66,12 +67,13 @@ final class SyntheticLane {
         this.inTurn = List.copyOf(sites.values());
     }
 
-    void start(Platform platform, List<Address> controllers) {
-        nextBeatNanos = nowNanos();
+    void start(Platform platform, List<Address> controllers, int standbys) {
         links.dial(platform.network(), loop, controllers);
-        loop.every(BEATS_EVERY_MS, MILLISECONDS, this::beat);
-        loop.every(1, MILLISECONDS, this::zap);
-        loop.every(KEEP_ALIVE_MS, MILLISECONDS, () -> links.flush(true));
+        for (int i = 0; i < standbys; i++) {
+            new ControllerLinks(message -> {}, shard -> {}).dial(platform.network(), loop, controllers);
+        }
+        nextBeatNanos = nowNanos() + random.nextLong(BEAT_NANOS / inTurn.size());
+        loop.execute(this::beat);
     }
 
     /** Any thread may call it. */
@@ -83,7 +85,7 @@ final class SyntheticLane {
     void atSites(SiteSet chosen, Consumer<SyntheticSite> action) {
         loop.execute(() -> {
             inTurn.stream().filter(site -> chosen.contains(site.id)).forEach(action);
-            links.flush(false);
+            links.flush();
         });
     }
 
@@ -98,7 +100,8 @@ final class SyntheticLane {
             }
             if (!added.byViewer.isEmpty() && perViewer > 0) {
                 added.gapNanos = (added.endNanos - added.nextNanos) / (perViewer * added.byViewer.size());
-                zaps.add(added);
+                added.nextNanos += (long) (added.gapNanos * random.nextExponential());
+                zap(added);
             }
         });
     }
@@ -133,13 +136,16 @@ final class SyntheticLane {
             inTurn.get(beats).beat();
             beats = (beats + 1) % inTurn.size();
         }
-        links.flush(false);
+        links.flush();
+        loop.schedule(Math.max(LEAST_BEAT_GAP_NANOS, nextBeatNanos - nowNanos), NANOSECONDS, this::beat);
     }
 
-    private void zap() {
+    private void zap(Zaps stream) {
         long nowNanos = nowNanos();
-        zaps.removeIf(stream -> stream.playAndIsOver(nowNanos));
-        links.flush(false);
+        if (!stream.playAndIsOver(nowNanos)) {
+            loop.schedule(Math.max(LEAST_ZAP_GAP_NANOS, stream.nextNanos - nowNanos), NANOSECONDS, () -> zap(stream));
+        }
+        links.flush();
     }
 
     private void onMessage(ToSite message) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -81,9 +82,9 @@ public final class SyntheticRun {
      * @return the figures, by name
      */
     public CompletableFuture<Map<String, Object>> play(
-            List<Address> controllers, double settleS, long notBeforeWallMs, Consumer<String> progress) {
+            List<Address> controllers, int standbys, double settleS, long notBeforeWallMs, Consumer<String> progress) {
         long startNanos = loop.nowNanos();
-        lanes.forEach(lane -> lane.start(platform, controllers));
+        lanes.forEach(lane -> lane.start(platform, controllers, standbys));
         figures.put("sites", share.size());
         figures.put("viewers", share.stream().mapToLong(population::viewerCount).sum());
         awaitJoined(() -> {
@@ -191,16 +192,22 @@ public final class SyntheticRun {
 
     /** Blocks, which is why the run has a loop to itself. */
     private int sum(ToIntFunction<SyntheticSite> value) {
-        return lanes.stream()
-                .mapToInt(lane ->
-                        lane.ask(sites -> sites.stream().mapToInt(value).sum()).join())
+        return askAll((lane, sites) -> sites.stream().mapToInt(value).sum()).stream()
+                .mapToInt(Integer::intValue)
                 .sum();
     }
 
     private Tally tally() {
         Tally total = new Tally();
-        lanes.forEach(lane -> total.add(lane.ask(sites -> lane.takeTally()).join()));
+        askAll((lane, sites) -> lane.takeTally()).forEach(total::add);
         return total;
+    }
+
+    private <T> List<T> askAll(BiFunction<SyntheticLane, List<SyntheticSite>, T> question) {
+        List<CompletableFuture<T>> answers = lanes.stream()
+                .map(lane -> lane.ask(sites -> question.apply(lane, sites)))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
     }
 
     private static Map<String, Object> percentiles(Waits waits) {
