@@ -1,7 +1,5 @@
 package tv.tiercast.controller.link;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -59,7 +57,7 @@ final class LinkLane implements LinkHandler {
         this.probes = probes;
         this.lostCatalog = lostCatalog;
         this.shards = shards;
-        loop.every(PRESENCE_MS, MILLISECONDS, this::tick);
+        new LinkRounds<>(loop, PRESENCE_MS, links.values(), this::beat);
     }
 
     Loop loop() {
@@ -75,7 +73,7 @@ final class LinkLane implements LinkHandler {
         if (announcing.compareAndSet(false, true)) {
             loop.execute(() -> {
                 announcing.set(false);
-                announce();
+                sendPresence(List.copyOf(links.values()));
             });
         }
     }
@@ -164,22 +162,22 @@ final class LinkLane implements LinkHandler {
         outbox.flush();
     }
 
-    private void tick() {
-        for (AgentLink agent : List.copyOf(links.values())) {
+    private void beat(List<AgentLink> due) {
+        for (AgentLink agent : due) {
             if (++agent.silentTicks > MAX_SILENT_TICKS) {
                 agent.drop("it has been silent for " + MAX_SILENT_TICKS * PRESENCE_MS / 1000 + " s");
             }
         }
-        announce();
+        sendPresence(due);
     }
 
-    private void announce() {
-        if (!links.isEmpty()) {
+    private void sendPresence(List<AgentLink> agents) {
+        if (!agents.isEmpty()) {
             announceNetwork();
             byte[] presence = Announcements.presence(node.id(), shards.values());
             long nowMs = loop.nowMs();
             // Two encoded frames in a row read as one.
-            List.copyOf(links.values()).forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));
+            agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));
         }
     }
 
