@@ -125,8 +125,8 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
     }
 
     @Override
-    public void onPresenceChanged() {
-        port.announce();
+    public void onPresenceChanged(int shard) {
+        port.announce(shard);
     }
 
     @Override

@@ -32,6 +32,9 @@ public final class AgentLink {
     /** Ticks of the link's loop since the last frame. */
     int silentTicks;
 
+    /** The shards that it has spoken for, by {@link LinkLane#bitOf}. */
+    long shardBits;
+
     boolean sentDigest;
 
     volatile boolean datesFrames;

@@ -1,6 +1,7 @@
 package tv.tiercast.controller.link;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -12,7 +13,8 @@ import tv.tiercast.replication.Member;
 
 /** The frames that every agent gets alike. */
 final class Announcements {
-    private Announcements() {}
+    private @Nullable Fleet encoded;
+    private byte[] withConfig = {};
 
     static byte[] presence(int controller, Iterable<? extends HostedShard> shards) {
         Presence.Builder presence =
@@ -25,8 +27,20 @@ final class Announcements {
         return ControllerFrame.newBuilder().addAllRevocations(all).build().toByteArray();
     }
 
-    /** The topology and, if asked for, the configuration. */
-    static byte[] network(Fleet fleet, boolean withConfig) {
+    /** The topology and the configuration. Encoding it anew for each new link would cost more than its handshake. */
+    synchronized byte[] wholeNetwork(Fleet fleet) {
+        if (!fleet.equals(encoded)) {
+            withConfig = network(fleet, true);
+            encoded = fleet;
+        }
+        return withConfig;
+    }
+
+    static byte[] topology(Fleet fleet) {
+        return network(fleet, false);
+    }
+
+    private static byte[] network(Fleet fleet, boolean withConfig) {
         ControllerFrame.Builder frame = ControllerFrame.newBuilder().setTopology(topology(fleet.directory()));
         if (withConfig) {
             Settings settings = fleet.settings();

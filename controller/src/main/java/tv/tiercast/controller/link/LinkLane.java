@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import tv.tiercast.controller.node.Fleet;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.protocol.site.AgentFrame;
@@ -25,6 +25,8 @@ import tv.tiercast.runtime.Release;
 
 /** The agents' links on one loop. It checks who may speak for which site, and sorts messages by shard. */
 final class LinkLane implements LinkHandler {
+    static final long ALL_SHARDS = -1;
+
     private static final long PRESENCE_MS = 100;
     private static final int MAX_SILENT_TICKS = 100;
 
@@ -34,10 +36,11 @@ final class LinkLane implements LinkHandler {
     private final OldAgents oldAgents;
     private final ProbePort probes;
     private final LostCatalog lostCatalog;
+    private final Announcements announcements;
     private final Map<Integer, ? extends HostedShard> shards;
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
     private final Outbox outbox = new Outbox();
-    private final AtomicBoolean announcing = new AtomicBoolean();
+    private final AtomicLong changedShards = new AtomicLong();
     private volatile int linkCount;
     private long announcedDirectory;
     private long announcedConfig;
@@ -49,6 +52,7 @@ final class LinkLane implements LinkHandler {
             OldAgents oldAgents,
             ProbePort probes,
             LostCatalog lostCatalog,
+            Announcements announcements,
             Map<Integer, ? extends HostedShard> shards) {
         this.loop = loop;
         this.node = node;
@@ -56,6 +60,7 @@ final class LinkLane implements LinkHandler {
         this.oldAgents = oldAgents;
         this.probes = probes;
         this.lostCatalog = lostCatalog;
+        this.announcements = announcements;
         this.shards = shards;
         new LinkRounds<>(loop, PRESENCE_MS, links.values(), this::beat);
     }
@@ -68,14 +73,24 @@ final class LinkLane implements LinkHandler {
         return linkCount;
     }
 
-    /** Any thread may call it. */
-    void announceSoon() {
-        if (announcing.compareAndSet(false, true)) {
+    /**
+     * Tells the agents that have spoken for these shards at once, and leaves the others to their next beat. Any thread
+     * may call it.
+     */
+    void announceSoon(long shardBits) {
+        if (changedShards.getAndUpdate(bits -> bits | shardBits) == 0) {
             loop.execute(() -> {
-                announcing.set(false);
-                sendPresence(List.copyOf(links.values()));
+                long bits = changedShards.getAndSet(0);
+                sendPresence(links.values().stream()
+                        .filter(agent -> bits == ALL_SHARDS || (agent.shardBits & bits) != 0)
+                        .toList());
             });
         }
+    }
+
+    /** Shards may share a bit. */
+    static long bitOf(int shard) {
+        return 1L << (shard % Long.SIZE);
     }
 
     @Override
@@ -89,7 +104,7 @@ final class LinkLane implements LinkHandler {
         links.put(link, agent);
         linkCount = links.size();
         guard.keepInformed(link, Announcements::revocations);
-        agent.send(Announcements.network(node.fleet(), true));
+        agent.send(announcements.wholeNetwork(node.fleet()));
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
@@ -154,6 +169,7 @@ final class LinkLane implements LinkHandler {
             }
         }
         for (Int2ObjectMap.Entry<List<FromSite>> batch : byShard.int2ObjectEntrySet()) {
+            agent.shardBits |= bitOf(batch.getIntKey());
             HostedShard shard = shards.get(batch.getIntKey());
             if (shard != null) {
                 shard.inbox().offer(agent, batch.getValue(), urgent);
@@ -190,7 +206,10 @@ final class LinkLane implements LinkHandler {
     private void announceNetwork() {
         Fleet fleet = node.fleet();
         if (fleet.directory().version() != announcedDirectory) {
-            sendToAll(Announcements.network(fleet, fleet.lineup().version() != announcedConfig));
+            sendToAll(
+                    fleet.lineup().version() != announcedConfig
+                            ? announcements.wholeNetwork(fleet)
+                            : Announcements.topology(fleet));
             announcedDirectory = fleet.directory().version();
             announcedConfig = fleet.lineup().version();
         }

@@ -14,7 +14,10 @@ import tv.tiercast.runtime.Platform;
 
 /** Where agents connect. Their links get loops of their own, so that TLS and parsing delay no shard. */
 public final class SitePort implements LinkHandler {
-    private static final int MAX_LANES = 4;
+    private static final int MAX_LANES = 8;
+
+    /** Up to this many links, half of the lanes do, and are woken less often. */
+    private static final int FEW_LINKS = 512;
 
     private final Network network;
     private final ProbePort probes;
@@ -26,10 +29,18 @@ public final class SitePort implements LinkHandler {
     public SitePort(Platform platform, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
         this.network = platform.network();
         this.probes = new ProbePort(platform);
+        Announcements announcements = new Announcements();
         OldAgents oldAgents = new OldAgents();
-        for (int i = 0; i < Math.max(1, Math.min(MAX_LANES, platform.cores() / 2)); i++) {
+        for (int i = 0; i < Math.min(MAX_LANES, platform.cores()); i++) {
             lanes.add(new LinkLane(
-                    platform.newLoop("sites-" + i), node, network.guard(), oldAgents, probes, lostCatalog, shards));
+                    platform.newLoop("sites-" + i),
+                    node,
+                    network.guard(),
+                    oldAgents,
+                    probes,
+                    lostCatalog,
+                    announcements,
+                    shards));
         }
     }
 
@@ -39,9 +50,14 @@ public final class SitePort implements LinkHandler {
         network.listen(address, this::nextLoop, this);
     }
 
-    /** Tells agents of a change in presence, topology or configuration. Any thread may call it. */
+    /** Tells agents of a change in topology or configuration. Any thread may call it. */
     public void announce() {
-        lanes.forEach(LinkLane::announceSoon);
+        lanes.forEach(lane -> lane.announceSoon(LinkLane.ALL_SHARDS));
+    }
+
+    /** Tells a shard's agents of a change in its presence. Any thread may call it. */
+    public void announce(int shard) {
+        lanes.forEach(lane -> lane.announceSoon(LinkLane.bitOf(shard)));
     }
 
     public LostCatalog lostCatalog() {
@@ -68,8 +84,8 @@ public final class SitePort implements LinkHandler {
     }
 
     private Loop nextLoop() {
-        return lanes.get(Math.floorMod(accepted.getAndIncrement(), lanes.size()))
-                .loop();
+        int inUse = linkCount() > FEW_LINKS ? lanes.size() : Math.max(1, lanes.size() / 2);
+        return lanes.get(Math.floorMod(accepted.getAndIncrement(), inUse)).loop();
     }
 
     private LinkLane laneOf(Link link) {

@@ -67,7 +67,7 @@ public final class Rehearsal implements Shard.Watcher {
     }
 
     @Override
-    public void onPresenceChanged() {}
+    public void onPresenceChanged(int shard) {}
 
     @Override
     public void onRemoved(int number) {}

@@ -37,7 +37,7 @@ public final class Shard implements ShardMachine, HostedShard {
 
     /** The controller around the shard. It hears, on the shard's loop, of changes that agents must be told of. */
     public interface Watcher {
-        void onPresenceChanged();
+        void onPresenceChanged(int shard);
 
         void onRemoved(int shard);
 
@@ -123,7 +123,7 @@ public final class Shard implements ShardMachine, HostedShard {
                 .setTerm(replica.term())
                 .setServed(replica.served());
         presence = (replica.leader() == Replica.NOBODY ? next : next.setLeader(replica.leader())).build();
-        watcher.onPresenceChanged();
+        watcher.onPresenceChanged(replica.shard());
         if (leadership != null && !isCurrent(leadership)) {
             stopLeading();
         }

@@ -116,7 +116,7 @@ final class LoneShard implements Shard.Watcher {
     }
 
     @Override
-    public void onPresenceChanged() {}
+    public void onPresenceChanged(int shard) {}
 
     @Override
     public void onRemoved(int number) {}
