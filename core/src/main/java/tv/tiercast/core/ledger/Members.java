@@ -20,7 +20,10 @@ final class Members {
     static final int INTS = 4;
 
     private final Groups groups;
-    private final ViewerIndex slots;
+    private ViewerIndex slots;
+    /** Copies share the index until one of them gains or loses a viewer, which a fallback's never does. */
+    private boolean sharesSlots;
+
     private long[] longs = new long[8 * LONGS];
     private int[] ints = new int[8 * INTS];
     private int parked;
@@ -35,9 +38,12 @@ final class Members {
     /** A copy, whose {@code groups} are a copy of the original's. */
     Members(Members original, Groups groups) {
         this.groups = groups;
-        slots = original.slots.copy();
-        longs = original.longs.clone();
-        ints = original.ints.clone();
+        slots = original.slots;
+        sharesSlots = true;
+        original.sharesSlots = true;
+        int capacity = size() + size() / 64 + 8;
+        longs = Arrays.copyOf(original.longs, capacity * LONGS);
+        ints = Arrays.copyOf(original.ints, capacity * INTS);
         parked = original.parked;
         rationed = original.rationed;
     }
@@ -99,7 +105,7 @@ final class Members {
             longs = Arrays.copyOf(longs, capacity * LONGS);
             ints = Arrays.copyOf(ints, capacity * INTS);
         }
-        slots.put(viewer, slot);
+        ownSlots().put(viewer, slot);
         longs[slot * LONGS + VIEWER] = viewer;
         ints[slot * INTS + GROUP] = NONE;
         return slot;
@@ -139,7 +145,7 @@ final class Members {
     void remove(int slot) {
         unlink(slot);
         groups.leave(intAt(slot, GROUP), rankOf(intAt(slot, TRAITS)));
-        slots.remove(longAt(slot, VIEWER));
+        ownSlots().remove(longAt(slot, VIEWER));
         int last = size();
         if (slot != last) {
             System.arraycopy(longs, last * LONGS, longs, slot * LONGS, LONGS);
@@ -160,6 +166,14 @@ final class Members {
 
     int[] copyInts() {
         return Arrays.copyOf(ints, size() * INTS);
+    }
+
+    private ViewerIndex ownSlots() {
+        if (sharesSlots) {
+            slots = slots.copy();
+            sharesSlots = false;
+        }
+        return slots;
     }
 
     private void unlink(int slot) {
