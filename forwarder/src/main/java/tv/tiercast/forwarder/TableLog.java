@@ -26,7 +26,6 @@ import tv.tiercast.storage.UnknownFormatException;
 final class TableLog {
     private static final Logger LOG = LoggerFactory.getLogger(TableLog.class);
     static final String NAME = "tables";
-    private static final boolean INLINE = Boolean.getBoolean("x.inline");
     private static final byte FORMAT = 1;
 
     private final long compactAfterBytes;
@@ -97,9 +96,7 @@ final class TableLog {
         if (log == null) {
             loop.execute(whenSaved);
         } else {
-            if (!(INLINE && !entries.isEmpty() && log.writeHere(entries))) {
-                entries.forEach(log::append);
-            }
+            entries.forEach(log::append);
             log.afterSync(loop, whenSaved);
         }
     }

@@ -141,28 +141,6 @@ public final class AppendLog {
         }
     }
 
-    /** Writes the records on the caller's thread, if the log is idle and its disk is quick. Returns whether it did. */
-    public boolean writeHere(List<byte[]> records) {
-        synchronized (this) {
-            if (writing || abandoned || syncNanos > 4_000_000) {
-                return false;
-            }
-            writing = true;
-            records.forEach(this::append);
-        }
-        Batch batch = takeBatch();
-        long began = writer.nowNanos();
-        try {
-            segments.write(batch);
-        } catch (IOException e) {
-            onFailure.accept(e);
-            return true;
-        }
-        syncNanos = writer.nowNanos() - began;
-        onDurable(batch.end());
-        return true;
-    }
-
     /** Gives the task to the loop once every record appended so far is durable. Tasks keep their order. */
     public synchronized void afterSync(Loop loop, Runnable task) {
         if (durable == end || abandoned) {
