@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -60,15 +61,16 @@ final class DeliveredTable {
     }
 
     /** Returns the viewers for whom something changed. */
-    @SuppressWarnings("ReferenceEquality")
     LongList deliver(Install sent, Intake.Accepted install, long nowUs) {
         Ledger table = install.table();
         FallbackOverlay next = install.fallback();
-        if (table != null && table != fanout.ledger()) {
-            install.records().forEach(table::apply);
-            committed = table;
+        if (table != null) {
+            committed = Objects.requireNonNullElse(install.result(), table);
+            if (install.result() == null) {
+                install.records().forEach(table::apply);
+            }
             fallback = next;
-            return fanout.replace(next == null ? table : next.delivered(), nowUs);
+            return fanout.replace(next == null ? committed : next.delivered(), nowUs);
         }
         if (sent.hasFallback() && next != null) {
             fallback = next;

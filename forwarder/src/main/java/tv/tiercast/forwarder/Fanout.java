@@ -50,12 +50,12 @@ final class Fanout implements Holdings {
                     next.budget().hasLinkKbps() ? OptionalLong.of(next.budget().getLinkKbps()) : OptionalLong.empty();
         }
         for (int slot = 0; slot < old.size(); slot++) {
-            if (!next.contains(old.viewer(slot))) {
+            if (next.slotOf(old, slot) == Ledger.NONE) {
                 changed.add(old.viewer(slot));
             }
         }
         for (int slot = 0; slot < next.size(); slot++) {
-            int was = old.slotOf(next.viewer(slot));
+            int was = old.slotOf(next, slot);
             if (GroupKey.ofSlot(old, was) != GroupKey.ofSlot(next, slot) || old.number(was) != next.number(slot)) {
                 changed.add(next.viewer(slot));
             }

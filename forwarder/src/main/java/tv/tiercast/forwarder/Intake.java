@@ -28,10 +28,12 @@ final class Intake {
     /**
      * @param table what the records follow, if that is not what is being delivered
      * @param fallback what stands after the install
+     * @param result a copy of {@code table} with the records applied, if judging the install took one
      */
     record Accepted(
             @Nullable Ledger table,
             List<SiteRecord> records,
+            @Nullable Ledger result,
             @Nullable FallbackOverlay fallback) implements Outcome {}
 
     record Refused(Rejected rejected) implements Outcome {}
@@ -85,10 +87,10 @@ final class Intake {
         }
     }
 
-    /** These records have been applied to {@code table}. */
-    void onApplied(Ledger table, int records) {
-        if (table == base) {
-            unsaved.subList(0, records).clear();
+    /** The install's records have been applied to {@code table}. */
+    void onApplied(Ledger table, Accepted install) {
+        if (table == base && install.result() == null) {
+            unsaved.subList(0, install.records().size()).clear();
             ahead = unsaved.isEmpty() ? null : ahead;
         }
     }
@@ -154,28 +156,39 @@ final class Intake {
         Ledger start = table == null ? base : table;
         Ledger next = new Ledger(start);
         next.applyAll(install.getRecordsList());
-        return (table != null && install.getRestores() && table.version() > base.version()) || fallback.isEndedBy(next)
-                ? accept(install, start, null)
-                : refuse(Rejected.Cause.FALLEN_BACK, "the records do not end fallback " + fallback.number());
+        if (!(table != null && install.getRestores() && table.version() > base.version())
+                && !fallback.isEndedBy(next)) {
+            return refuse(Rejected.Cause.FALLEN_BACK, "the records do not end fallback " + fallback.number());
+        }
+        startFrom(next);
+        return note(install, new Accepted(start, install.getRecordsList(), next, null));
     }
 
     private Accepted accept(Install install, @Nullable Ledger table, @Nullable FallbackOverlay standing) {
         List<SiteRecord> records = install.getRecordsList();
         if (table != null) {
             table.check(records);
-            base = table;
-            unsaved.clear();
-            ahead = null;
+            startFrom(table);
         } else {
             checkAfterUnsaved(records);
         }
         unsaved.addAll(records);
-        fallback = standing;
+        return note(install, new Accepted(table, records, null, standing));
+    }
+
+    private void startFrom(Ledger table) {
+        base = table;
+        unsaved.clear();
+        ahead = null;
+    }
+
+    private Accepted note(Install install, Accepted accepted) {
+        fallback = accepted.fallback();
         epoch = install.getEpoch();
         if (install.hasNote()) {
             note = install.getNote();
         }
-        return new Accepted(table, records, standing);
+        return accepted;
     }
 
     /**

@@ -90,7 +90,7 @@ final class Site {
         mark(CutStage.DELIVERED, sent);
         long version = delivered.committed().version();
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
-        intake.onApplied(delivered.committed(), install.records().size());
+        intake.onApplied(delivered.committed(), install);
         outbox.add(
                 from,
                 toAgent()

@@ -55,7 +55,7 @@ final class MendQuestions {
 
     private static void listMoved(Ledger held, Ledger planned, Mend.Builder question) {
         for (int slot = 0; slot < planned.size(); slot++) {
-            int was = held.slotOf(planned.viewer(slot));
+            int was = held.slotOf(planned, slot);
             int channel = was == Ledger.NONE ? 0 : held.channel(was);
             int kbps = was == Ledger.NONE ? 0 : held.kbps(was);
             if (channel != planned.channel(slot)

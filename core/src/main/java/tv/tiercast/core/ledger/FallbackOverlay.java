@@ -121,7 +121,7 @@ public final class FallbackOverlay {
      */
     public boolean isEndedBy(Ledger next) {
         for (int slot = 0; slot < delivered.size(); slot++) {
-            int now = isFallen(slot) ? next.slotOf(delivered.viewer(slot)) : Ledger.NONE;
+            int now = isFallen(slot) ? next.slotOf(delivered, slot) : Ledger.NONE;
             if (now != Ledger.NONE
                     && next.number(now) <= number()
                     && (next.channel(now) != delivered.channel(slot) || next.kbps(now) != delivered.kbps(slot))) {

@@ -250,6 +250,12 @@ public final class Ledger {
         return members.slotOf(viewer);
     }
 
+    /** The slot here of the viewer in another ledger's slot, or {@link #NONE}. In a near copy it is mostly the same. */
+    public int slotOf(Ledger other, int otherSlot) {
+        long viewer = other.viewer(otherSlot);
+        return otherSlot < size() && viewer(otherSlot) == viewer ? otherSlot : slotOf(viewer);
+    }
+
     public long viewer(int slot) {
         return members.longAt(slot, Members.VIEWER);
     }
