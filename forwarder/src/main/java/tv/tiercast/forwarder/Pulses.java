@@ -2,6 +2,7 @@ package tv.tiercast.forwarder;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
@@ -19,7 +20,9 @@ final class Pulses {
     /** The name keeps one agent from vouching for another. */
     private record LaneKey(String agent, long laneId) {}
 
-    private final Map<Link, Monitor> monitors = new ConcurrentHashMap<>();
+    /** A loop checks all its links at once, since each wake-up costs more than the checks. */
+    private final Map<Loop, Map<Link, Monitor>> monitorsByLoop = new ConcurrentHashMap<>();
+
     private final Map<LaneKey, Link> beating = new ConcurrentHashMap<>();
     private final LongConsumer onChange;
 
@@ -35,27 +38,31 @@ final class Pulses {
 
     /** Call it, and {@link #onClose}, on the link's loop. */
     void onPulse(Link link, long laneId) {
-        monitors.computeIfAbsent(link, first -> new Monitor(link, laneId)).onPulse();
+        monitorsByLoop.computeIfAbsent(link.loop(), Pulses::startChecking).computeIfAbsent(link, first -> new Monitor(link, laneId)).onPulse();
     }
 
     void onClose(Link link) {
-        Monitor monitor = monitors.remove(link);
+        Map<Link, Monitor> monitors = monitorsByLoop.get(link.loop());
+        Monitor monitor = monitors == null ? null : monitors.remove(link);
         if (monitor != null) {
-            monitor.timer.cancel();
             monitor.onSilence();
         }
+    }
+
+    private static Map<Link, Monitor> startChecking(Loop loop) {
+        Map<Link, Monitor> monitors = new LinkedHashMap<>();
+        loop.every(CHECK_MS, MILLISECONDS, () -> monitors.values().forEach(Monitor::check));
+        return monitors;
     }
 
     private final class Monitor {
         private final Link link;
         private final LaneKey key;
-        private final Loop.Timer timer;
         private int silentChecks;
 
         Monitor(Link link, long laneId) {
             this.link = link;
             this.key = new LaneKey(link.peer().name(), laneId);
-            this.timer = link.loop().every(CHECK_MS, MILLISECONDS, this::check);
         }
 
         void onPulse() {
