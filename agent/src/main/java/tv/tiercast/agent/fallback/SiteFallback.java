@@ -173,9 +173,8 @@ public final class SiteFallback {
     /** An owner that has fallen silent may not have told the viewers of its own fallback either. */
     private void tellAsStandby(FallbackOverlay fallback, long nowMs) {
         if (fallback.number() == sentNumber || (duty.isNextInLine() && !duty.ownerIsAlive())) {
-            fallback.inRows().getRecordsList().stream()
-                    .filter(record -> record.getVersion() > toldNumber)
-                    .forEach(record -> audience.tellInOwnersPlace(record.getChangesList(), nowMs));
+            long knownNumber = Math.max(toldNumber, fallback.message().getTableVersion());
+            audience.tellInOwnersPlace(fallback.delivered(), knownNumber, nowMs);
             toldNumber = fallback.number();
         }
     }

@@ -349,7 +349,7 @@ public final class Installer {
     private void lay(FallbackOverlay fallback) {
         gate.forgetMend();
         backlog.lay(fallback);
-        listener.onInstalled(fallback.inRows().getRecordsList(), false);
+        listener.onInstalled(fallback.message().getRecordsList(), false);
     }
 
     private void confirm(long version) {

@@ -82,10 +82,10 @@ public final class Audience {
         fallback.prepare(fallen);
     }
 
-    /** As a standby: tells these viewers once. They confirm to the owner, so repeats are left to it or to its successor. */
-    public void tellInOwnersPlace(List<Change> moves, long nowMs) {
-        for (Change move : moves) {
-            Session session = sessions.find(move.getViewer());
+    /** As a standby: tells the viewers above this number once. They confirm to the owner, so repeats are left to it or to its successor. */
+    public void tellInOwnersPlace(Ledger fallen, long aboveNumber, long nowMs) {
+        for (int slot = 0; slot < fallen.size(); slot++) {
+            Session session = fallen.number(slot) > aboveNumber ? sessions.find(fallen.viewer(slot)) : null;
             Endpoint to = session == null ? null : session.endpoint();
             if (session != null && to != null && session.tellings == 0) {
                 announcer.send(session, to, ToViewer.newBuilder(), nowMs);

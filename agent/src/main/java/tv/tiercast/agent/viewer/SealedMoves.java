@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,35 +12,49 @@ import tv.tiercast.runtime.BurstSender.Datagram;
 import tv.tiercast.runtime.CutStage;
 
 /**
- * The datagrams that tell a fallback's viewers of their moves. They are made while the forwarder saves it, so that
- * nothing but the sending is left when it has.
+ * The datagrams that tell a fallback's viewers of their moves. The first burst is made while the forwarder saves it. A
+ * large site's further bursts are made while the earlier ones are being sent.
  */
 final class SealedMoves implements Runnable {
     /** When all but one in so many have confirmed, the others' datagrams were more likely lost than slow. */
     private static final int STRAGGLERS_ONE_IN = 10;
 
+    /** About as many as can be sealed during a sync. */
+    static final int MOVES_PER_BURST = 2_048;
+
     private record Move(Session session, Endpoint to, Datagram datagram) {}
 
     private final Ledger ledger;
+    private final Sessions sessions;
     private final long number;
     private final int site;
     private final List<Move> unconfirmed = new ArrayList<>();
-    private final List<Datagram> datagrams = new ArrayList<>();
-    private volatile boolean sent;
+    private final List<Datagram> firstBurst;
+    private final AtomicInteger burstsUnsent = new AtomicInteger(1);
+    private int nextSlot;
+    private int sealed;
 
     /** For the viewers that this ledger's newest record has moved. */
     SealedMoves(Ledger ledger, Sessions sessions) {
         this.ledger = ledger;
+        this.sessions = sessions;
         number = ledger.version();
         site = ledger.site();
-        for (int slot = 0; slot < ledger.size(); slot++) {
-            if (ledger.number(slot) == number) {
-                seal(sessions, slot);
-            }
-        }
+        firstBurst = sealBurst();
     }
 
-    private void seal(Sessions sessions, int slot) {
+    private List<Datagram> sealBurst() {
+        List<Datagram> burst = new ArrayList<>();
+        for (; nextSlot < ledger.size() && burst.size() < MOVES_PER_BURST; nextSlot++) {
+            if (ledger.number(nextSlot) == number) {
+                seal(nextSlot, burst);
+            }
+        }
+        sealed += burst.size();
+        return burst;
+    }
+
+    private void seal(int slot, List<Datagram> burst) {
         Session session = sessions.find(ledger.viewer(slot));
         Endpoint to = session == null ? null : session.endpoint();
         if (session == null || to == null) {
@@ -56,7 +71,7 @@ final class SealedMoves implements Runnable {
                 to.seal(ToViewer.newBuilder().setAssignment(assignment).build());
         if (datagram != null) {
             unconfirmed.add(new Move(session, to, datagram));
-            datagrams.add(datagram);
+            burst.add(datagram);
         }
     }
 
@@ -66,17 +81,23 @@ final class SealedMoves implements Runnable {
     }
 
     void send(BurstSender sender) {
-        sender.send(datagrams, this);
+        List<Datagram> burst = firstBurst;
+        for (; nextSlot < ledger.size(); burst = sealBurst()) {
+            burstsUnsent.incrementAndGet();
+            sender.send(burst, this);
+        }
+        sender.send(burst, this);
     }
 
     @Override
     public void run() {
-        sent = true;
-        CutStage.TOLD.reachedBy(site);
+        if (burstsUnsent.decrementAndGet() == 0) {
+            CutStage.TOLD.reachedBy(site);
+        }
     }
 
     boolean areSent() {
-        return sent;
+        return burstsUnsent.get() == 0;
     }
 
     /** Call it once the sessions have followed the ledger. A viewer that has changed address meanwhile was not told. */
@@ -92,7 +113,7 @@ final class SealedMoves implements Runnable {
     /** Tells the last few again if all others have confirmed, and returns whether they have. */
     boolean repeatToStragglers() {
         unconfirmed.removeIf(move -> move.session.heldNumber() >= number || move.session.number() != number);
-        if (unconfirmed.size() > Math.max(1, datagrams.size() / STRAGGLERS_ONE_IN)) {
+        if (unconfirmed.size() > Math.max(1, sealed / STRAGGLERS_ONE_IN)) {
             return false;
         }
         unconfirmed.forEach(move -> move.datagram.sendInTurn());

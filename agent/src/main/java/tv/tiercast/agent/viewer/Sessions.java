@@ -194,6 +194,11 @@ final class Sessions {
     /** Brings sessions up to the ledger, which these records have changed. Only their net effect is announced. */
     void follow(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
         for (SiteRecord record : records) {
+            for (int slot = 0; record.hasCohorts() && slot < ledger.size(); slot++) {
+                if (ledger.number(slot) == record.getVersion()) {
+                    place(ledger, slot, fromDisk, nowMs);
+                }
+            }
             for (Change change : record.getChangesList()) {
                 int slot = ledger.slotOf(change.getViewer());
                 if (slot != Ledger.NONE) {
