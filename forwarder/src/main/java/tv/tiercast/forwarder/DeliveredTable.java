@@ -1,8 +1,8 @@
 package tv.tiercast.forwarder;
 
-import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;

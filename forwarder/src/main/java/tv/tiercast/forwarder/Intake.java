@@ -34,7 +34,8 @@ final class Intake {
             @Nullable Ledger table,
             List<SiteRecord> records,
             @Nullable Ledger result,
-            @Nullable FallbackOverlay fallback) implements Outcome {}
+            @Nullable FallbackOverlay fallback)
+            implements Outcome {}
 
     record Refused(Rejected rejected) implements Outcome {}
 

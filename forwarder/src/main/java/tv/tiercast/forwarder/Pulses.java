@@ -38,7 +38,10 @@ final class Pulses {
 
     /** Call it, and {@link #onClose}, on the link's loop. */
     void onPulse(Link link, long laneId) {
-        monitorsByLoop.computeIfAbsent(link.loop(), Pulses::startChecking).computeIfAbsent(link, first -> new Monitor(link, laneId)).onPulse();
+        monitorsByLoop
+                .computeIfAbsent(link.loop(), Pulses::startChecking)
+                .computeIfAbsent(link, first -> new Monitor(link, laneId))
+                .onPulse();
     }
 
     void onClose(Link link) {

@@ -194,6 +194,20 @@ class ForwarderFallbackTest {
     }
 
     @Test
+    void anInstallThatIsRightBehindTheAnswerFollowsItThroughACrash() {
+        agent.install(fallback(FIRST_BY_RULES));
+        agent.send(
+                0,
+                ForwarderCall.newBuilder()
+                        .setInstall(install(1, record(0, 2, 10_000), record(0, 3, 6_000, move(1, 1, 1_500)))));
+        agent.install(install(1, record(0, 4, 6_000, move(2, 2, 2_500))));
+        assertDelivers(4, 0, 1_500, 2_500);
+        rig.forwarder.powerLoss();
+        rig.forwarder.restart();
+        assertDelivers(4, 0, 1_500, 2_500);
+    }
+
+    @Test
     void rulesThatRaiseOrPointNowhereAreRefused() {
         for (CohortRules.Builder rules : List.of(
                 rules().setToKbps(0, 4_500),

@@ -3,7 +3,6 @@ package tv.tiercast.agent.viewer;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;

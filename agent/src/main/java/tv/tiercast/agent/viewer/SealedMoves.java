@@ -1,9 +1,9 @@
 package tv.tiercast.agent.viewer;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.ToViewer;

@@ -49,6 +49,24 @@ class LedgerTest {
     }
 
     @Test
+    void aCopyAndItsOriginalGainAndLoseViewersApart() {
+        ledger.apply(next().addChanges(join(1, 0)).addChanges(join(2, 0)).build());
+        Ledger untouched = new Ledger(ledger);
+        Ledger grown = new Ledger(ledger);
+        SiteRecord.Builder crowd = next();
+        LongStream.range(3, 40).forEach(viewer -> crowd.addChanges(join(viewer, 0)));
+        grown.apply(crowd.build());
+        ledger.apply(next().addChanges(Change.newBuilder().setViewer(1).setGone(true))
+                .build());
+
+        assertThat(ledger.snapshot().getViewerList()).containsExactly(2L);
+        assertThat(untouched.snapshot().getViewerList()).containsExactly(1L, 2L);
+        assertThat(grown.size()).isEqualTo(39);
+        assertThat(untouched.slotOf(ledger, 0)).isEqualTo(1);
+        assertThat(ledger.slotOf(untouched, 0)).isEqualTo(Ledger.NONE);
+    }
+
+    @Test
     void roomThatIsKeptForARefusalOutlastsANewNumberButNotANewRequest() {
         Change.Builder place = Change.newBuilder()
                 .setViewer(1)
