@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
@@ -104,6 +105,26 @@ class FallbackSafeguardsTest {
 
         assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+    }
+
+    @Test
+    void oneThatWasDeliveredButNotConfirmedIsPutBackWithALostTable() {
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(100));
+        rig.setCapacity(1_000);
+        rig.run(5);
+        var deafness = rig.world.network().blockOneWay(List.of(rig.forwarder), List.of(rig.agent));
+        rig.await("the fallback", 1_000, () -> rig.holdings.get(1L).getKbps() == 800);
+        rig.forwarder.powerLoss();
+        rig.forwarder.disk().erase();
+        rig.forwarder.restart();
+        rig.run(6_000);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(JOIN_KBPS);
+
+        deafness.heal();
+        rig.run(3_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
     }
 
     @Test

@@ -73,6 +73,9 @@ public final class Installer {
     private long retryAtMs = NEVER;
     private long sentVersion;
     private @Nullable FallbackOverlay sentFallback;
+    /** One that was sent on a link that has closed since, until a table shows what became of it. */
+    private @Nullable FallbackOverlay unconfirmedFallback;
+
     private Versions heldBack = new Versions(0, 0);
 
     public Installer(int site, Backlog backlog, Gate gate, Forwarder forwarder, Listener listener) {
@@ -122,6 +125,7 @@ public final class Installer {
 
     public void onLink(boolean up, long epoch) {
         backlog.witness().onLink(backlog.installed().version(), sentVersion);
+        unconfirmedFallback = sentFallback == null ? unconfirmedFallback : sentFallback;
         fitness.onLink();
         linked = up;
         tablesAwaited = 0;
@@ -171,6 +175,14 @@ public final class Installer {
         // An owner whose grant we never saw installed may be a new agent, which knows only what the disk says.
         long mendEpoch = epoch == 0 && table.getEpoch() > installed.owner().getEpoch() ? table.getEpoch() : epoch;
         boolean restores = (held.getVersion() < installed.version() || lostFallback) && mendEpoch != 0;
+        // It may have been delivered, and lost with the disk. Viewers hear of it once it is saved again.
+        if (restores
+                && held.getVersion() < installed.version()
+                && unconfirmedFallback != null
+                && unconfirmedFallback.message().getTableVersion() == installed.version()) {
+            sentFallback = unconfirmedFallback;
+        }
+        unconfirmedFallback = null;
         if (news) {
             gate.forgetMend();
             if (backlog.stepAt(held.getVersion()) != null) {
@@ -318,7 +330,7 @@ public final class Installer {
                 .setRestores(true)
                 .setSnapshot(backlog.installed().snapshot())
                 .setNote(note);
-        FallbackOverlay fallback = backlog.fallback();
+        FallbackOverlay fallback = sentFallback == null ? backlog.fallback() : sentFallback;
         return fallback == null ? restore : restore.setFallback(fallback.messageFor(fitness.readsCohorts()));
     }
 
