@@ -1,7 +1,5 @@
 package tv.tiercast.core.plan;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -157,9 +155,12 @@ final class FuzzedSite {
                 fallback = new FallbackOverlay(table, message.addRecords(record).build());
                 SiteRecord rows = fallback.inRows().getRecords(message.getRecordsCount() - 1);
                 judgeFallback(delivered, fallback.delivered(), rows);
-                assertThat(new FallbackOverlay(delivered, rows).delivered().snapshot())
-                        .as("rows do what the rules do")
-                        .isEqualTo(fallback.delivered().snapshot());
+                if (!new FallbackOverlay(delivered, rows)
+                        .delivered()
+                        .snapshot()
+                        .equals(fallback.delivered().snapshot())) {
+                    throw new AssertionError("a fallback's rows differ from its rules: " + rows);
+                }
                 delivered = fallback.delivered();
             } while (delivered.loadKbps() > 0 && message.getRecordsCount() < 3 && random.nextInt(3) == 0);
             kbps = delivered.budgetKbps();
