@@ -190,6 +190,14 @@ class ChecksTest(unittest.TestCase):
             slow = change("latecomer refused", t=answered)
             self.assertEqual(late, bool(complaints(never_dropped.a_running_agent_answers, longer, wait, slow)))
 
+    def test_a_mend_that_leaves_a_viewer_on_its_tier_gives_it_no_room(self):
+        for kbps, broken in ((1000, False), (5000, True)):
+            held = change("low resumes", rows=[row(LOW, 6, 1000, RECOVERY)])
+            lowered, mend = record(7, 5500, row(LOW, 7, 400)), record(8, 5500, row(LOW, 8, kbps)) | {"mend": True}
+            mended = change("high raised", version=8, rows=[row(LOW, 8, kbps)], decisions=[lowered, mend])
+            doctors = *robbed(5500, 31), held, mended
+            self.assertEqual(broken, bool(complaints(priority.freed_room_goes_to_higher_ones_first, *doctors)))
+
     def test_a_starved_run_does_not_pass(self):
         longer = add(event("counters", 79, link="a2", at=79, bytes=0, groups=[(1, 5000, 2), (2, 1000, 4)]))
         for seconds, spoiled in ((0.4, False), (0.6, True)):

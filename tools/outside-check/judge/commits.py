@@ -29,6 +29,7 @@ class Placement(NamedTuple):
     reason: int
     requested: bool
     present_kbps: int  # what it was planned from: in a mend, no more than the viewer really held
+    had_kbps: int  # only more is a gain: in a mend, no less than the viewer really held
 
     @property
     def is_move(self) -> bool:
@@ -170,6 +171,7 @@ def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: i
     reranks = request and old and new and old.priority != new.priority and old.channel == channel
     requested = bool(request and not (reranks and e.repeats(request, decision["version"], state)))
     present_kbps, held = old.kbps if old else 0, mended.table.get(viewer) if mended else None
+    had_kbps = present_kbps
     if held and held.channel == channel:
-        present_kbps = min(present_kbps, held.kbps)
-    return Placement(viewer, old, new, reason, requested, present_kbps)
+        present_kbps, had_kbps = sorted((present_kbps, held.kbps))
+    return Placement(viewer, old, new, reason, requested, present_kbps, had_kbps)

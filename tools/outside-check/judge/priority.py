@@ -105,7 +105,7 @@ def _gainers(commit: Commit) -> list[Placement]:
     asked = [p for p in commit.placements if p.requested]
     with commit.ledger.supposing({p.viewer: p.old for p in commit.placements} if asked else {}):
         opened = [p for p in asked if p.new and not commit.ledger.sends(p.new)]
-    return opened + [p for p in commit.placements if p.is_move and p.new and p.new.kbps > p.present_kbps]
+    return opened + [p for p in commit.placements if p.is_move and p.new and p.new.kbps > p.had_kbps]
 
 
 def _take(e: Evidence, commit: Commit, priority: int, takers: list[Placement]) -> list[tuple[bool, str | None]]:
@@ -135,7 +135,7 @@ def _has_gained(placement: Placement, over_the_parked: bool) -> bool:
 
 def _without_its_gain(placement: Placement, over_the_parked: bool) -> Seat | None:
     if placement.new and placement.is_move:
-        return placement.new._replace(kbps=max(placement.present_kbps, 0 if over_the_parked else LOWEST))
+        return placement.new._replace(kbps=max(placement.had_kbps, 0 if over_the_parked else LOWEST))
     return placement.old
 
 
