@@ -43,7 +43,6 @@ public final class SiteFallback {
     private final PassedCuts passed = new PassedCuts();
     private FallbackState state = FallbackState.NONE;
     private long overSinceMs = NEVER;
-    private @Nullable FallbackPlanner ready;
     private boolean tableRead;
     private long sentNumber;
     private long sentMs;
@@ -96,26 +95,13 @@ public final class SiteFallback {
         }
         if (due && cut != null && lineup != null && installer.isSettled()) {
             CutStage.HEARD.reachedBy(backlog.delivered().site());
-            SiteRecord record = readyPlan(lineup).plan(cut);
+            SiteRecord record = FallbackPlanner.plan(backlog.delivered(), lineup, cut);
             CutStage.PLANNED.reachedBy(record.getSite());
             installer.fallBack(record, duty.highestEpoch(), FallbackObstacles.leaseEndMs(shard), nowMs);
             sentNumber = record.getVersion();
             sentMs = nowMs;
         }
         review(due, nowMs);
-        if (state == FallbackState.NONE
-                && lineup != null
-                && lineup.version() == backlog.delivered().configVersion()
-                && duty.ownsSite()) {
-            readyPlan(lineup);
-        }
-    }
-
-    private FallbackPlanner readyPlan(Lineup lineup) {
-        if (ready == null || !ready.isReadyFor(backlog.delivered(), lineup)) {
-            ready = new FallbackPlanner(backlog.delivered(), lineup);
-        }
-        return ready;
     }
 
     /** Call it whenever what the forwarder delivers has changed. */

@@ -33,13 +33,9 @@ public final class FallbackPlanner {
     private final int[] deviceByLedgerIndex;
     private final int cohortsPerGroup;
     private final int[] viewersByCohort;
-    private final long version;
-    private final SiteSurvey survey = new SiteSurvey();
-    private CohortRuleWriter rules;
+    private final CohortRuleWriter rules;
 
-    /** Does all of the planning that needs no budget. */
-    public FallbackPlanner(Ledger table, Lineup lineup) {
-        this.version = table.version();
+    private FallbackPlanner(Ledger table, Lineup lineup) {
         this.table = table;
         this.groups = table.groups();
         this.lineup = lineup;
@@ -49,12 +45,6 @@ public final class FallbackPlanner {
         cohortsPerGroup = table.deviceCount() * Priorities.COUNT;
         viewersByCohort = new int[groups.limit() * cohortsPerGroup];
         rules = new CohortRuleWriter(table);
-        surveyChannels();
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    public boolean isReadyFor(Ledger present, Lineup presentLineup) {
-        return present == table && present.version() == version && presentLineup == lineup;
     }
 
     /**
@@ -64,23 +54,19 @@ public final class FallbackPlanner {
      * @param budget below the table's load
      */
     public static SiteRecord plan(Ledger table, Lineup lineup, Budget budget) {
-        return new FallbackPlanner(table, lineup).plan(budget);
-    }
-
-    /** The same, while {@link #isReadyFor} holds. */
-    public SiteRecord plan(Budget budget) {
         return SiteRecord.newBuilder()
                 .setSite(table.site())
                 .setVersion(table.version() + 1)
                 .setBudget(budget)
-                .setCohorts(fit(Budgets.effectiveKbps(budget)))
+                .setCohorts(new FallbackPlanner(table, lineup).fit(Budgets.effectiveKbps(budget)))
                 .build();
     }
 
-    private void surveyChannels() {
+    private CohortRules fit(long budgetKbps) {
         for (int slot = 0; slot < table.size(); slot++) {
             viewersByCohort[table.group(slot) * cohortsPerGroup + CohortRuleWriter.cohortOf(table, slot)]++;
         }
+        SiteSurvey survey = new SiteSurvey();
         MenuSearch search = new MenuSearch();
         for (int channel : groups.channels()) {
             Ladder ladder = lineup.ladder(channel);
@@ -88,10 +74,6 @@ public final class FallbackPlanner {
                 survey.put(channel, survey(ladder, search));
             }
         }
-    }
-
-    private CohortRules fit(long budgetKbps) {
-        rules = new CohortRuleWriter(table);
         survey.fit(budgetKbps, true, (channel, tiers) -> keepOnly(channel.ladder, tiers));
         return rules.build();
     }
