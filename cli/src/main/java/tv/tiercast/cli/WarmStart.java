@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -22,7 +21,6 @@ public final class WarmStart {
     private static final Logger LOG = LoggerFactory.getLogger(WarmStart.class);
     private static final int LEAST_CORES = 4;
     private static final int CUTS = 300;
-    private static final int BLOCK_BYTES = 64 << 10;
 
     private WarmStart() {}
 
@@ -49,19 +47,6 @@ public final class WarmStart {
         Thread thread = new Thread(work, "warm-start");
         thread.setDaemon(true);
         thread.start();
-    }
-
-    /**
-     * Grows the heap to this size, or to half its limit, on the calling thread. Memory's first use is slow, above all in
-     * a virtual machine, and the JVM's own pre-touch would hold up a restart for seconds.
-     */
-    public static void touchHeap(long bytes) {
-        Runtime runtime = Runtime.getRuntime();
-        long target = Math.min(bytes, runtime.maxMemory() / 2);
-        List<byte[]> blocks = new ArrayList<>();
-        while (runtime.totalMemory() < target && (long) blocks.size() * BLOCK_BYTES < target) {
-            blocks.add(new byte[BLOCK_BYTES]);
-        }
     }
 
     public static void loadModuleOf(Class<?> anchor) {

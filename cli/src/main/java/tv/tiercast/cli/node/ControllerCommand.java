@@ -13,6 +13,7 @@ import picocli.CommandLine.ParentCommand;
 import picocli.CommandLine.Spec;
 import tv.tiercast.api.server.ApiServer;
 import tv.tiercast.api.setup.ClusterInit;
+import tv.tiercast.cli.HeapHeadroom;
 import tv.tiercast.cli.Main;
 import tv.tiercast.cli.WarmStart;
 import tv.tiercast.controller.ControllerNode;
@@ -73,6 +74,7 @@ public final class ControllerCommand implements Runnable {
 
     @Override
     public void run() {
+        HeapHeadroom headroom = HeapHeadroom.keep();
         WarmStart.beside(RealPlatform::loadLibraries);
         WarmStart.beside(() -> WarmStart.loadModuleOf(ClusterSettings.class));
         Credentials credentials = Credentials.load(keys);
@@ -82,7 +84,8 @@ public final class ControllerCommand implements Runnable {
                 new ControllerSettings(new ClusterSettings(id, data, listen, peers, routes), listen, new Queries());
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             ControllerNode node = new ControllerNode(main.adapt(platform), settings);
-            Thread joining = new Thread(() -> serveApi(platform, node, credentials), "api-start");
+            node.startDrills();
+            Thread joining = new Thread(() -> serveApi(platform, node, credentials, headroom), "api-start");
             joining.setDaemon(true);
             joining.start();
             platform.awaitFailure();
@@ -95,15 +98,14 @@ public final class ControllerCommand implements Runnable {
     }
 
     /** Waits until the node has its addresses and its shards, which may never happen if it fails first. */
-    private void serveApi(RealPlatform platform, ControllerNode node, Credentials credentials) {
+    private void serveApi(RealPlatform platform, ControllerNode node, Credentials credentials, HeapHeadroom headroom) {
         try {
             Address listed = node.listing().join().apiAddress();
-            node.startDrills();
+            headroom.expect(
+                    HEAP_BYTES_PER_SITE * node.operator().settings().getConfig().getSitesCount());
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
             ApiServer.start(node, credentials, bind == null ? listed : new Address(bind, listed.port()));
             spec.commandLine().getOut().println("controller ready: API at " + listed);
-            WarmStart.touchHeap(
-                    HEAP_BYTES_PER_SITE * node.operator().settings().getConfig().getSitesCount());
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);
         }
