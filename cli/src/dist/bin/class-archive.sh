@@ -19,18 +19,26 @@ done
 work=$(mktemp -d "$place/work.XXXXXX")
 trap 'rm -rf "$work"' EXIT
 jvm() {
-  "$java" "@$home/conf/common.options" -XX:+UseG1GC -Xmx1g -XX:TieredStopAtLevel=1 \
+  "$java" "@$home/conf/common.options" -Xmx1g -XX:TieredStopAtLevel=1 \
     "-Dtiercast.home=$home" -cp "$home/lib/*" "$@" >"$work/log" 2>&1 </dev/null || {
     echo "tiercast: cannot make the class archive, so starts will be slower:" >&2
     tail -n 20 "$work/log" >&2
     exit 1
   }
 }
-# A site has an archive of its own, since a process pays in memory for the classes that it does not use.
-for kind in cluster site; do
-  jvm "-XX:DumpLoadedClassList=$work/classes" tv.tiercast.cli.ClassTour "$work" $kind
-  jvm -Xshare:dump "-XX:SharedClassListFile=$work/classes" "-XX:SharedArchiveFile=$work/new"
+tour() {
+  jvm -XX:+UseG1GC "-XX:DumpLoadedClassList=$work/classes" tv.tiercast.cli.ClassTour "$work" "$1"
+}
+# dump COLLECTOR KIND
+dump() {
+  jvm "-XX:+Use$1GC" -Xshare:dump "-XX:SharedClassListFile=$work/classes" "-XX:SharedArchiveFile=$work/new"
   # The JVM trusts an archive's contents, so a power cut must not leave half of one.
   sync "$work/new"
-  mv "$work/new" "$archives-$kind.jsa"
-done
+  mv "$work/new" "$archives-$2.jsa"
+}
+tour cluster
+dump G1 cluster
+dump Z zgc
+# A site has an archive of its own, since a process pays in memory for the classes that it does not use.
+tour site
+dump G1 site

@@ -24,6 +24,7 @@ class LauncherIT {
         launch("", "--make-class-archive");
         assertThat(launch("-Xlog:class+load", "agent", "--version")).contains(FROM_ARCHIVE);
         assertThat(launch("-Xlog:class+load", "status", "--version")).contains(FROM_ARCHIVE);
+        assertThat(launch("-Xlog:class+load", "controller", "--version")).contains(FROM_ARCHIVE);
 
         try (Stream<Path> files = Files.walk(home)) {
             for (Path archive :
