@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
  *
  * <p>A peer that cannot hear this node is no use either. Its pulses say so, and count as that much silence.
  *
+ * <p>The thread that sends a peer's pulse may be alone in waiting for a core, so the peer's other frames count too.
+ *
  * <p>While viewers wait for a leader, a false alarm costs less than a late one. A peer is then given only as much
  * silence as it has lately been seen to come back from.
  */
@@ -35,7 +37,9 @@ final class FailureDetector {
     private static final class Peer {
         boolean up = true;
         volatile long heardAtTick;
+        volatile long spokeAtTick;
         long inTouchAtTick;
+        boolean deaf;
         int falseAlarms;
         long usualSilentTicks = URGENT_SILENT_TICKS;
     }
@@ -72,8 +76,19 @@ final class FailureDetector {
     /** For how many ticks the peer has been silent; 0 if no longer than between two pulses. Any thread may call it. */
     int unheardTicks(int id) {
         Peer peer = peers.get(id);
-        long silentTicks = peer == null ? Integer.MAX_VALUE : Math.min(Integer.MAX_VALUE, ticks - peer.heardAtTick);
+        long silentTicks = peer == null
+                ? Integer.MAX_VALUE
+                : Math.min(Integer.MAX_VALUE, ticks - Math.max(peer.heardAtTick, peer.spokeAtTick));
         return silentTicks > URGENT_SILENT_TICKS ? (int) silentTicks : 0;
+    }
+
+    /** A frame on another of the peer's links. Any thread may call it. */
+    void onSpoke(int id) {
+        Peer peer = peers.get(id);
+        long now = ticks;
+        if (peer != null && peer.spokeAtTick != now) {
+            peer.spokeAtTick = now;
+        }
     }
 
     /** A pulse from a peer that has not heard this node. After a silence both ways, ours is given time to arrive. */
@@ -82,6 +97,7 @@ final class FailureDetector {
         if (peer != null && ticks - peer.heardAtTick > SILENT_TICKS) {
             onHeard(id);
         } else if (peer != null) {
+            peer.deaf = true;
             peer.heardAtTick = ticks;
             peer.inTouchAtTick = Math.max(peer.inTouchAtTick, ticks - unheardTicks);
         }
@@ -92,7 +108,9 @@ final class FailureDetector {
         if (peer == null) {
             return;
         }
+        creditFrames(peer);
         long silentTicks = ticks - peer.inTouchAtTick;
+        peer.deaf = false;
         peer.heardAtTick = ticks;
         peer.inTouchAtTick = ticks;
         if (silentTicks <= LONGEST_FALSE_ALARM_TICKS) {
@@ -125,9 +143,18 @@ final class FailureDetector {
         judge();
     }
 
+    /** They do not show that the peer hears this node, so they count only for a while after a pulse that did. */
+    private static void creditFrames(Peer peer) {
+        if (peer.up && !peer.deaf) {
+            peer.inTouchAtTick = Math.max(
+                    peer.inTouchAtTick, Math.min(peer.spokeAtTick, peer.heardAtTick + LONGEST_FALSE_ALARM_TICKS));
+        }
+    }
+
     private void judge() {
         boolean changed = false;
         for (Peer peer : peers.values()) {
+            creditFrames(peer);
             long patience = (ticks < urgentUntilTick ? peer.usualSilentTicks : SILENT_TICKS)
                     + (long) TICKS_PER_FALSE_ALARM * Math.max(0, peer.falseAlarms - FREE_FALSE_ALARMS);
             if (peer.up && ticks - peer.inTouchAtTick > patience) {

@@ -196,6 +196,7 @@ final class Inbox implements LinkHandler {
 
         @Override
         public void onFrame(Link link, byte[] frame) {
+            detector.onSpoke(from);
             try {
                 handler.onMessage(from, PeerMessage.parseFrom(frame));
             } catch (InvalidProtocolBufferException e) {

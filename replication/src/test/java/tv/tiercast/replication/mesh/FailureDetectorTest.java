@@ -32,6 +32,26 @@ class FailureDetectorTest {
     }
 
     @Test
+    void otherFramesStandInForALatePulseButNotForLong() {
+        detector.onPulseOpened(1);
+        speak(200);
+        assertThat(detector.up()).containsExactly(1);
+        assertThat(detector.unheardTicks(1)).isZero();
+        speak(100);
+        assertThat(detector.up()).isEmpty();
+    }
+
+    @Test
+    void otherFramesDoNotHelpAPeerThatCannotHear() {
+        detector.onPulseOpened(1);
+        for (int unheard = 1; unheard <= 6; unheard++) {
+            detector.onHeardUnheeded(1, unheard);
+            speak(FailureDetector.TICK_MS);
+        }
+        assertThat(detector.up()).isEmpty();
+    }
+
+    @Test
     void urgentWorkShortensTheWaitForAMomentOnly() {
         detector.onPulseOpened(1);
         detector.onUrgentWork();
@@ -60,6 +80,13 @@ class FailureDetectorTest {
         hearPulses(8_000);
         detector.onUrgentWork();
         assertThat(msUntilDown()).isEqualTo(15);
+    }
+
+    private void speak(int ms) {
+        for (int tick = 0; tick < ms / FailureDetector.TICK_MS; tick++) {
+            detector.onSpoke(1);
+            detector.tick();
+        }
     }
 
     private void tick(int times) {
