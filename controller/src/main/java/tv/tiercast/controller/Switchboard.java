@@ -78,10 +78,11 @@ final class Switchboard implements ClusterHandler, Shard.Watcher {
         return port.lostCatalog();
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
     void startDrills(Loop loop, int cores) {
         Drills started = new Drills(loop, shards, node.counters(), cores);
         drills = started;
-        started.start();
+        listing.thenRun(started::start);
     }
 
     CompletableFuture<Member> listing() {

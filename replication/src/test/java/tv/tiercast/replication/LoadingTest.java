@@ -47,6 +47,33 @@ class LoadingTest {
     }
 
     @Test
+    void onceLoadedItStillHandsAShardToAWarmReplica() {
+        TestCluster cluster = withOneFresh(2);
+        cluster.world.network().blockOneWay(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
+        cluster.run(15);
+
+        cluster.machine(0).kill();
+        cluster.run(100);
+
+        assertThat(cluster.leader(0)).isEqualTo(1);
+    }
+
+    @Test
+    void amongReplicasThatAreWarmingUpTheOlderWinsATieAndKeepsTheShard() {
+        TestCluster cluster = withOneFresh(1);
+        chain(cluster, 2).warmingUp = true;
+        cluster.loaded = false;
+        cluster.run(100);
+        long term = chain(cluster, 2).replica.term();
+
+        cluster.machine(0).kill();
+        cluster.run(6_000);
+
+        assertThat(cluster.leader(0)).isEqualTo(2);
+        assertThat(chain(cluster, 2).replica.term()).isEqualTo(term + 1);
+    }
+
+    @Test
     void withAnOldDiskItStillHelpsElectNoShorterLog() {
         TestCluster cluster = TestCluster.started(0, 3, 1);
         cluster.awaitSettled(0);
@@ -88,6 +115,16 @@ class LoadingTest {
         cluster.machine(id).kill();
         cluster.machine(id).restart();
         cluster.world.runFor(Duration.ofMillis(400));
+        return cluster;
+    }
+
+    private static TestCluster withOneFresh(int id) {
+        TestCluster cluster = TestCluster.started(0, 3, 1);
+        cluster.run(20_000);
+        cluster.machine(id).kill();
+        cluster.machine(id).restart();
+        cluster.run(1_000);
+        chain(cluster, id).warmingUp = true;
         return cluster;
     }
 

@@ -30,7 +30,7 @@ public final class Drills {
     private final Counters counters;
     private int attempts;
     private final DrillPace pace;
-    private volatile long warmAtNanos = Long.MIN_VALUE;
+    private volatile long warmAtNanos;
 
     /** {@code loop} should do nothing else. */
     public Drills(Loop loop, Map<Integer, Shard> shards, Counters counters, int cores) {
@@ -38,13 +38,14 @@ public final class Drills {
         this.loop = loop;
         this.shards = shards;
         this.counters = counters;
+        this.warmAtNanos = loop.nowNanos() + COMPILING_NANOS;
     }
 
     public void start() {
         loop.execute(this::fetch);
     }
 
-    /** Whether the first rounds' code is still being compiled, so that a cut would be slow. Any thread may ask. */
+    /** Whether the process is new or the first rounds' code is still being compiled, so that a cut would be slow. Any thread may ask. */
     public boolean isWarmingUp() {
         return loop.nowNanos() < warmAtNanos;
     }

@@ -21,7 +21,7 @@ final class Follower {
     private long writeMs;
     private long warmingUpAtMs = -NEVER / 2;
     private boolean served;
-    private boolean loaded;
+    private int coldness = Coldness.LOADING;
     private boolean probeDue;
     private boolean snapshotDue;
     private @Nullable ChunkPump snapshot;
@@ -53,9 +53,9 @@ final class Follower {
         return served && isInTouch();
     }
 
-    /** Whether it has said that its state is built, so that it could lead at once. */
-    boolean isLoaded() {
-        return loaded && isInTouch();
+    /** As it last said; the worst until it has. */
+    int coldness() {
+        return isInTouch() ? coldness : Coldness.LOADING;
     }
 
     long silentMs() {
@@ -80,7 +80,7 @@ final class Follower {
     void onRestarted() {
         shard.raft.followers().forget(id); // the probe may have to wait its turn
         served = false;
-        loaded = false;
+        coldness = Coldness.LOADING;
         durableIndex = 0;
         healthySinceMs = NEVER;
         onMessagesLost();
@@ -110,7 +110,7 @@ final class Follower {
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
         warmingUpAtMs = ack.getWarmingUp() ? heardMs : warmingUpAtMs;
         served = ack.getServed();
-        loaded = !ack.getLoading();
+        coldness = Math.max(ack.getColdness(), ack.getWarmingUp() ? 1 : 0);
         boolean healthy = served && ack.getCommit() >= expectedCommit;
         healthySinceMs = healthy ? Math.min(healthySinceMs, heardMs) : NEVER;
         if (ack.getCommit() < expectedCommit) {

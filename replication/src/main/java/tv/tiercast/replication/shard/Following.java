@@ -71,8 +71,8 @@ final class Following {
         BeatAck.Builder ack = BeatAck.newBuilder()
                 .setCommit(shard.raft.commitIndex())
                 .setServed(served())
-                .setWarmingUp(shard.warmingUp.getAsBoolean())
-                .setLoading(shard.loader.isLoading())
+                .setWarmingUp(shard.coldness() > 0)
+                .setColdness(shard.coldness())
                 .setBeatSentMs(newest.getSentMs())
                 .setSyncUs(log.lastSyncNanos() / 1_000);
         shard.send(from, PeerMessage.newBuilder().setBeatAck(ack));

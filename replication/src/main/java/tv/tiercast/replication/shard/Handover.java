@@ -14,7 +14,7 @@ import tv.tiercast.replication.wire.Position;
 
 /**
  * Passes leadership to a replica further up the line, once that one has been healthy for a while, or to
- * the best of the others if the leader is slow or is still building its state. The leader stops proposing, waits until the heir holds all of a fully committed log, and tells it to stand.
+ * the best of the others if the leader is slow or has only just started. The leader stops proposing, waits until the heir holds all of a fully committed log, and tells it to stand.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -27,6 +27,7 @@ final class Handover {
     private static final int STAGGER_SLOTS = 24;
     private static final long GIVE_UP_MS = 100;
     private static final long RETRY_MS = 500;
+    private static final long JUST_ELECTED_MS = 200;
 
     /** An heir is quick enough below the first; above the second a handover would stall the shard. */
     private static final long QUICK_MS = 20;
@@ -35,6 +36,7 @@ final class Handover {
 
     private final Shard shard;
     private final Map<Integer, Follower> followers;
+    private final long electedMs;
     private int heir = Replica.NOBODY;
     private long sinceMs;
     private long patienceMs;
@@ -43,7 +45,8 @@ final class Handover {
     Handover(Shard shard, Map<Integer, Follower> followers) {
         this.shard = shard;
         this.followers = followers;
-        sinceMs = shard.nowMs();
+        electedMs = shard.nowMs();
+        sinceMs = electedMs;
     }
 
     boolean isUnderWay() {
@@ -88,6 +91,25 @@ final class Handover {
                 .min(Comparator.comparing(shard.slowness::isSlow).thenComparing(shard::rank));
     }
 
+    /** A cold replica wins if it alone has the last entry, and should not plan for the storm that follows. */
+    private Optional<Integer> warmer() {
+        boolean behind = shard.loader.isBehind();
+        if (!behind && shard.coldness() < Coldness.FRESH) {
+            return Optional.empty();
+        }
+        return candidates(0)
+                .filter(id -> behind
+                        ? follower(id).coldness() < Coldness.LOADING
+                        : follower(id).coldness() < Coldness.FRESH - 1 && mayLead(id) && isQuick(id))
+                .min(Comparator.<Integer, Integer>comparing(id -> follower(id).coldness())
+                        .thenComparing(shard::rank));
+    }
+
+    private boolean mayLead(int id) {
+        return shard.placement().staying().contains(id)
+                && shard.host.directory().isActive(id);
+    }
+
     private Optional<Integer> relief() {
         return candidates(RETRY_MS)
                 .filter(id -> follower(id).isServed() && !shard.slowness.isSlow(id))
@@ -109,11 +131,8 @@ final class Handover {
 
     /** Called after every step. */
     void proceed() {
-        if (shard.loader.isBehind() && !isUnderWay()) {
-            candidates(0)
-                    .filter(id -> follower(id).isLoaded())
-                    .min(Comparator.comparing(shard::rank))
-                    .ifPresent(this::begin);
+        if (!isUnderWay() && (shard.loader.isBehind() || shard.nowMs() - electedMs <= JUST_ELECTED_MS)) {
+            warmer().ifPresent(this::begin);
         }
         Follower follower = followers.get(heir);
         if (follower == null || told) {
@@ -128,7 +147,7 @@ final class Handover {
 
     /** Among controllers that started together, none is better than the heir. */
     private boolean isWarm(Follower candidate, long forMs) {
-        return candidate.warmMs() >= forMs || shard.warmingUp.getAsBoolean();
+        return candidate.warmMs() >= forMs || (shard.coldness() > 0 && candidate.coldness() <= shard.coldness());
     }
 
     /** A node with a slow disk or link is better left a follower, where the other one hides it. */

@@ -37,7 +37,7 @@ final class Leadership {
         beatMs = shard.nowMs();
         progressMs = beatMs;
         followMembers();
-        if (shard.loader.isLoading()) {
+        if (shard.coldness() >= Coldness.FRESH) {
             beat(); // the answers tell who could take over
         }
     }

@@ -18,8 +18,8 @@ final class Shard {
     final Host host;
     final RaftCore raft;
     final Loader loader;
-    final BooleanSupplier warmingUp;
     final Slowness slowness = new Slowness(this);
+    private final BooleanSupplier warmingUp;
     private long nowMs;
 
     Shard(int number, Loop loop, Host host, RaftCore raft, Loader loader, BooleanSupplier warmingUp) {
@@ -39,6 +39,10 @@ final class Shard {
     void tick() {
         nowMs += TICK_MS;
         slowness.tick();
+    }
+
+    int coldness() {
+        return Coldness.of(loader.isLoading(), warmingUp.getAsBoolean(), nowMs);
     }
 
     int self() {

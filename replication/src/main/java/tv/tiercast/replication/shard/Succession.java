@@ -15,7 +15,7 @@ import tv.tiercast.storage.AppendLog;
 /**
  * Elections without a random wait. A replica that knows no living leader reports a vacancy, with its
  * last entry. Once a majority has, all of them see the same winner: the longest log, among equals one
- * that is not new, slow or warming up, and then the first in the placement. Only that one stands, so votes seldom
+ * that is not new, slow or warming up, or else is less cold, and then the first in the placement. Only that one stands, so votes seldom
  * split, and a replica that is alone in its doubt never raises the term.
  */
 final class Succession {
@@ -133,9 +133,9 @@ final class Succession {
                 .setLast(last)
                 .setDemanded(demanded)
                 .setCanStand(canStand() && isMajorityUp(voter -> true))
-                .setWarmingUp(shard.warmingUp.getAsBoolean()
-                        || lastLeader == Replica.NOBODY
-                        || shard.slowness.isSlow(shard.self()))
+                .setWarmingUp(
+                        shard.coldness() > 0 || lastLeader == Replica.NOBODY || shard.slowness.isSlow(shard.self()))
+                .setColdness(shard.coldness())
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {
@@ -170,8 +170,16 @@ final class Succession {
             return isAhead && voter != lastLeader && shard.host.isUp(voter);
         }
         int logs = Positions.ORDER.compare(report.vacancy().getLast(), shard.raft.last());
-        boolean warmingUp = sent.vacancy().getWarmingUp();
-        boolean winsTie = report.vacancy().getWarmingUp() == warmingUp ? isAhead : warmingUp;
+        int cold = compareCold(report.vacancy(), sent.vacancy());
+        boolean winsTie = cold == 0 ? isAhead : cold < 0;
         return report.vacancy().getCanStand() && (logs > 0 || (logs == 0 && winsTie));
+    }
+
+    /** A release that gives no grade does not read one either. */
+    private static int compareCold(Vacancy other, Vacancy own) {
+        int warmingUp = Boolean.compare(other.getWarmingUp(), own.getWarmingUp());
+        return warmingUp != 0 || !other.hasColdness()
+                ? warmingUp
+                : Integer.compare(other.getColdness(), own.getColdness());
     }
 }
