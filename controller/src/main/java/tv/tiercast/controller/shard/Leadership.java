@@ -1,6 +1,5 @@
 package tv.tiercast.controller.shard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -26,7 +25,6 @@ import tv.tiercast.replication.Replica;
  * gets one entry in each {@link Beat}, however many are still uncommitted, so that a slow commit delays each entry once.
  */
 final class Leadership {
-    private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
     private static final int TURN_SITES = 128;
     private static final int TURN_BYTES = 256 << 10;
     private static final int UPKEEP_BEATS = 4;
@@ -49,12 +47,12 @@ final class Leadership {
     private final Int2ObjectOpenHashMap<Slot> slots = new Int2ObjectOpenHashMap<>();
     private final WorkQueue queue = new WorkQueue();
     private final ArrayDeque<Proposal> open = new ArrayDeque<>();
+    private final TurnPace pace = new TurnPace();
     private final CommitTimes commitTimes = new CommitTimes();
     private long openBytes;
     private List<Runnable> awaitingProof = new ArrayList<>();
     private long wallMs;
     private long routineAtNanos;
-    private boolean requestsLeft;
     private boolean upkeepLeft;
     private boolean turnQueued;
     private long wakeAtNanos = Long.MAX_VALUE;
@@ -162,7 +160,7 @@ final class Leadership {
             return Long.MAX_VALUE;
         }
         if (queue.has(Urgency.REQUESTS) || !awaitingProof.isEmpty()) {
-            return requestsLeft ? Long.MIN_VALUE : Beat.after(routineAtNanos, 1);
+            return pace.isBehind() ? Long.MIN_VALUE : Beat.after(routineAtNanos, 1);
         }
         return queue.has(Urgency.UPKEEP) ? Beat.after(routineAtNanos, upkeepLeft ? 1 : UPKEEP_BEATS) : Long.MAX_VALUE;
     }
@@ -181,13 +179,21 @@ final class Leadership {
             batch.fill(Urgency.BUDGET);
             propose(batch);
         } else {
-            // One site's upkeep goes first, so that a flood of requests cannot starve it.
-            batch.addNext(Urgency.UPKEEP);
+            if (pace.upkeepGoesFirst(batch.startNanos) && batch.addNext(Urgency.UPKEEP)) {
+                pace.onUpkeepWentFirst(batch.startNanos, replica.loop().nowNanos());
+            }
+            if (queue.has(Urgency.REQUESTS)) {
+                batch.endNanos = replica.loop().nowNanos() + pace.requestsTurnNanos(batch.startNanos);
+            }
             batch.fill(Urgency.REQUESTS);
-            batch.fill(Urgency.UPKEEP);
+            batch.endNanos = batch.startNanos + TurnPace.TURN_NANOS;
+            // Requests should not wait for a review in their own entry.
+            if (batch.steps.isEmpty() || batch.hasRoom()) {
+                batch.fill(Urgency.UPKEEP);
+            }
             propose(batch); // which queues again a site that the turn left with requests
             routineAtNanos = batch.startNanos;
-            requestsLeft = queue.has(Urgency.REQUESTS);
+            pace.onTurn(batch.startNanos, queue.has(Urgency.REQUESTS));
             upkeepLeft = queue.has(Urgency.UPKEEP);
         }
         schedule();
@@ -215,6 +221,7 @@ final class Leadership {
     /** One turn's steps. */
     private final class Batch {
         final long startNanos;
+        long endNanos;
         final List<Step> steps = new ArrayList<>();
         final List<Slot> planned = new ArrayList<>();
 
@@ -226,6 +233,7 @@ final class Leadership {
 
         Batch(long startNanos) {
             this.startNanos = startNanos;
+            this.endNanos = startNanos + TurnPace.TURN_NANOS;
         }
 
         /** Takes at least one site, if one waits. */
@@ -266,7 +274,7 @@ final class Leadership {
         }
 
         private boolean hasRoom() {
-            return bytes < TURN_BYTES && replica.loop().nowNanos() - startNanos < TURN_NANOS;
+            return bytes < TURN_BYTES && replica.loop().nowNanos() < endNanos;
         }
     }
 }
