@@ -105,6 +105,22 @@ class SlowControllerTest {
         }
     }
 
+    @Test
+    void aStormThatFallsUnevenlyMovesNoShardUnlessItLasts() {
+        TestCluster cluster = TestCluster.started(4, 3, 6);
+        cluster.machines.forEach(machine -> machine.setTaskTime(TASK.dividedBy(2)));
+        cluster.run(8_000);
+        List<Long> terms = terms(cluster);
+
+        cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
+        cluster.machine(1).setTaskTime(TASK.multipliedBy(2));
+        cluster.run(15_000);
+        assertThat(terms(cluster)).isEqualTo(terms);
+
+        cluster.run(30_000);
+        assertThat(cluster.node(0).directory.reducedShares()).containsOnlyKeys(1);
+    }
+
     /** Its tasks take no longer than the others', since it is stopped between them. */
     @Test
     void aControllerThatIsOftenGivenNoCoreShedsShardsForAsLong() {

@@ -21,6 +21,8 @@ import tv.tiercast.replication.wire.Load;
  * much work it does in a busy second. The second counts only if it is also busier than they are, and goes by the size of its
  * shards, so a large shard is not chased from one machine to the next. Once a controller
  * has looked better for a long while, it is tried with a full share again.
+ *
+ * <p>Nothing is judged in a storm. Its work does not go by the size of shards, and a new leader would only add to it.
  */
 public final class ShareTuner {
     private static final Logger LOG = LoggerFactory.getLogger(ShareTuner.class);
@@ -33,10 +35,15 @@ public final class ShareTuner {
     private static final long RISE_AFTER_MS = 30_000;
     private static final int MAX_DOUBLINGS = 7;
     private static final long LONGEST_GAP_MS = 1_000;
+    /** It is a storm when even the quickest controller spends this many times its usual time on each viewer. */
+    private static final double STORM = 1.5;
+    /** A load that lasts for about this long has become the usual one. */
+    private static final double USUAL_MS = 60_000;
 
     private final Map<Integer, Trend> trends = new HashMap<>();
     private final Map<Integer, Integer> rises = new HashMap<>();
     private long calledMs;
+    private double usualCost;
 
     private record Trend(boolean falls, long sinceMs) {}
 
@@ -47,7 +54,8 @@ public final class ShareTuner {
                 .map(Member::id)
                 .filter(directory::isActive)
                 .forEach(id -> loadOf.apply(id).ifPresent(load -> loads.put(id, load)));
-        if (Math.abs(nowMs - calledMs) > LONGEST_GAP_MS || loads.size() < Balancer.REPLICAS) {
+        boolean storm = isStorm(loads.values(), Math.min(LONGEST_GAP_MS, Math.abs(nowMs - calledMs)));
+        if (storm || Math.abs(nowMs - calledMs) > LONGEST_GAP_MS || loads.size() < Balancer.REPLICAS) {
             trends.clear();
         }
         calledMs = nowMs;
@@ -68,6 +76,16 @@ public final class ShareTuner {
             }
         }
         return Optional.empty();
+    }
+
+    private boolean isStorm(Collection<Load> loads, long elapsedMs) {
+        double least = loads.stream()
+                .mapToDouble(ShareTuner::cost)
+                .filter(cost -> cost > 0)
+                .min()
+                .orElse(usualCost);
+        usualCost = usualCost == 0 ? least : usualCost + (least - usualCost) * elapsedMs / USUAL_MS;
+        return least > STORM * usualCost;
     }
 
     /** Each rise doubles the wait for the next, in case the controller is quick only while it has little to do. */
