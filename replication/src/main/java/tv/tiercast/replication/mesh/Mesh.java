@@ -18,6 +18,7 @@ import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.runtime.Urgency;
 
 /**
  * A controller's links to all others. A lane is a loop with its own link to each peer: one for the
@@ -53,11 +54,11 @@ public final class Mesh {
                 .setIncarnation(platform.randomLong())
                 .build();
         prober = new Prober(id, this::sendProbe);
-        inboxLoop = platform.newLoop("peers");
-        lanes.add(platform.newLoop("pulse"));
+        inboxLoop = platform.newLoop("peers", Urgency.PULSE);
+        lanes.add(platform.newLoop("pulse", Urgency.PULSE));
         lanes.add(platform.newLoop("cluster"));
         for (int lane = 0; lane < Integer.highestOneBit(Math.min(MAX_SHARD_LANES, platform.cores())); lane++) {
-            lanes.add(platform.newLoop("shards-" + lane));
+            lanes.add(platform.newLoop("shards-" + lane, Urgency.SERVING));
         }
         lanes.get(PULSE_LANE).every(FailureDetector.TICK_MS, MILLISECONDS, this::pulse);
     }

@@ -65,7 +65,7 @@ public final class RealPlatform implements Platform {
     public RealLoop newLoop(String name, Urgency urgency) {
         UrgentThreads threads = urgent.get();
         RealLoop loop = newLoop(name);
-        loop.netty().execute(() -> threads.enrol(urgency));
+        threads.enrol(loop, urgency);
         return loop;
     }
 

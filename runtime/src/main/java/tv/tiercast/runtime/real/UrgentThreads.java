@@ -21,21 +21,26 @@ final class UrgentThreads {
 
     private final Loop loop;
     private final RealTimeGovernor governor;
-    private final boolean allowed;
+    private final CompletableFuture<Boolean> allowed;
     private long reviewedNanos;
 
     /** The loop is for this class alone. */
     UrgentThreads(RealLoop loop, int cores) {
         this.loop = loop;
         governor = new RealTimeGovernor(cores);
-        allowed = Transport.EPOLL
-                && CompletableFuture.supplyAsync(this::start, loop.netty()).join();
+        allowed = CompletableFuture.supplyAsync(() -> Transport.EPOLL && start(), loop.netty());
+    }
+
+    /** The same for a loop, which need not wait the tenths of a second that the first native call takes. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void enrol(RealLoop urgent, Urgency urgency) {
+        allowed.thenRunAsync(() -> enrol(urgency), urgent.netty());
     }
 
     /** Call it on the thread that is urgent. */
     @SuppressWarnings("EnumOrdinal")
     void enrol(Urgency urgency) {
-        if (allowed) {
+        if (allowed.join()) {
             ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
             loop.execute(() -> governor.add(thread));
         }
