@@ -1,5 +1,6 @@
 package tv.tiercast.controller.node;
 
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -7,17 +8,24 @@ import java.util.stream.LongStream;
 
 /**
  * The time of day by several controllers' clocks, so that one wrong clock cannot end a declaration
- * early. Any thread may use it.
+ * early, or a site's holds early or late. Any thread may use it.
  */
 public final class ClusterClock {
     public static final long EXCHANGE_MS = 1000;
     private static final long FORGET_MS = 5 * EXCHANGE_MS;
 
+    /** A reading may have waited this long to be read. */
+    private static final long SLACK_MS = EXCHANGE_MS;
+
     private record Reading(long wallMs, long atMs) {}
+
+    /** The range of the other clocks, less the monotonic one, and until when two of them are known. */
+    private record Others(long leastMs, long mostMs, long untilMs) {}
 
     private final LongSupplier wallMs;
     private final LongSupplier monotonicMs;
     private final Map<Integer, Reading> readings = new TreeMap<>();
+    private volatile Others others = new Others(0, 0, Long.MIN_VALUE);
 
     public ClusterClock(LongSupplier wallMs, LongSupplier monotonicMs) {
         this.wallMs = wallMs;
@@ -25,7 +33,23 @@ public final class ClusterClock {
     }
 
     public synchronized void heard(int controller, long theirWallMs) {
-        readings.put(controller, new Reading(theirWallMs, monotonicMs.getAsLong()));
+        long nowMs = monotonicMs.getAsLong();
+        readings.put(controller, new Reading(theirWallMs, nowMs));
+        readings.values().removeIf(reading -> nowMs - reading.atMs > FORGET_MS);
+        LongSummaryStatistics offsets = readings.values().stream()
+                .mapToLong(reading -> reading.wallMs - reading.atMs)
+                .summaryStatistics();
+        others = new Others(
+                offsets.getMin(), offsets.getMax(), offsets.getCount() < 2 ? Long.MIN_VALUE : nowMs + FORGET_MS);
+    }
+
+    /** This controller's time, unless two others say that it is wrong. It takes no lock. */
+    public long likeliestMs() {
+        long ownMs = wallMs.getAsLong();
+        long nowMs = monotonicMs.getAsLong();
+        Others known = others;
+        long nearestMs = Math.max(nowMs + known.leastMs, Math.min(nowMs + known.mostMs, ownMs));
+        return nowMs <= known.untilMs && Math.abs(nearestMs - ownMs) > SLACK_MS ? nearestMs : ownMs;
     }
 
     /** A time that has surely come, or 0 if no second clock bears this one out. */

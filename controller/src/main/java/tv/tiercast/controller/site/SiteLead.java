@@ -314,6 +314,6 @@ public final class SiteLead {
         if (installedVersion >= site.session.firstVersion && installedVersion < record.getVersion()) {
             record.setInstalledVersion(Math.max(installedVersion, record.getInstalledVersion()));
         }
-        return Step.of(record.setWallMs(host.node().wallMs().getAsLong()).build());
+        return Step.of(record.setWallMs(host.node().clock().likeliestMs()).build());
     }
 }
