@@ -194,6 +194,23 @@ class ClocksTest {
     }
 
     @Test
+    void butACallForAHelloThatIsLostIsSoonRepeated() {
+        viewer.reportDelayMs = 2_000;
+        rig.run(40_000);
+        viewer.hints.clear();
+        rig.await("a call", 20_000, () -> !viewer.hints.isEmpty());
+        rig.run(15_000);
+        var loss = rig.world.network().blockOneWay(List.of(rig.agent), List.of(rig.homes));
+        rig.run(4_000);
+        loss.heal();
+        viewer.hints.clear();
+
+        rig.run(3_100);
+
+        assertThat(viewer.hints).hasSize(1);
+    }
+
+    @Test
     void lateReportsCannotHideBehindTheAgentsSleep() {
         viewer.reportDelayMs = 9_000;
         rig.run(6_000);

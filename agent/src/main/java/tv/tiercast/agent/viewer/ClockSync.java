@@ -27,7 +27,7 @@ final class ClockSync extends PackedRow {
     /** How long a viewer counts as in step, or as ahead, after it was seen so. */
     private static final long SETTLE_MS = 10_000;
 
-    /** Congestion makes reports late too, so a viewer that stays late is asked for a Hello ever more rarely. */
+    /** Congestion makes reports late too, so a viewer that is still late after a Hello is asked for one ever more rarely. */
     private static final long FIRST_RECALL_GAP_MS = 2_000;
 
     private static final int MAX_RECALL_DOUBLINGS = 3;
@@ -83,6 +83,9 @@ final class ClockSync extends PackedRow {
             setCell(READ_MS, nowMs);
         }
         set(MAY_HAVE_SLEPT, false);
+        if (get(RECALLS) > 0) {
+            setCell(RECALL_AT_MS, nowMs + (FIRST_RECALL_GAP_MS << (get(RECALLS) - 1)));
+        }
     }
 
     /** After our own sleep every estimate is ahead by its length, which a delay as long would hide. */
@@ -165,8 +168,8 @@ final class ClockSync extends PackedRow {
         if (nowMs < cell(RECALL_AT_MS)) {
             return false;
         }
-        setCell(RECALL_AT_MS, nowMs + (FIRST_RECALL_GAP_MS << get(RECALLS)));
-        set(RECALLS, Math.min(MAX_RECALL_DOUBLINGS, get(RECALLS) + 1));
+        setCell(RECALL_AT_MS, nowMs + FIRST_RECALL_GAP_MS);
+        set(RECALLS, Math.min(MAX_RECALL_DOUBLINGS + 1, get(RECALLS) + 1));
         set(NEEDS_HELLO, true);
         return true;
     }
