@@ -98,6 +98,20 @@ class MendTest {
     }
 
     @Test
+    void aChannelChangeThatAFallbackOvertookReopensNoGroupThatItClosed() {
+        Mend.Builder question = fallen(LOWEST_TIERS_KBPS).clearLinkKbps();
+        agent.request(1, 3);
+        cluster.await("the change", () -> agent.ledger.throughSeq() == 21);
+        assertThat(ratesOf(agent.ledger).get(1L)).isGreaterThan(400);
+        declare(LOWEST_TIERS_KBPS);
+        declare(TestCluster.BASE_KBPS);
+
+        answerTo(question);
+
+        assertThat(ratesOf(agent.ledger)).containsEntry(1L, 400);
+    }
+
+    @Test
     void aFallbackFromAnOldDiskIsAnsweredWithTheLinksPresentReading() {
         Mend.Builder question = fallen(20_000).setWitnessed(false).setNewestLinkKbps(CUT_KBPS);
         agent.installs = true;

@@ -35,6 +35,10 @@ public final class Upheavals {
         Seat seat = draft.seatAt(slot, arriving ? Seat.ARRIVING : presentKbps, link);
 
         int dueKbps = row < mend.getDueKbpsCount() ? mend.getDueKbps(row) : presentKbps;
+        if (arriving && mend.getFallen()) {
+            // The fallback could not lower it, and may have closed its group. The leader's plan for the cut stands in.
+            dueKbps = Math.min(dueKbps, committedKbps);
+        }
         int mostKbps = row < mend.getMostKbpsCount() ? mend.getMostKbps(row) : dueKbps;
         Ladder ladder = draft.lineup.ladder(seat.channel);
         boolean tierIsGone = ladder == null || (dueKbps > 0 && ladder.tierOf(dueKbps) < 0);
