@@ -43,6 +43,9 @@ public interface DatagramPort {
     /** Gives what this port sends the class of {@link Network#CONTROL_DSCP}. Call it before the port is used. */
     default void markAsControl() {}
 
+    /** Reads each datagram only once the last has been handled, so that the kernel's last stamp is the present one's. */
+    default void readSingly() {}
+
     /** The Linux socket behind it, for a load generator that asks the kernel when datagrams arrived. */
     default int descriptor() {
         return NO_DESCRIPTOR;

@@ -22,14 +22,12 @@ final class KernelArrivals {
     private final long[] stamp = new long[2];
 
     KernelArrivals(DatagramPort port) {
+        port.readSingly();
         descriptor = port.descriptor();
         waitedUs(); // the first question makes the kernel date what follows
     }
 
-    /**
-     * For the port's handler. Datagrams are read in batches, and this is the wait of the batch's last, so it is never
-     * too long. It is 0 where the kernel does not tell.
-     */
+    /** For the port's handler: the wait of the present datagram. It is 0 where the kernel does not tell. */
     long waitedUs() {
         if (descriptor == DatagramPort.NO_DESCRIPTOR) {
             return 0;

@@ -197,6 +197,16 @@ final class RealDatagramPort implements DatagramPort {
     }
 
     @Override
+    public void readSingly() {
+        if (Transport.EPOLL) {
+            channel.config().setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, 0);
+            channel.config()
+                    .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(Network.MAX_DATAGRAM_BYTES)
+                            .maxMessagesPerRead(BATCH * BATCHES_PER_READ));
+        }
+    }
+
+    @Override
     public int descriptor() {
         return channel instanceof UnixChannel socket ? socket.fd().intValue() : NO_DESCRIPTOR;
     }
