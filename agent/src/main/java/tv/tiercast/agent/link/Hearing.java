@@ -45,6 +45,11 @@ public final class Hearing {
         return quietMs < CONTROLLER_GAP_MS && !cutOff;
     }
 
+    /** Whether the last look found everybody speaking as often as usual. */
+    public boolean isSteady() {
+        return inTouch() && servedSinceMs < lookedMs && forwarderSinceMs < lookedMs;
+    }
+
     public boolean isCutOff() {
         return cutOff;
     }

@@ -31,6 +31,10 @@ final class Bidder {
         this.seizing = lane.role() == StartingRole.TAKE_OVER;
     }
 
+    boolean isSeizing() {
+        return seizing;
+    }
+
     /** Returns why we have replaced the owner. */
     String onGained() {
         String why = cause != null ? cause : seizing ? "it was told to" : "the controllers no longer hear its agent";

@@ -1,13 +1,16 @@
 package tv.tiercast.agent.site;
 
+import com.google.common.math.LongMath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.agent.fallback.FallbackState;
 import tv.tiercast.agent.fallback.SiteFallback;
 import tv.tiercast.agent.gate.Backlog;
 import tv.tiercast.agent.gate.Gate;
 import tv.tiercast.agent.gate.Installer;
+import tv.tiercast.agent.gate.TableTrust;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.Shard;
 import tv.tiercast.agent.viewer.Audience;
@@ -36,6 +39,9 @@ public final class Site implements Standing {
     private static final long KEYS_IF_DOUBTED_MS = 1_000;
     private static final long KEYS_EVERY_MS = 30_000;
 
+    /** Chores that are in no hurry, such as briefs and priorities, wait this long at most at a site at rest. */
+    private static final long LONGEST_REST_MS = 100;
+
     private final int id;
     private final LaneServices lane;
     private final Claim claim;
@@ -59,6 +65,7 @@ public final class Site implements Standing {
     private boolean wasCutOff;
     private boolean forwarderWasDown;
     private boolean awake;
+    private long restsUntilMs;
     private long surveyAtMs;
     private long attachedMs;
     private int attaches;
@@ -160,6 +167,7 @@ public final class Site implements Standing {
             case ROSTER -> onRoster(event.getRoster());
             case APPLIED -> {
                 onApplied(event.getApplied());
+                restsUntilMs = 0;
                 return;
             }
             case BRIEFING -> {
@@ -176,6 +184,9 @@ public final class Site implements Standing {
     /** Does what is due. Call it after {@link #wake}, and every few milliseconds. */
     public void advance(long nowMs) {
         Shard shard = shard();
+        if (!awake && nowMs < restsUntilMs && takeover.listen(shard, nowMs)) {
+            return;
+        }
         boolean forwarderDown = lane.forwarder().down(nowMs);
         if (!lane.clock().catchingUp(nowMs)) {
             wasCutOff = shard.cutOff(nowMs);
@@ -231,6 +242,25 @@ public final class Site implements Standing {
         }
         awake = false;
         audience.tell(nowMs);
+        restsUntilMs = isAtRest() ? nextChoreMs(nowMs) : 0;
+    }
+
+    /** Whether nothing is under way, so that only an event or a chore can give {@link #advance} work. */
+    private boolean isAtRest() {
+        return takeover.isAtRest()
+                && (claim.owned() ? caughtUp && !digests.due() : !bidder.isSeizing())
+                && installer.isSettled()
+                && backlog.version() == backlog.installed().version()
+                && backlog.trust() != TableTrust.AWAITING_STANDBY
+                && gate.mend() == null
+                && fallback.state() == FallbackState.NONE
+                && backlog.delivered().loadKbps() <= backlog.budgetKbps()
+                && backlog.budgetKbps() <= digests.capacityKbps();
+    }
+
+    private long nextChoreMs(long nowMs) {
+        long attachMs = LongMath.saturatedAdd(attachedMs, attachEveryMs(nowMs));
+        return Math.min(Math.min(nowMs + LONGEST_REST_MS, surveyAtMs), Math.min(attachMs, audience.nextChoreMs()));
     }
 
     @Override

@@ -148,6 +148,17 @@ final class Takeover implements Whereabouts, SiteDuty {
         }
     }
 
+    /** In place of {@link #advance}, for a site at rest. Returns whether it may rest on. */
+    boolean listen(Shard shard, long nowMs) {
+        hearing.look(shard, lane.forwarder(), nowMs);
+        return hearing.isSteady();
+    }
+
+    /** Whether the site has an owner that gives no cause for doubt, and we hear all that we should. */
+    boolean isAtRest() {
+        return hearing.isSteady() && (claim.owned() || (ownerIsAlive() && complaintMs == NEVER));
+    }
+
     /** Why this agent should replace the site's owner now; null if it should not. */
     @Nullable
     String cause(long nowMs) {

@@ -134,6 +134,10 @@ final class Announcer {
         }
     }
 
+    long nextDueMs() {
+        return reminders.isEmpty() ? Long.MAX_VALUE : reminders.element().dueMs;
+    }
+
     /** Lists the members that have confirmed none of several tellings. */
     void listUntold(Digest.Builder digest) {
         for (Reminder reminder : reminders) {

@@ -158,6 +158,11 @@ public final class Audience {
         herald.advance(nowMs);
     }
 
+    /** When there is next something to tell or ask, if no event comes first. */
+    public long nextChoreMs() {
+        return queue.isIdle() && briefs.isIdle() ? Math.min(announcer.nextDueMs(), herald.nextDueMs()) : 0;
+    }
+
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
         surveyor.countPeriod(elapsedMs);

@@ -116,6 +116,10 @@ final class Herald {
         return answer.build();
     }
 
+    long nextDueMs() {
+        return waiting.isEmpty() ? dueMs : Math.min(dueMs, callWaitingMs);
+    }
+
     void advance(long nowMs) {
         noteNews(nowMs);
         callWaiting(nowMs);

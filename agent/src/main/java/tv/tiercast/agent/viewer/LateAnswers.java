@@ -36,6 +36,10 @@ final class LateAnswers {
         }
     }
 
+    boolean isIdle() {
+        return repeats.isEmpty();
+    }
+
     void advance(long nowMs) {
         while (!repeats.isEmpty() && repeats.element().dueMs <= nowMs) {
             Repeat due = repeats.remove();

@@ -47,6 +47,10 @@ final class RequestQueue {
         return waiting.size() + underWay.size() >= MAX_UNSETTLED;
     }
 
+    boolean isIdle() {
+        return !hasUnsent() && underWay.isEmpty() && lateAnswers.isIdle();
+    }
+
     boolean hasUnsent() {
         return !waiting.isEmpty() || !inherited.isEmpty();
     }

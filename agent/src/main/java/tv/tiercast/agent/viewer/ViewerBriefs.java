@@ -40,6 +40,10 @@ public final class ViewerBriefs {
         }
     }
 
+    boolean isIdle() {
+        return due.isEmpty();
+    }
+
     /** Starts again with every viewer, or stops if nobody listens. */
     public void restart(boolean anyListener) {
         listenedTo = anyListener;
