@@ -2,26 +2,27 @@ package tv.tiercast.core.link;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Reason;
 
 /**
  * What an agent spends on each viewer of a digest; it runs only when named with {@code -Dtest}. Viewers report once a
- * second and follow their ceilings, and lie scattered in memory as they do after hours of joins.
+ * second and follow their ceilings, and lie in one array for each site, as in an agent.
  */
 class LinkSurveyBenchmark {
     private static final int SITES = 300;
     private static final int VIEWERS = 667;
+    private static final int ROW_CELLS = 31;
     private static final int DIGESTS = 120;
     private static final int[] LADDER_KBPS = {400, 800, 1500, 2500, 4500, 9000};
 
     private final Random random = new Random(1);
 
     private final class Viewer {
-        final LinkFilter filter = new LinkFilter();
+        final LinkFilter filter;
         final int channel = (int) Math.pow(400, random.nextDouble());
         final boolean paced = random.nextInt(4) == 0;
         final int linkKbps = random.nextBoolean() ? 50_000 : 600 + random.nextInt(12_000);
@@ -29,6 +30,11 @@ class LinkSurveyBenchmark {
         final int phaseMs = random.nextInt(1000);
         int kbps = LADDER_KBPS[0];
         int state;
+
+        Viewer(long[] cells, int slot) {
+            filter = new LinkFilter(cells, slot * ROW_CELLS);
+            filter.begin();
+        }
 
         void reportAndFollow(long nowMs) {
             int capacity = (int) (linkKbps * (0.7 + 0.6 * random.nextDouble()));
@@ -49,9 +55,9 @@ class LinkSurveyBenchmark {
     void survey() {
         List<Viewer> viewers = new ArrayList<>();
         while (viewers.size() < SITES * VIEWERS) {
-            viewers.add(new Viewer());
+            long[] cells = new long[VIEWERS * ROW_CELLS];
+            IntStream.range(0, VIEWERS).forEach(slot -> viewers.add(new Viewer(cells, slot)));
         }
-        Collections.shuffle(viewers, random);
         LinkSurvey[] surveys = new LinkSurvey[SITES];
         Arrays.setAll(surveys, site -> new LinkSurvey());
         long[] nanos = new long[DIGESTS];
