@@ -8,6 +8,7 @@ public final class BatchReader {
     private static final int MOST_USUAL = 4_096;
 
     private static final long LONGEST_TURN_NANOS = 20_000_000;
+    private static final int SHARE_WHEN_BEHIND = 3;
 
     /** Called on the port's loop. */
     public interface Handler {
@@ -39,10 +40,11 @@ public final class BatchReader {
         }
     }
 
-    /** It goes on for as long as it has just had to wait. With less, a busy loop would read every report too late. */
+    /** It goes on for as long as it has just had to wait, or longer. Otherwise a busy loop would read every report too late. */
     private void readOn() {
         long startNanos = loop.nowNanos();
-        long shareNanos = Math.min(LONGEST_TURN_NANOS, startNanos - pausedNanos);
+        long shareNanos = Math.min(
+                LONGEST_TURN_NANOS, (startNanos - pausedNanos) * (readInARow > MOST_USUAL ? SHARE_WHEN_BEHIND : 1));
         do {
             readBatch();
             pausedNanos = loop.nowNanos();

@@ -18,6 +18,9 @@ public interface DatagramBatch {
 
     InetSocketAddress sender(int index);
 
+    /** Copies an answer to its sender, which goes when the handler returns. Give at most one for each datagram. */
+    void reply(int index, byte[] data, int length);
+
     /** A number that tells addresses apart. */
     static long fingerprint(InetSocketAddress address) {
         ByteBuffer ip = ByteBuffer.wrap(address.getAddress().getAddress());

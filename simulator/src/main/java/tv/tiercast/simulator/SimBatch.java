@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.runtime.DatagramBatch;
+import tv.tiercast.runtime.DatagramPort;
 
 /** The datagrams that wait at a port until it asks for them, and the batch of them that it was last given. */
 final class SimBatch implements DatagramBatch {
@@ -13,6 +14,11 @@ final class SimBatch implements DatagramBatch {
 
     private final ArrayDeque<Arrival> waiting = new ArrayDeque<>();
     private final List<Arrival> batch = new ArrayList<>();
+    private final DatagramPort port;
+
+    SimBatch(DatagramPort port) {
+        this.port = port;
+    }
 
     int waiting() {
         return waiting.size();
@@ -48,6 +54,11 @@ final class SimBatch implements DatagramBatch {
     @Override
     public long fingerprint(int index) {
         return DatagramBatch.fingerprint(sender(index));
+    }
+
+    @Override
+    public void reply(int index, byte[] data, int length) {
+        port.send(sender(index), data, length);
     }
 
     @Override

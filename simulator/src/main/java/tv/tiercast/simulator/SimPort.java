@@ -18,7 +18,7 @@ final class SimPort extends SimSocket implements DatagramPort {
     private final SimLoop loop;
     private final Network.DatagramHandler handler;
     private final byte[] received = new byte[Network.MAX_DATAGRAM_BYTES];
-    private final SimBatch quiet = new SimBatch();
+    private final SimBatch quiet = new SimBatch(this);
     private DatagramSieve sieve = DatagramSieve.AT_ONCE;
     private Runnable readQuiet = () -> {};
     private int waiting;

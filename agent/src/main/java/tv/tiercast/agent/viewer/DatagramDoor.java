@@ -32,15 +32,15 @@ public final class DatagramDoor implements ViewerLane.Door {
     private final DatagramPort port;
     private final byte[] out = new byte[Datagrams.MAX_BYTES];
     private final Triage triage = new Triage();
-    private final FlatReport report = new FlatReport();
-    private final BatchRows rows;
+    private final FlatMessage report = new FlatMessage();
+    private final ShortWay shortWay;
     private boolean open;
     private long quietUntilMs;
     private long sleptUntilMs;
 
     public DatagramDoor(Network network, Address listen, Entrance lane) {
         this.lane = lane;
-        this.rows = new BatchRows(lane);
+        this.shortWay = new ShortWay(lane, triage);
         this.port = network.bind(listen, lane.loop(), this::onDatagram);
     }
 
@@ -74,36 +74,21 @@ public final class DatagramDoor implements ViewerLane.Door {
     private void onBatch(DatagramBatch batch, int backlog) {
         sleptUntilMs = lane.sleptUntilMs();
         long nowMs = lane.siteTimeUs() / 1_000;
-        long recipient = fingerprintOf(port.replyPort());
-        rows.find(batch);
+        shortWay.begin(batch, fingerprintOf(port.replyPort()), sleptUntilMs, nowMs);
         for (int i = 0; i < batch.size(); i++) {
+            Reception reception = shortWay.reception(i);
+            if (reception != null) {
+                noteBacklog(reception, backlog, nowMs);
+            }
             byte[] data = batch.data(i);
-            int length = batch.length(i);
-            SessionRow row = rows.row(i);
-            if (row == null
-                    || !report.read(data, length)
-                    || !row.expects(batch.fingerprint(i) ^ recipient, report.heldNumber)
-                    || !row.hasSealed(data, length)) {
-                take(batch.sender(i), data, length, backlog);
-                continue;
-            }
-            Cause fault = admitExpected(rows.reception(i), row, backlog, nowMs);
-            if (fault != null && triage.wantsMessage(batch.sender(i), row.viewer(), nowMs)) {
-                askForHello(batch.sender(i), data, fault);
+            ShortWay.Outcome outcome = shortWay.take(batch, i);
+            if (outcome == ShortWay.Outcome.UNUSUAL) {
+                take(batch.sender(i), data, batch.length(i), backlog);
+            } else if (outcome == ShortWay.Outcome.WRONG_CLOCK
+                    && triage.wantsMessage(batch.fingerprint(i), Datagrams.viewer(data), nowMs)) {
+                askForHello(batch.sender(i), data, Cause.WRONG_CLOCK);
             }
         }
-    }
-
-    private @Nullable Cause admitExpected(Reception reception, SessionRow row, int backlog, long nowMs) {
-        noteBacklog(reception, backlog, nowMs);
-        if (!triage.wantsReport(row.rank(), nowMs - row.newestReportMs(), nowMs)) {
-            return null;
-        }
-        row.clock().noteSleep(sleptUntilMs);
-        boolean recall = reception.onExpectedReport(row, report, nowMs)
-                ? wantsResync(row.clock(), nowMs)
-                : wantsRecall(reception, nowMs);
-        return recall ? Cause.WRONG_CLOCK : null;
     }
 
     private void take(InetSocketAddress from, byte[] data, int length, int backlog) {
@@ -112,7 +97,8 @@ public final class DatagramDoor implements ViewerLane.Door {
         }
         long nowMs = lane.siteTimeUs() / 1_000;
         long viewer = Datagrams.viewer(data);
-        boolean flat = data[0] == Datagrams.FROM_VIEWER && report.read(data, length);
+        boolean flat =
+                data[0] == Datagrams.FROM_VIEWER && report.read(data, length) && report.body == FlatMessage.Body.REPORT;
         if (!flat && !triage.wantsMessage(from, viewer, nowMs)) {
             return;
         }
@@ -166,19 +152,13 @@ public final class DatagramDoor implements ViewerLane.Door {
                     ? reception.onReport(session, ticket, report, sender, nowMs)
                     : reception.onMessage(session, ticket, message, sender, nowMs);
             if (taken) {
-                return !message.hasConfirm() && wantsResync(session.clock(), nowMs) ? Cause.WRONG_CLOCK : null;
+                return !message.hasConfirm() && triage.wantsResync(session.clock(), nowMs) ? Cause.WRONG_CLOCK : null;
             }
         }
-        boolean recall = !isReport || reception.hasNewsFor(session) || wantsRecall(reception, nowMs);
+        boolean recall = !isReport
+                || reception.hasNewsFor(session)
+                || (reception.hasLastingClock(nowMs) && triage.mayRecall(nowMs));
         return !recall ? null : ticket == null ? Cause.UNKNOWN_VIEWER : Cause.WRONG_CLOCK;
-    }
-
-    private boolean wantsResync(ClockSync clock, long nowMs) {
-        return clock.needsHello() && (clock.isDoubted() ? triage.mayRecall(nowMs) : triage.mayResync(nowMs));
-    }
-
-    private boolean wantsRecall(Reception reception, long nowMs) {
-        return reception.hasLastingClock(nowMs) && triage.mayRecall(nowMs);
     }
 
     private @Nullable Cause greet(

@@ -108,12 +108,19 @@ final class Herald {
         }
         ToViewer.Builder answer = ToViewer.newBuilder()
                 .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(agents.standsIn(nowMs)));
-        // The viewer is still with a replaced agent. The owner cannot call it if they have never met.
+        Redirect onwards = redirectFrom(clockId);
+        return (onwards == null ? answer : answer.setRedirect(onwards)).build();
+    }
+
+    /** Whether {@link #answer} would only name this agent. */
+    boolean answersAsStandby(long clockId, long nowMs) {
+        return agents.toUs() == null && !agents.standsIn(nowMs) && redirectFrom(clockId) == null;
+    }
+
+    /** For a viewer that is still with a replaced agent. The owner cannot call it if they have never met. */
+    private @Nullable Redirect redirectFrom(long clockId) {
         Redirect toOwner = agents.toOwner();
-        if (toOwner != null && clockId != 0 && ViewerClock.predates(clockId, toOwner.getEpoch())) {
-            answer.setRedirect(toOwner);
-        }
-        return answer.build();
+        return toOwner != null && clockId != 0 && ViewerClock.predates(clockId, toOwner.getEpoch()) ? toOwner : null;
     }
 
     long nextDueMs() {

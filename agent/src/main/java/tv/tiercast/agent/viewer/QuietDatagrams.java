@@ -1,16 +1,17 @@
 package tv.tiercast.agent.viewer;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
-import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
-import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static tv.tiercast.agent.viewer.FlatMessage.CHECK_IN_TAG;
+import static tv.tiercast.agent.viewer.FlatMessage.CLOCK_TAG;
+import static tv.tiercast.agent.viewer.FlatMessage.CONFIRM_TAG;
+import static tv.tiercast.agent.viewer.FlatMessage.HELD_TAG;
+import static tv.tiercast.agent.viewer.FlatMessage.REPORT_TAG;
+import static tv.tiercast.agent.viewer.FlatMessage.WAITING_TAG;
 import static tv.tiercast.runtime.DatagramSieve.AT_ONCE;
 import static tv.tiercast.runtime.DatagramSieve.MAY_WAIT;
 import static tv.tiercast.runtime.DatagramSieve.ifBits;
 import static tv.tiercast.runtime.DatagramSieve.ifByte;
 
 import tv.tiercast.protocol.datagram.Datagrams;
-import tv.tiercast.protocol.viewer.CheckIn;
-import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.runtime.DatagramSieve;
 
 /**
@@ -18,13 +19,6 @@ import tv.tiercast.runtime.DatagramSieve;
  * check-ins. They are known by their fields being in protobuf's usual order. Any other is read at once.
  */
 final class QuietDatagrams {
-    private static final int CLOCK_TAG = FromViewer.CLOCK_ID_FIELD_NUMBER << 3 | WIRETYPE_FIXED64;
-    private static final int HELD_TAG = FromViewer.HELD_NUMBER_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
-    private static final int REPORT_TAG = FromViewer.REPORT_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-    private static final int CONFIRM_TAG = FromViewer.CONFIRM_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-    private static final int CHECK_IN_TAG = FromViewer.CHECK_IN_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-    private static final int WAITING_TAG = CheckIn.WAITING_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
-
     private static final int HELD_AT = Datagrams.HEADER_BYTES + 1 + Long.BYTES;
     private static final int MOST_HELD_BYTES = 6;
     private static final int VARINT_GOES_ON = 0x80;

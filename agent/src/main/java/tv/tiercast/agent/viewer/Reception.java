@@ -9,6 +9,7 @@ import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
 
@@ -20,18 +21,21 @@ public final class Reception {
     /** A report this soon after a telling may have crossed it. */
     private static final long CROSSING_MS = 250;
 
+    final SessionTable table;
+
     private final Sessions sessions;
     private final RequestDesk desk;
     private final Announcer announcer;
     private final Herald herald;
     private final Keyring keyring;
     private final Standing site;
-    private final FlatReport scratch = new FlatReport();
+    private final FlatMessage scratch = new FlatMessage();
     private long firstVersion;
     private long installedVersion;
     private boolean hadRequests;
 
     Reception(Sessions sessions, RequestDesk desk, Announcer announcer, Herald herald, Keyring keyring, Standing site) {
+        this.table = sessions.table;
         this.sessions = sessions;
         this.desk = desk;
         this.announcer = announcer;
@@ -91,15 +95,36 @@ public final class Reception {
             Session session = sessions.findOrAdd(viewer);
             // One that came over a connection cannot be a recording.
             if (from.isLossless() || isNewestCheckIn(session, clockId, checkIn.getSentMs())) {
-                session.checkInClockId = clockId | 1;
-                session.checkInMs = checkIn.getSentMs();
-                session.checkInHeardMs = nowMs;
                 session.settleAt(ticket, from);
-                session.away = true;
-                sessions.restartSilence(session);
+                noteCheckIn(session, clockId, checkIn.getSentMs(), nowMs);
             }
         }
         from.send(herald.answer(sessions.find(viewer), clockId, checkIn, nowMs));
+    }
+
+    /** For one from the viewer's known address. Does nothing, and returns false, unless {@link #self} is all the answer. */
+    boolean onRoutineCheckIn(int slot, FlatMessage checkIn, long nowMs) {
+        if (!herald.answersAsStandby(checkIn.clockId, nowMs)) {
+            return false;
+        }
+        Session session = table.all().get(slot);
+        if (isNewestCheckIn(session, checkIn.clockId, checkIn.stampMs)) {
+            noteCheckIn(session, checkIn.clockId, checkIn.stampMs, nowMs);
+        }
+        return true;
+    }
+
+    /** This agent, as a standby. */
+    Standby.Builder self() {
+        return site.whereabouts().self();
+    }
+
+    private void noteCheckIn(Session session, long clockId, long sentMs, long nowMs) {
+        session.checkInClockId = clockId | 1;
+        session.checkInMs = sentMs;
+        session.checkInHeardMs = nowMs;
+        session.away = true;
+        sessions.restartSilence(session);
     }
 
     private static boolean isNewestCheckIn(Session session, long clockId, long sentMs) {
@@ -141,44 +166,56 @@ public final class Reception {
     }
 
     /** Returns false if it is dated on another clock, or ahead of ours. */
-    boolean onReport(Session session, Credential ticket, FlatReport report, Endpoint from, long nowMs) {
+    boolean onReport(Session session, Credential ticket, FlatMessage report, Endpoint from, long nowMs) {
         if (site.whereabouts().toOwner() != null) {
             if (herald.mayNotify(nowMs)) {
                 redirected(from);
             }
             return true;
         }
-        if (!session.clock().admitsReport(site.clockId(), report.clockId, report.measuredMs, nowMs)) {
+        if (!session.clock().admitsReport(site.clockId(), report.clockId, report.stampMs, nowMs)) {
             return false;
         }
         noteHeld(session, report.heldNumber);
         if (measure(session, report, nowMs)) {
-            locate(session, ticket, report.measuredMs, from);
+            locate(session, ticket, report.stampMs, from);
             noteUnseenEnd(session, report.heldNumber, false);
             onSignOfLife(session, report.heldNumber, from, nowMs);
         }
         return true;
     }
 
-    /**
-     * The short way for a report that its row {@link SessionRow#expects}, while no other agent owns the site. Returns false
-     * if it is dated on another clock, or ahead of ours.
-     */
-    boolean onExpectedReport(SessionRow row, FlatReport report, long nowMs) {
-        if (!row.clock().admitsReport(site.clockId(), report.clockId, report.measuredMs, nowMs)) {
+    /** Whether a report or Confirm from the viewer's known address would need no reply, and tell nobody anything. */
+    boolean expects(SessionRow row, FlatMessage message) {
+        return message.heldNumber == row.number()
+                && !row.contactChanged()
+                && site.whereabouts().toOwner() == null;
+    }
+
+    /** As {@link #onReport}, for one that it {@link #expects}. */
+    boolean onExpectedReport(SessionRow row, FlatMessage report, long nowMs) {
+        if (!row.clock().admitsReport(site.clockId(), report.clockId, report.stampMs, nowMs)) {
             return false;
         }
-        if (measure(row, report, nowMs)) {
-            row.setNewestMessageMs(Math.max(row.newestMessageMs(), report.measuredMs));
-            sessions.restartSilence(row);
-        }
+        noteHeard(row, report, measure(row, report, nowMs));
         return true;
     }
 
-    /** Null while another agent owns the site, and no report is taken. */
-    @Nullable
-    SessionTable reporters() {
-        return site.whereabouts().toOwner() == null ? sessions.table : null;
+    /** As {@link #onMessage}, for a Confirm that it {@link #expects}. */
+    boolean onExpectedConfirm(SessionRow row, FlatMessage confirm, long nowMs) {
+        if (!row.clock().admits(site.clockId(), confirm.clockId, confirm.stampMs, nowMs)) {
+            return false;
+        }
+        noteHeard(row, confirm, confirm.stampMs > row.newestMessageMs());
+        return true;
+    }
+
+    private void noteHeard(SessionRow row, FlatMessage message, boolean isNew) {
+        row.setHeldNumber(Math.max(row.heldNumber(), message.heldNumber));
+        if (isNew) {
+            row.setNewestMessageMs(Math.max(row.newestMessageMs(), message.stampMs));
+            sessions.restartSilence(row);
+        }
     }
 
     /** Whether the viewer has been moved since this agent first read the site's table, and does not know it. */
@@ -276,18 +313,15 @@ public final class Reception {
     }
 
     /** Returns whether it is the newest report. One that is too old for the filter is still a sign of life. */
-    private boolean measure(SessionRow session, FlatReport report, long nowMs) {
-        if (report.measuredMs <= session.newestReportMs()) {
+    private boolean measure(SessionRow session, FlatMessage report, long nowMs) {
+        if (report.stampMs <= session.newestReportMs()) {
             return false;
         }
-        session.setNewestReportMs(report.measuredMs);
+        session.setNewestReportMs(report.stampMs);
         session.filter()
                 .report(
                         session.clock()
-                                .date(
-                                        report.clockId == session.clock().clockId(site.clockId()),
-                                        report.measuredMs,
-                                        nowMs),
+                                .date(report.clockId == session.clock().clockId(site.clockId()), report.stampMs, nowMs),
                         nowMs,
                         report.bandwidthKbps,
                         report.receivedKbps,

@@ -85,13 +85,14 @@ class SessionRow extends PackedRow {
         return new ClockSync(cells(), at() + CLOCK);
     }
 
-    /** Whether a report from this address that holds this number would be nothing but a measurement and a sign of life. */
-    final boolean expects(long fingerprint, long heldNumber) {
-        return is(PROVEN)
-                && !is(CONTACT_CHANGED)
-                && fingerprint == cell(FINGERPRINT)
-                && heldNumber == cell(NUMBER)
-                && heldNumber == cell(HELD_NUMBER);
+    /** Whether the viewer is known to be at the {@link Endpoint} with this fingerprint. */
+    final boolean isAt(long fingerprint) {
+        return is(PROVEN) && fingerprint == cell(FINGERPRINT);
+    }
+
+    /** Puts the tag of the ticket in use after a datagram's body, and returns the whole length. */
+    final int seal(byte[] datagram, int bodyEnd) {
+        return Datagrams.seal(datagram, bodyEnd, cell(KEY), cell(KEY + 1));
     }
 
     /** Whether the key of the ticket in use sealed it. Call it only if there is a ticket. */

@@ -49,6 +49,11 @@ final class SessionTable {
         return cursor.at(cells, slot * CELLS);
     }
 
+    /** The same with a view of the caller's. */
+    void point(SessionRow.Cursor view, int slot) {
+        view.at(cells, slot * CELLS);
+    }
+
     /** Brings a row into the processor's cache. In a loop that does nothing else, the waits for many rows overlap. */
     void prefetch(int slot) {
         int at = slot * CELLS;

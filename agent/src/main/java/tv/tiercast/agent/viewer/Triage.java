@@ -74,7 +74,11 @@ final class Triage {
 
     /** For anything but a report that is taken in silence. */
     boolean wantsMessage(InetSocketAddress from, long viewer, long nowMs) {
-        return messages.draw(sender(from, viewer), MESSAGE_US, BURST_US, nowMs);
+        return wantsMessage(fingerprint(from), viewer, nowMs);
+    }
+
+    boolean wantsMessage(long fingerprint, long viewer, long nowMs) {
+        return messages.draw(sender(fingerprint, viewer), MESSAGE_US, BURST_US, nowMs);
     }
 
     /** When the lane is behind, a viewer's retries stand in the queue behind the Hello that was just answered. */
@@ -82,7 +86,10 @@ final class Triage {
         boolean behind = isBehind(nowMs);
         return badTickets.draw(fingerprint(from), 0, BURST_US, nowMs)
                 && hellos.draw(
-                        sender(from, viewer), behind ? HELLO_WHEN_BEHIND_US : HELLO_US, behind ? 0 : BURST_US, nowMs);
+                        sender(fingerprint(from), viewer),
+                        behind ? HELLO_WHEN_BEHIND_US : HELLO_US,
+                        behind ? 0 : BURST_US,
+                        nowMs);
     }
 
     void onBadTicket(InetSocketAddress from, long nowMs) {
@@ -94,7 +101,11 @@ final class Triage {
         return (isBehind(nowMs) ? recallsWhenBehind : recalls).draw(1, nowMs);
     }
 
-    /** Whether to ask for a Hello from a viewer whose reports are late, though they can be taken. */
+    /** Whether to ask for a Hello from a viewer whose message could be taken, as when its reports are late. */
+    boolean wantsResync(ClockSync clock, long nowMs) {
+        return clock.needsHello() && (clock.isDoubted() ? mayRecall(nowMs) : mayResync(nowMs));
+    }
+
     boolean mayResync(long nowMs) {
         return !isBehind(nowMs) && resyncs.draw(1, nowMs);
     }
@@ -103,7 +114,7 @@ final class Triage {
         return nowMs < behindUntilMs;
     }
 
-    private static long sender(InetSocketAddress from, long viewer) {
-        return HashCommon.mix(fingerprint(from)) ^ viewer;
+    private static long sender(long fingerprint, long viewer) {
+        return HashCommon.mix(fingerprint) ^ viewer;
     }
 }

@@ -13,35 +13,39 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import tv.tiercast.runtime.DatagramBatch;
 
-/** Reads datagrams with {@code recvmmsg} on 64-bit Linux. Netty's reader makes seven objects for each; this makes none. */
+/** Reads and answers datagrams with {@code recvmmsg} and {@code sendmmsg} on 64-bit Linux. Netty's reader makes seven objects for each; this makes none. */
 final class KernelBatch implements DatagramBatch {
     private static final int MSG_DONTWAIT = 0x40;
     private static final int AF_INET = 2;
     private static final long IPV4_MAPPED = 0xFFFF;
 
-    // struct mmsghdr. An array of them comes first in the memory.
+    // struct mmsghdr. The memory starts with an array of them for reading, and one for answering.
     private static final int HEADER_BYTES = 64;
     private static final int NAME_LENGTH_AT = 8;
     private static final int VECTOR_POINTER_AT = 16;
     private static final int VECTOR_LENGTH_AT = 24;
     private static final int RECEIVED_AT = 56;
 
-    // Then each has a slot: its sockaddr_in or sockaddr_in6, its iovec and its bytes. A report fills two cache lines.
+    // Then each has a slot: its sockaddr_in or sockaddr_in6, an iovec for each way and its bytes. A report fills two
+    // cache lines.
     private static final int PORT_AT = 2;
     private static final int IPV4_AT = 4;
     private static final int IPV6_AT = 8;
     private static final int SCOPE_AT = 24;
     private static final int NAME_BYTES = 28;
     private static final int VECTOR_AT = 32;
-    private static final int DATA_AT = 48;
-    private static final int SLOT_BYTES = 64 + MAX_DATAGRAM_BYTES;
+    private static final int REPLY_VECTOR_AT = 48;
+    private static final int DATA_AT = 64;
+    private static final int SLOT_BYTES = DATA_AT + MAX_DATAGRAM_BYTES;
 
-    private static final class Recvmmsg {
+    private static final class BatchCalls {
         static {
-            NativeCalls.bind(Recvmmsg.class);
+            NativeCalls.bind(BatchCalls.class);
         }
 
         static native int recvmmsg(int fd, long headers, int count, int flags, long timeout);
+
+        static native int sendmmsg(int fd, long headers, int count, int flags);
     }
 
     private final ByteBuffer memory = ByteBuffer.allocateDirect(slot(MAX_SIZE + 1))
@@ -51,9 +55,10 @@ final class KernelBatch implements DatagramBatch {
     private final byte[][] data = new byte[MAX_SIZE][MAX_DATAGRAM_BYTES];
     private final long address;
     private int size;
+    private int replies;
 
     KernelBatch() {
-        Recvmmsg.recvmmsg(-1, 0, 0, 0, 0); // binds it now, and not at the first datagram
+        BatchCalls.recvmmsg(-1, 0, 0, 0, 0); // binds it now, and not at the first datagram
         address = addressOf(memory);
         for (int i = 0; i < MAX_SIZE; i++) {
             memory.putLong(i * HEADER_BYTES, address + slot(i))
@@ -61,7 +66,8 @@ final class KernelBatch implements DatagramBatch {
                     .putLong(i * HEADER_BYTES + VECTOR_POINTER_AT, address + slot(i) + VECTOR_AT)
                     .putLong(i * HEADER_BYTES + VECTOR_LENGTH_AT, 1)
                     .putLong(slot(i) + VECTOR_AT, address + slot(i) + DATA_AT)
-                    .putLong(slot(i) + VECTOR_AT + Long.BYTES, MAX_DATAGRAM_BYTES);
+                    .putLong(slot(i) + VECTOR_AT + Long.BYTES, MAX_DATAGRAM_BYTES)
+                    .putLong(slot(i) + REPLY_VECTOR_AT, address + slot(i) + DATA_AT);
         }
     }
 
@@ -72,7 +78,7 @@ final class KernelBatch implements DatagramBatch {
     /** Takes what waits in the socket, up to a full batch. Use it for one socket only. */
     KernelBatch read(Socket socket) {
         size = socket.isOpen()
-                ? Math.max(0, Recvmmsg.recvmmsg(socket.intValue(), address, MAX_SIZE, MSG_DONTWAIT, 0))
+                ? Math.max(0, BatchCalls.recvmmsg(socket.intValue(), address, MAX_SIZE, MSG_DONTWAIT, 0))
                 : 0;
         for (int i = 0; i < size; i++) {
             memory.get(slot(i) + DATA_AT, data[i], 0, length(i));
@@ -125,7 +131,27 @@ final class KernelBatch implements DatagramBatch {
         }
     }
 
+    @Override
+    public void reply(int index, byte[] answer, int length) {
+        int header = (MAX_SIZE + replies++) * HEADER_BYTES;
+        memory.put(slot(index) + DATA_AT, answer, 0, length)
+                .putLong(slot(index) + REPLY_VECTOR_AT + Long.BYTES, length)
+                .putLong(header, address + slot(index))
+                .putInt(header + NAME_LENGTH_AT, memory.getInt(index * HEADER_BYTES + NAME_LENGTH_AT))
+                .putLong(header + VECTOR_POINTER_AT, address + slot(index) + REPLY_VECTOR_AT)
+                .putLong(header + VECTOR_LENGTH_AT, 1);
+    }
+
+    /** The kernel stops at one that it cannot send, which is then lost. */
+    void sendReplies(Socket socket) {
+        for (int sent = 0; sent < replies && socket.isOpen(); ) {
+            long first = address + (long) (MAX_SIZE + sent) * HEADER_BYTES;
+            sent += Math.max(1, BatchCalls.sendmmsg(socket.intValue(), first, replies - sent, MSG_DONTWAIT));
+        }
+        replies = 0;
+    }
+
     private static int slot(int index) {
-        return MAX_SIZE * HEADER_BYTES + index * SLOT_BYTES;
+        return 2 * MAX_SIZE * HEADER_BYTES + index * SLOT_BYTES;
     }
 }

@@ -41,10 +41,14 @@ final class QuietSocket {
             socket.setReusePort(true);
             socket.setReuseAddress(channel.config().getOption(ChannelOption.SO_REUSEADDR));
             socket.setReceiveBufferSize(bufferBytes / 2); // Linux doubles it
+            socket.setSendBufferSize(bufferBytes / 2);
             socket.bind(channel.localAddress());
             SieveProgram.attach(sieve, socket);
             channel.closeFuture().addListener(closed -> close(socket));
-            return new BatchReader(loop, () -> batch.read(socket), handler);
+            return new BatchReader(loop, () -> batch.read(socket), (read, backlog) -> {
+                handler.onBatch(read, backlog);
+                batch.sendReplies(socket);
+            });
         } catch (IOException | LinkageError e) {
             LOG.warn(
                     "{} reads each datagram as it comes, which costs more CPU: {}",

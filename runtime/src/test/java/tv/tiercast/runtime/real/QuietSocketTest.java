@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +70,7 @@ class QuietSocketTest {
 
             loop.execute(port::readWaiting);
             assertThat(heard.poll(10, SECONDS)).isEqualTo("later [1, 2, 3] " + client.getLocalSocketAddress());
-            client.receive(new DatagramPacket(new byte[3], 3));
+            assertThat(List.of(receive(client), receive(client))).containsExactlyInAnyOrder(QUIET, URGENT);
         }
         assertThatThrownBy(() -> open(bound, port.address().port())).isInstanceOf(OperationFailedException.class);
     }
@@ -146,6 +147,7 @@ class QuietSocketTest {
         backlog = behind;
         for (int i = 0; i < batch.size(); i++) {
             boolean agrees = batch.fingerprint(i) == DatagramBatch.fingerprint(batch.sender(i));
+            batch.reply(i, URGENT, URGENT.length);
             echo(agrees ? "later" : "wrong fingerprint", batch.sender(i), batch.data(i), batch.length(i));
         }
     }
@@ -165,7 +167,13 @@ class QuietSocketTest {
     private void exchange(DatagramSocket client, byte[] data) throws Exception {
         send(client, data);
         assertThat(heard.poll(10, SECONDS)).startsWith("now");
-        client.receive(new DatagramPacket(new byte[data.length], data.length));
+        assertThat(receive(client)).isEqualTo(data);
+    }
+
+    private static byte[] receive(DatagramSocket client) throws IOException {
+        DatagramPacket packet = new DatagramPacket(new byte[10], 10);
+        client.receive(packet);
+        return Arrays.copyOf(packet.getData(), packet.getLength());
     }
 
     private static void send(DatagramSocket client, byte[] data) throws IOException {

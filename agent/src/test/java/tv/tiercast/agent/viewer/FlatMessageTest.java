@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -10,15 +11,15 @@ import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Report;
 
-class FlatReportTest {
+class FlatMessageTest {
     private final Random random = new Random(1);
     private final byte[] datagram = new byte[Datagrams.MAX_BYTES];
-    private final FlatReport flat = new FlatReport();
+    private final FlatMessage flat = new FlatMessage();
 
     @Test
-    void readsEveryOrdinaryReportAsProtobufDoes() {
+    void readsEveryOrdinaryMessageAsProtobufDoes() {
         for (int i = 0; i < 20_000; i++) {
-            assertThat(readAndCompare(writeAnyReport())).isTrue();
+            assertThat(readAndCompare(writeAny())).isTrue();
         }
     }
 
@@ -26,7 +27,7 @@ class FlatReportTest {
     void agreesWithProtobufOnWhateverDamagedDatagramItAccepts() {
         int accepted = 0;
         for (int i = 0; i < 300_000; i++) {
-            int length = writeAnyReport() + (random.nextInt(8) == 0 ? random.nextInt(-8, 8) : 0);
+            int length = writeAny() + (random.nextInt(8) == 0 ? random.nextInt(-8, 8) : 0);
             for (int flips = random.nextInt(1, 4); flips > 0; flips--) {
                 datagram[random.nextInt(Datagrams.HEADER_BYTES, length)] ^= (byte) (1 << random.nextInt(8));
             }
@@ -40,12 +41,24 @@ class FlatReportTest {
             return false;
         }
         FromViewer parsed = Datagrams.readFromViewer(datagram, length);
-        assertThat(parsed.hasReport()).isTrue();
-        assertThat(fields(flat)).isEqualTo(fields(new FlatReport().set(parsed, parsed.getReport())));
+        assertThat(List.of(flat.clockId, flat.heldNumber)).containsExactly(parsed.getClockId(), parsed.getHeldNumber());
+        assertThat(flat.body.name()).isEqualTo(parsed.getBodyCase().name());
+        switch (flat.body) {
+            case REPORT ->
+                assertThat(fields(flat)).isEqualTo(fields(new FlatMessage().set(parsed, parsed.getReport())));
+            case CONFIRM ->
+                assertThat(flat.stampMs).isEqualTo(parsed.getConfirm().getSentMs());
+            case CHECK_IN ->
+                assertThat(List.of(flat.stampMs, flat.nonce, false))
+                        .containsExactly(
+                                parsed.getCheckIn().getSentMs(),
+                                parsed.getCheckIn().getNonce(),
+                                parsed.getCheckIn().getWaiting());
+        }
         return true;
     }
 
-    private int writeAnyReport() {
+    private int writeAny() {
         Report.Builder report = Report.newBuilder()
                 .setMeasuredMs(anySize())
                 .setLossPpm((int) anySize() & Integer.MAX_VALUE)
@@ -56,23 +69,29 @@ class FlatReportTest {
         if (random.nextBoolean()) {
             report.setReceivedKbps((int) anySize());
         }
-        FromViewer message = FromViewer.newBuilder()
-                .setClockId(random.nextLong() | 1)
-                .setHeldNumber(anySize())
-                .setReport(report)
-                .build();
-        return Datagrams.write(datagram, 1, 1, message, new DatagramKey(1, 2));
+        FromViewer.Builder message =
+                FromViewer.newBuilder().setClockId(random.nextLong() | 1).setHeldNumber(anySize());
+        switch (random.nextInt(4)) {
+            case 0 -> message.getConfirmBuilder().setSentMs(anySize());
+            case 1 ->
+                message.getCheckInBuilder()
+                        .setClaims(ByteString.copyFrom(new byte[random.nextInt(200)]))
+                        .setNonce(anySize())
+                        .setSentMs(anySize());
+            default -> message.setReport(report);
+        }
+        return Datagrams.write(datagram, 1, 1, message.build(), new DatagramKey(1, 2));
     }
 
     private long anySize() {
         return random.nextLong() >>> random.nextInt(1, Long.SIZE);
     }
 
-    private static List<Number> fields(FlatReport report) {
+    private static List<Number> fields(FlatMessage report) {
         return List.of(
                 report.clockId,
                 report.heldNumber,
-                report.measuredMs,
+                report.stampMs,
                 report.bandwidthKbps,
                 report.receivedKbps,
                 report.lossPpm,
