@@ -3,6 +3,7 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
@@ -97,12 +99,7 @@ class FaultMixTest {
     }
 
     private void checkAnswers(Player viewer) {
-        List<Long> carriedOut = rig.controllers.log.stream()
-                .flatMap(record -> record.getChangesList().stream())
-                .filter(change -> change.getViewer() == viewer.id)
-                .map(Change::getRequestKey)
-                .filter(key -> key != 0)
-                .toList();
+        List<Long> carriedOut = carriedOut(viewer);
         assertThat(carriedOut).doesNotHaveDuplicates();
         Map<Long, Set<Answer.Outcome>> outcomes = viewer.answers.stream()
                 .filter(answer -> answer.getOutcome() != Answer.Outcome.PENDING)
@@ -115,6 +112,29 @@ class FaultMixTest {
                         .containsExactly(carriedOut.contains(key) ? Answer.Outcome.ADMITTED : Answer.Outcome.REFUSED);
             }
         });
+    }
+
+    /**
+     * The keys of its requests in the log. An owner that hears a number from a viewer before it has told it must take that
+     * for a lost fallback's. It then places the viewer once more, under the same key, and that is not counted.
+     */
+    private List<Long> carriedOut(Player viewer) {
+        List<Long> keys = new ArrayList<>();
+        int ownersPort = 0;
+        long strayKey = 0;
+        for (SiteRecord record : rig.controllers.log) {
+            ownersPort = record.hasOwner() ? Address.parse(record.getOwner().getViewerAddress()).port() : ownersPort;
+            for (Change change : record.getChangesList()) {
+                long key = change.getViewer() == viewer.id ? change.getRequestKey() : 0;
+                if (key != 0 && key == strayKey) {
+                    strayKey = 0;
+                } else if (key != 0) {
+                    keys.add(key);
+                    strayKey = viewer.firstToldFromPort.getOrDefault(record.getVersion(), ownersPort) == ownersPort ? 0 : key;
+                }
+            }
+        }
+        return keys;
     }
 
     private void checkAgreement(Player viewer) {

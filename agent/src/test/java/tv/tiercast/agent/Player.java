@@ -34,6 +34,10 @@ final class Player implements SessionHost {
     Assignment assignment = Assignment.getDefaultInstance();
     Answer settled;
     int bandwidthKbps = 50_000;
+
+    /** By the assignment's number. */
+    final Map<Long, Integer> firstToldFromPort = new HashMap<>();
+
     int received;
     int lossPpm;
     long reportDelayMs;
@@ -73,6 +77,7 @@ final class Player implements SessionHost {
             if (!deaf && (natOpen || !behindNat)) {
                 received++;
                 session.onDatagram(data, length, nowUs());
+                firstToldFromPort.putIfAbsent(session.heldNumber(), from.getPort());
             }
         });
     }
