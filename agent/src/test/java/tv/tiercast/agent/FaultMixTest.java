@@ -123,14 +123,18 @@ class FaultMixTest {
         int ownersPort = 0;
         long strayKey = 0;
         for (SiteRecord record : rig.controllers.log) {
-            ownersPort = record.hasOwner() ? Address.parse(record.getOwner().getViewerAddress()).port() : ownersPort;
+            ownersPort = record.hasOwner()
+                    ? Address.parse(record.getOwner().getViewerAddress()).port()
+                    : ownersPort;
             for (Change change : record.getChangesList()) {
                 long key = change.getViewer() == viewer.id ? change.getRequestKey() : 0;
                 if (key != 0 && key == strayKey) {
                     strayKey = 0;
                 } else if (key != 0) {
                     keys.add(key);
-                    strayKey = viewer.firstToldFromPort.getOrDefault(record.getVersion(), ownersPort) == ownersPort ? 0 : key;
+                    strayKey = viewer.firstToldFromPort.getOrDefault(record.getVersion(), ownersPort) == ownersPort
+                            ? 0
+                            : key;
                 }
             }
         }

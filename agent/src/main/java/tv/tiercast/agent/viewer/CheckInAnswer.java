@@ -21,7 +21,7 @@ final class CheckInAnswer {
         }
         Datagrams.writeHeader(datagram, Datagrams.TO_VIEWER, site, to.viewer());
         for (int i = 0; i < Long.BYTES; i++) {
-            datagram[bodyEnd - Long.BYTES + i] = (byte) (nonce >>> i * Byte.SIZE);
+            datagram[bodyEnd - Long.BYTES + i] = (byte) (nonce >>> (i * Byte.SIZE));
         }
         return to.seal(datagram, bodyEnd);
     }
