@@ -43,7 +43,7 @@ final class DeliveredTable {
     }
 
     /** What an install that is about to be delivered holds. The list is made only when it is asked for. */
-    Supplier<List<Decision>> decisions(Install sent, Intake.Accepted install) {
+    Supplier<List<Decision>> decisions(Install sent, Intake.Accepted install, boolean byCohorts) {
         Ledger table = install.table();
         List<Decision> decisions =
                 Readouts.decisions(table == null ? committed : table, sent.hasSnapshot(), install.records());
@@ -53,7 +53,7 @@ final class DeliveredTable {
         }
         long shownThrough = sent.hasSnapshot() ? 0 : fallbackNumber();
         return () -> {
-            next.inRows().getRecordsList().stream()
+            next.messageFor(byCohorts).getRecordsList().stream()
                     .filter(record -> record.getVersion() > shownThrough)
                     .forEach(record -> decisions.add(Readouts.fallback(record)));
             return decisions;

@@ -33,18 +33,20 @@ final class Readouts {
 
     static Delivery whole(Fanout fanout, long nowUs) {
         Delivery.Builder delivery = header(fanout, nowUs).setWhole(true);
+        Holding.Builder holding = Holding.newBuilder();
         for (int slot = 0; slot < fanout.ledger().size(); slot++) {
-            delivery.addHoldings(holding(fanout, fanout.ledger().viewer(slot)));
+            delivery.addHoldings(holding(fanout, fanout.ledger().viewer(slot), holding));
         }
         return delivery.build();
     }
 
     static Delivery changes(Fanout fanout, LongList viewers, long nowUs, long savingUs) {
         Delivery.Builder delivery = header(fanout, nowUs).setSavingUs(savingUs);
+        Holding.Builder holding = Holding.newBuilder();
         LongOpenHashSet listed = new LongOpenHashSet(viewers.size());
         for (int i = 0; i < viewers.size(); i++) {
             if (listed.add(viewers.getLong(i))) {
-                delivery.addHoldings(holding(fanout, viewers.getLong(i)));
+                delivery.addHoldings(holding(fanout, viewers.getLong(i), holding));
             }
         }
         return delivery.build();
@@ -145,9 +147,9 @@ final class Readouts {
                 .setBudgetKbps(fanout.ledger().budgetKbps());
     }
 
-    private static Holding holding(Fanout fanout, long viewer) {
+    private static Holding holding(Fanout fanout, long viewer, Holding.Builder holding) {
         Ledger ledger = fanout.ledger();
-        Holding.Builder holding = Holding.newBuilder().setViewer(viewer);
+        holding.clear().setViewer(viewer);
         int slot = ledger.slotOf(viewer);
         if (slot == Ledger.NONE) {
             return holding.setNumber(ledger.version()).build();

@@ -81,7 +81,7 @@ final class Site {
         mark(CutStage.SAVED, sent);
         long numberBefore = fanout.ledger().version();
         Supplier<List<Decision>> decisions =
-                isWatchedFor(Watch::getDecisions) ? delivered.decisions(sent, install) : List::of;
+                isWatchedFor(Watch::getDecisions) ? delivered.decisions(sent, install, !isWatchedFor(wants -> wants.getDecisions() && !wants.getReadsCohorts())) : List::of;
         OptionalLong capacityBefore = fanout.capacityKbps();
         LongList changed = delivered.deliver(sent, install, nowUs);
         if (!capacityBefore.equals(fanout.capacityKbps())) {

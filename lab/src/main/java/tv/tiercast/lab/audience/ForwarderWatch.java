@@ -105,7 +105,7 @@ final class ForwarderWatch implements LinkHandler {
             calls.add(readings.get(site.number));
             calls.add(ForwarderCall.newBuilder()
                     .setSite(site.number)
-                    .setWatch(Watch.newBuilder().setDecisions(true))
+                    .setWatch(Watch.newBuilder().setDecisions(true).setReadsCohorts(true))
                     .build());
         }
         toLane(() -> sites.values().forEach(site -> site.onForwarder(true)));
