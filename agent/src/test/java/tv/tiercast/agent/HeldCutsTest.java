@@ -35,7 +35,7 @@ class HeldCutsTest {
         askQuestion();
 
         Mend question = controllers.mends.get(0);
-        assertThat(question.getTable()).isEqualTo(table);
+        assertThat(question.getTable()).isEqualTo(table.toByteString());
         assertThat(question.getLinkKbps()).isEqualTo(90_000);
         assertThat(question.getUnheardCut().getBudgetKbps()).isEqualTo(BUDGET_KBPS);
     }

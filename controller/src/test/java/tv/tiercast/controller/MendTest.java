@@ -132,7 +132,8 @@ class MendTest {
 
         answerTo(question);
 
-        assertThat(ratesOf(agent.ledger)).isEqualTo(ratesOf(Ledger.fromSnapshot(question.getTable())));
+        assertThat(ratesOf(agent.ledger))
+                .isEqualTo(ratesOf(Ledger.fromSnapshot(agent.ledger.site(), question.getTable())));
     }
 
     @Test
@@ -352,7 +353,7 @@ class MendTest {
         return question(table)
                 .setWitnessed(true)
                 .setFallen(true)
-                .setTable(delivered.snapshot())
+                .setTable(delivered.snapshot().toByteString())
                 .setAboveVersion(delivered.version())
                 .setLinkKbps(linkKbps);
     }
@@ -362,7 +363,7 @@ class MendTest {
                 .setId(1)
                 .setHeldThrough(agent.ledger.version())
                 .setTableVersion(held.version())
-                .setTable(held.snapshot());
+                .setTable(held.snapshot().toByteString());
     }
 
     private SiteRecord answerTo(Mend.Builder question) {

@@ -80,8 +80,10 @@ final class Site {
     void onSaved(Link from, Install sent, Intake.Accepted install, long acceptedUs, long nowUs) {
         mark(CutStage.SAVED, sent);
         long numberBefore = fanout.ledger().version();
-        Supplier<List<Decision>> decisions =
-                isWatchedFor(Watch::getDecisions) ? delivered.decisions(sent, install, !isWatchedFor(wants -> wants.getDecisions() && !wants.getReadsCohorts())) : List::of;
+        Supplier<List<Decision>> decisions = isWatchedFor(Watch::getDecisions)
+                ? delivered.decisions(
+                        sent, install, !isWatchedFor(wants -> wants.getDecisions() && !wants.getReadsCohorts()))
+                : List::of;
         OptionalLong capacityBefore = fanout.capacityKbps();
         LongList changed = delivered.deliver(sent, install, nowUs);
         if (!capacityBefore.equals(fanout.capacityKbps())) {

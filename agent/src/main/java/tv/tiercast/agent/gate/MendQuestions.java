@@ -43,7 +43,7 @@ final class MendQuestions {
         boolean needed = question.getViewerCount() > 0
                 || question.getAboveVersion() > 0
                 || backlog.countsNewCut(planned.holds().saved());
-        return needed ? question.setTable(backlog.delivered().snapshot()) : null;
+        return needed ? question.setTable(backlog.delivered().snapshot().toByteString()) : null;
     }
 
     private static long deepestCutKbps(List<Step> waiting) {

@@ -19,6 +19,9 @@ import tv.tiercast.protocol.site.Mend;
  */
 final class Courier {
     private static final long LONGEST_HEDGE_MS = 1_000;
+    /** How fast a leader takes in a mend's table: 15 ms for 5,000 viewers. A copy sent sooner would only hold it up. */
+    private static final int TABLE_BYTES_PER_MS = 10_000;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final long ALL_SAVED = Long.MAX_VALUE;
 
@@ -208,6 +211,8 @@ final class Courier {
             hedges = 0;
         }
         long waitMs = Math.min(LONGEST_HEDGE_MS, shard.hedgeAfterMs() << Math.min(hedges, 5));
+        Mend mend = gate.mend();
+        waitMs += mend == null ? 0 : mend.getTable().size() / TABLE_BYTES_PER_MS;
         if (askedMs == NEVER || nowMs - Math.max(askedMs, hedgedMs) < waitMs) {
             return false;
         }

@@ -154,7 +154,7 @@ final class ShadowController implements LinkHandler {
         while (ledger.version() < mend.getAboveVersion()) {
             commit(SiteRecord.newBuilder());
         }
-        SiteSnapshot table = mend.getTable();
+        SiteSnapshot table = Ledger.fromSnapshot(ledger.site(), mend.getTable()).snapshot();
         SiteRecord.Builder record = SiteRecord.newBuilder()
                 .setMendId(mend.getId())
                 .setMendsFrom(mend.getTableVersion() + 1)

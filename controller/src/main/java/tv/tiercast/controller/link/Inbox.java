@@ -27,6 +27,8 @@ public final class Inbox {
     private static final long TURN_WEIGHT = 2_000;
     private static final int STATES_PER_WEIGHT = 8;
 
+    private static final int TABLE_BYTES_PER_VIEWER = 30;
+
     /** Takes messages on the shard's loop. */
     @FunctionalInterface
     public interface Receiver {
@@ -128,7 +130,7 @@ public final class Inbox {
                     + message.getRequestsCount()
                     + (message.getDigest().getViewerCount()
                                     + message.getMend().getViewerCount()
-                                    + message.getMend().getTable().getViewerCount())
+                                    + message.getMend().getTable().size() / TABLE_BYTES_PER_VIEWER)
                             / STATES_PER_WEIGHT
                     + message.getAdopt().getViewerCount();
         }

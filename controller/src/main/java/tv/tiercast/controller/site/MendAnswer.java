@@ -37,7 +37,7 @@ final class MendAnswer {
         Ledger newest = inFlight.ledger();
         installed = site.installedVersions;
         span = installed.spanOf(question, moves, site.session.firstVersion);
-        table = question.hasTable() ? Ledger.fromSnapshot(question.getTable()) : null;
+        table = question.hasTable() ? Ledger.fromSnapshot(site.id(), question.getTable()) : null;
         tableCounts = !isOutdated() || site.log.history().reachesBackTo(question.getTableVersion());
         budget = withReading(wanted);
         boolean surelyUndelivered = question.getWitnessed() && question.getUnconfirmedVersion() == 0;

@@ -1,5 +1,7 @@
 package tv.tiercast.core.ledger;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -98,6 +100,15 @@ public final class Ledger {
         }
         RecordCheck.checkLoad(ledger.site, ledger.version, ledger.loadKbps(), ledger.budgetKbps);
         return ledger;
+    }
+
+    /** The same for an encoded snapshot of this site. */
+    public static Ledger fromSnapshot(int site, ByteString encoded) {
+        try {
+            return fromSnapshot(SiteSnapshot.parseFrom(encoded));
+        } catch (InvalidProtocolBufferException e) {
+            throw RecordCheck.malformed(site, "the snapshot cannot be decoded: " + e.getMessage());
+        }
     }
 
     /** Applies the record whole, or throws {@link RejectedRecordException} and changes nothing. */
