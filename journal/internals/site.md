@@ -94,7 +94,7 @@ at once, and calls the others over at 5,000 a second for each lane. A viewer who
 
 When a viewer changes tier, the forwarder may go on delivering the old group, for 1 s with byte counters. The ledger knows nothing of this. It does so only
 
-- within one channel, and not to or from the slate;
+- within one channel, not to or from the slate, and not in a fallback;
 - if the reason is not the viewer's own link, its loss or a trial, since two streams would harm a weak link;
 - if the viewer is not in a handoff already;
 - while all groups, those kept open by handoffs included, fit both the budget and the link's capacity. Higher priorities are served first.
@@ -117,7 +117,7 @@ site's whole table is appended again, 64 KiB at a time between other work, and t
 
 ## The steps of a fallback
 
-1. The agent runs the controllers' [planner](../../docs/planner.md) on the table that the forwarder delivers. It uses no measurement, so each viewer's ceiling is its present tier.
+1. The agent runs the controllers' [planner](../../docs/planner.md) on the table that the forwarder delivers. It uses no measurement, so each viewer's ceiling is its present tier, and the plan is [a rule for each cohort](../rules-for-cohorts.md).
 2. The forwarder checks that the plan only lowers or parks. It saves the plan beside the committed table, delivers it and confirms.
 3. The agent tells the viewers. At table version v their assignments have the number v+1, and those of a second cut v+2.
 4. New requests wait, and committed records are held back. After 20 ms the agent sends the leader a `Mend` with the reading and the table. The waiting requests go with it, and those under way are repeated.
