@@ -14,13 +14,13 @@ expect, so that a failed controller's load spreads over several others.
 
 1. Every controller sends every other a pulse each 5 ms, on a link and a thread of its own.
 2. A peer is down when that link closes, or after 25 to 30 ms of silence. Silence is counted in ticks of the thread that
-   reads the link, so a controller's own pause is not taken for the others' death. A peer whose pulses say that it cannot
-   hear is down too, about 10 ms later.
+   reads the link, so a controller's own pause is not taken for the others' death. Its other frames stand in for a late
+   pulse, for up to 250 ms. A peer whose pulses say that it cannot hear is down too, about 10 ms later.
 3. For 100 ms after a follower hears of a cut that will move viewers, 10 to 15 ms of silence are enough. A peer that has lately
    come back from a longer silence is given that long, up to the usual wait.
 4. A replica whose leader is down reports a *vacancy* to the other replicas, with its last entry.
-5. Once a majority has reported, they all see the same winner: the longest log, among equals one that is not new, slow or warming up, and
-   then the first in the directory's order. Only that replica stands, so nobody waits a random time.
+5. Once a majority has reported, they all see the same winner: the longest log, among equals one that is not new, slow or warming up,
+   then the less cold, and then the first in the directory's order. Only that replica stands, so nobody waits a random time.
 6. Each vote names the voter's last entry, so the winner sends what is missing at once. It commits an entry of its own term,
    applies all before it, and starts planning.
 
@@ -39,8 +39,9 @@ expect, so that a failed controller's load spreads over several others.
 24), the leader stops proposing, waits until that replica has everything, and tells it to stand. A replica is left a follower
 if its sync takes over 20 ms and twice the other follower's, or over 80 ms with the round trip.
 
-A controller that has just started is *warming up* until 10 s after its first 400 [drills](site-protocol.md#routine-work), because it
-plans slowly while its code is being compiled. It counts as caught up only from then, unless the leader is warming up too.
+A controller is *warming up* from its start until 10 s after its first 400 [drills](site-protocol.md#routine-work), because it
+plans slowly while its code is being compiled. It counts as caught up only from then, unless the leader is no warmer. One that wins
+an election in its first 10 s passes the shard straight to a replica that is warm or over 20 s old.
 
 Controllers may be up to 20 ms apart. Each commit then takes the round trip from the leader to its nearest follower.
 
@@ -56,7 +57,7 @@ Every 100 ms each controller times its round trip to every other, and tells them
 | Recovery | Within twice the best plus 5 ms, for 3 s. Each relapse within 10 minutes doubles that, up to 192 s | It is tried with a full share after 30 s of being quicker or idler. Each trial doubles the next wait, up to about an hour |
 
 Both responses are logged as warnings. Both compare controllers with each other, so they need three that are up, and distance
-or load that all share moves nothing. Shards count as equal when they are dealt out, so one very large site does not move others away.
+or load that all share moves nothing. No share changes in a storm, when even the quickest works half as hard again as over the last minute. Shards count as equal when they are dealt out, so one very large site does not move others away.
 
 ## The start-up rule
 
@@ -69,6 +70,9 @@ committed entries. So no replica trusts its disk. On every start:
 3. It adopts the highest term as if it had voted in it.
 4. It neither votes for nor stands with a log behind the highest entry, and does not count as serving until it has
    caught up. The leader forgets how far it had come.
+
+None of this needs its state, which it [builds meanwhile](../voting-while-loading.md) in short turns. Until then it serves nothing, gives and saves no
+snapshot, and passes on a shard that it wins. The site port and the API open once every shard is built.
 
 If it stays behind that entry for 300 ms with no leader, it asks everyone again: the entry may have died, unsynced, with
 its holder. A replica with no state at all does not vote until it has a snapshot, unless another holds its pledge.
@@ -165,17 +169,17 @@ A replica therefore refuses to start on any version but 0.9. To move to another,
 ## Checking and measuring
 
 `tools/model/check` needs `spin` and `gcc`. It searches every state of [a model](../../tools/model/replication.pml) of one shard with
-elections, restarts from old and empty disks, asking again, pledges, an append in flight, and a move that may be undone or lose two
+elections, restarts from old and empty disks, asking again, loading, pledges, an append in flight, and a move that may be undone or lose two
 members. No term may have two leaders, and no later leader may lack a committed entry. Whenever the faults end, a leader must be electable.
-It then shows that each of twelve planted bugs is found. Each search has some of those features, and at most two elections, two restarts and
-one pledge; `--long` widens that. The model is separate from the code, and leaves out timers, snapshots and out-of-date directories.
+It then shows that each of fourteen planted bugs is found. Each search has some of those features, and at most two elections, two restarts and
+one pledge; `--long` widens that. The model is separate from the code, and leaves out timers and out-of-date directories.
 
 ```sh
 ./mvnw -Dquick -pl replication -am test -Dtest=RandomFaultsTest -Dseeds=1000
 ```
 
 Each seed plays overlapping faults on the real code in simulated time: crashes, power loss of one or all, pauses, partitions in
-either direction, reset and slow links, and slow, old, empty or damaged disks; in odd seeds while shards move. It plays them again
+either direction, reset and slow links, slow loading, and slow, old, empty or damaged disks; in odd seeds while shards move. It plays them again
 around a controller that comes and goes. It fails if an entry that any replica applied is lost or changed, or if the cluster
 does not settle afterwards. `-Dseed=N -Dseeds=1` replays one.
 
