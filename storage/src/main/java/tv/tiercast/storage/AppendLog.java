@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
-import tv.tiercast.runtime.Urgency;
 
 /**
  * A checksummed log of records, which any thread may append to. All that arrives during one sync is
@@ -55,7 +54,7 @@ public final class AppendLog {
     /** The loops on which a log waits for its disk. A log that replaces another may take over its loops. */
     public record Loops(Loop writer, Loop upkeep) {
         public static Loops named(String name, Platform platform) {
-            return new Loops(platform.newLoop(name + "-sync", Urgency.STEERING), platform.newLoop(name + "-upkeep"));
+            return new Loops(platform.newLoop(name + "-sync"), platform.newLoop(name + "-upkeep"));
         }
     }
 

@@ -11,7 +11,6 @@ import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Platform;
-import tv.tiercast.runtime.Urgency;
 
 /** Where agents connect. Their links get loops of their own, so that TLS and parsing delay no shard. */
 public final class SitePort implements LinkHandler {
@@ -34,7 +33,7 @@ public final class SitePort implements LinkHandler {
         OldAgents oldAgents = new OldAgents();
         for (int i = 0; i < Math.min(MAX_LANES, platform.cores()); i++) {
             lanes.add(new LinkLane(
-                    platform.newLoop("sites-" + i, Urgency.SERVING),
+                    platform.newLoop("sites-" + i),
                     node,
                     network.guard(),
                     oldAgents,

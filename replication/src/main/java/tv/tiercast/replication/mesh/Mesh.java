@@ -58,7 +58,7 @@ public final class Mesh {
         lanes.add(platform.newLoop("pulse", Urgency.PULSE));
         lanes.add(platform.newLoop("cluster"));
         for (int lane = 0; lane < Integer.highestOneBit(Math.min(MAX_SHARD_LANES, platform.cores())); lane++) {
-            lanes.add(platform.newLoop("shards-" + lane, Urgency.SERVING));
+            lanes.add(platform.newLoop("shards-" + lane));
         }
         lanes.get(PULSE_LANE).every(FailureDetector.TICK_MS, MILLISECONDS, this::pulse);
     }
