@@ -52,11 +52,7 @@ public final class Formats {
 
     private static <T> T parse(Parser<T> parser, ByteString bytes, String what) {
         try {
-            // What was found on disk is still in its file. A second kind of decoder would slow the compiled code for
-            // good.
-            return bytes.asReadOnlyByteBuffer().isDirect()
-                    ? parser.parseFrom(bytes.toByteArray())
-                    : parser.parseFrom(bytes);
+            return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
             throw new OperationFailedException("a shard's " + what + " cannot be read: " + e.getMessage(), e);
         }

@@ -2,6 +2,7 @@ package tv.tiercast.replication.store;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import tv.tiercast.storage.DamagedFileException;
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final String LOG_NAME = "raft";
+    private static final int HEAD_BYTES = 8;
 
     private final DataFolder folder;
     private final IntPredicate hasOtherCopies;
@@ -74,13 +76,18 @@ final class Recovery {
     }
 
     private void onRecord(long position, ByteBuffer bytes) throws IOException {
-        CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-        in.enableAliasing(true);
-        LogRecord record = LogRecord.parseFrom(in);
-        Replay replay = replays.get(record.getShard());
+        Replay replay = replays.get(shardOf(bytes));
         if (replay != null && position >= replay.stored.checkpoint().getLogPosition()) {
-            replay.apply(record);
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+            in.enableAliasing(true);
+            replay.apply(LogRecord.parseFrom(in));
         }
+    }
+
+    /** Snapshots stand for about half of the log, which then need not be copied. The shard comes first, unless it is 0. */
+    private static int shardOf(ByteBuffer record) throws IOException {
+        CodedInputStream head = CodedInputStream.newInstance(record.slice(0, Math.min(HEAD_BYTES, record.limit())));
+        return WireFormat.getTagFieldNumber(head.readTag()) == LogRecord.SHARD_FIELD_NUMBER ? head.readSInt32() : 0;
     }
 
     private void giveUp(int shard, DamagedFileException damage) throws IOException {
