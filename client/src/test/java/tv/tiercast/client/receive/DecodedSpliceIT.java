@@ -98,7 +98,7 @@ class DecodedSpliceIT {
     private static Tier encode(String options) throws Exception {
         String codec = options.contains("-c:v") ? "" : "-c:v libx264 -preset veryfast -sc_threshold 0 ";
         ffmpeg("-f lavfi -i testsrc2=r=25:d=6 -f lavfi -i sine=r=48000:d=6 -g 25 -c:a mp2 -b:a 64k -pes_payload_size 0 "
-                + codec + options + " tier.ts");
+                + codec + options + " -threads 2 tier.ts");
         byte[] stream = Files.readAllBytes(folder.resolve("tier.ts"));
         List<String> pictures = decode(stream, "v");
         assertThat(pictures).hasSize(PICTURES);
@@ -107,7 +107,8 @@ class DecodedSpliceIT {
 
     private static List<String> decode(byte[] stream, String kind) throws Exception {
         Files.write(folder.resolve("in.ts"), stream);
-        ffmpeg("-copyts -i in.ts -map 0:" + kind + " -autoscale 0 -fps_mode passthrough -f framemd5 frames.txt");
+        ffmpeg("-threads 2 -copyts -i in.ts -map 0:" + kind
+                + " -autoscale 0 -fps_mode passthrough -f framemd5 frames.txt");
         return Files.readAllLines(folder.resolve("frames.txt")).stream()
                 .filter(line -> !line.startsWith("#"))
                 .map(line -> line.split(", *", -1))
