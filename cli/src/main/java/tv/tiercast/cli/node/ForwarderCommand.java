@@ -51,9 +51,6 @@ public final class ForwarderCommand implements Runnable {
             description = "Threads that share the sites; 0 for up to 4, by cores.")
     private int threads;
 
-    @Option(names = "--agent", hidden = true, description = "A trial: also runs the agent of this file.")
-    private @Nullable Path agent;
-
     @Mixin
     private BridgeOptions bridge;
 
@@ -69,16 +66,9 @@ public final class ForwarderCommand implements Runnable {
         }
         ForwarderSettings settings =
                 new ForwarderSettings(listen, data, hosted, threads, ForwarderSettings.COMPACT_AFTER_BYTES);
-        JointSite joint = new JointSite();
         try (RealPlatform platform = RealPlatform.start(credentials)) {
-            ForwarderNode forwarder = new ForwarderNode(agent == null ? main.adapt(platform) : joint.platformOf(main.adapt(platform), identity), settings, bridge.open(platform, hosted));
+            ForwarderNode forwarder = new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted));
             spec.commandLine().getOut().println("forwarder ready: listening on " + forwarder.address());
-            if (agent != null) {
-                AgentFile file = AgentFile.read(agent);
-                Credentials agents = Credentials.load(file.keys());
-                new tv.tiercast.agent.AgentNode(joint.platformOf(RealPlatform.start(agents), agents.identity()), file.settings());
-                spec.commandLine().getOut().println("agent ready: in this process");
-            }
             Rehearsals.begin(credentials);
             platform.awaitFailure();
         }

@@ -27,10 +27,6 @@ import tv.tiercast.runtime.Identity;
 
 /** Starts a layout's nodes with the commands that an operator uses, and lays wires where a scenario needs them. */
 public final class Fleet {
-    /** A trial: each forwarder and its owner in one process. */
-    private static final boolean JOINT = Boolean.getBoolean("tiercast.joint");
-
-    private List<String> jointArguments = new ArrayList<>();
     private final Scenario scenario;
     private final Layout layout;
     private final Sizing sizing;
@@ -136,11 +132,7 @@ public final class Fleet {
         if (scenario.video() != null) {
             arguments.addAll(VideoNetwork.forwarderArguments(folder));
         }
-        if (JOINT) {
-            jointArguments = arguments;
-        } else {
-            launch(node, arguments);
-        }
+        launch(node, arguments);
     }
 
     private void startAgent(Layout.Host host, Layout.Agent agent) {
@@ -168,12 +160,6 @@ public final class Fleet {
                         .toList());
         try {
             Path config = Files.writeString(folder.resolve(node + ".yaml"), new Yaml().dump(file));
-            if (JOINT && node.index() == host.index()) {
-                jointArguments.add("--agent=" + config);
-                launch(node, jointArguments);
-                nodes.put(Node.forwarder(host.index()), nodes.get(node));
-                return;
-            }
             launch(node, List.of("agent", "--config=" + config));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
