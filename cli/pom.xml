@@ -58,6 +58,9 @@
                 <fileset>
                   <directory>target/tiercast/lib</directory>
                 </fileset>
+                <fileset>
+                  <directory>target/tiercast/conf</directory>
+                </fileset>
               </filesets>
             </configuration>
           </execution>

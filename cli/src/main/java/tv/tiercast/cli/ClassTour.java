@@ -9,8 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import tv.tiercast.cli.node.AgentCommand;
-import tv.tiercast.cli.node.ForwarderCommand;
 import tv.tiercast.cli.rehearsal.ShadowSite;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.core.ledger.Ledger;
@@ -30,21 +28,21 @@ public final class ClassTour {
 
     private ClassTour() {}
 
-    /** Takes the folder, and "cluster" or "site". The site needs the keys that the cluster leaves there. */
+    /** Takes the folder, and "cluster" for all nodes or "site" for a site's. The second needs the keys that the first leaves there. */
     public static void main(String[] args) throws IOException {
         Path keys = Path.of(args[0], "keys");
-        if (args[1].equals("site")) {
-            tourSite(keys);
-        } else {
+        if (args[1].equals("cluster")) {
             tourCluster(keys, "--data=" + Path.of(args[0], "data"));
         }
+        tourSite(keys);
         System.exit(0);
     }
 
     private static void tourSite(Path keys) {
-        Main.commandLine(UnaryOperator.identity(), List.of(AgentCommand.class, ForwarderCommand.class))
-                .parseArgs("agent");
-        ShadowSite.play(Credentials.load(keys.resolve("controller-0")), CUTS);
+        for (String node : List.of("agent", "forwarder")) {
+            require(node, "--version");
+        }
+        ShadowSite.play(Credentials.load(keys.resolve("controller-0")), CUTS, () -> false);
     }
 
     private static void tourCluster(Path keys, String data) throws IOException {
@@ -70,7 +68,7 @@ public final class ClassTour {
     }
 
     private static int run(String... command) {
-        return Main.commandLine().execute(command);
+        return Main.commandLine(UnaryOperator.identity(), command).execute(command);
     }
 
     private static String freePorts() throws IOException {

@@ -41,24 +41,20 @@ public final class Main {
     }
 
     public static void main(String[] args) {
-        // Picocli takes a tenth of a second to read every command's options, so it is given only the one named.
-        List<Class<?>> named = CommandGroups.ALL.stream()
-                .filter(type -> args.length > 0 && !type.equals(CommandLine.HelpCommand.class))
-                .filter(type -> CommandGroups.nameOf(type).equals(args[0]))
-                .toList();
-        System.exit(commandLine(UnaryOperator.identity(), named.isEmpty() ? CommandGroups.ALL : named)
-                .execute(args));
+        System.exit(commandLine(UnaryOperator.identity(), args).execute(args));
     }
 
     public static CommandLine commandLine() {
         return commandLine(UnaryOperator.identity());
     }
 
-    public static CommandLine commandLine(UnaryOperator<Platform> adapter) {
-        return commandLine(adapter, CommandGroups.ALL);
-    }
-
-    static CommandLine commandLine(UnaryOperator<Platform> adapter, List<Class<?>> commands) {
+    /** Picocli takes a tenth of a second to read every command's options, so it is given only the one named, if any. */
+    public static CommandLine commandLine(UnaryOperator<Platform> adapter, String... args) {
+        List<Class<?>> named = CommandGroups.ALL.stream()
+                .filter(type -> args.length > 0 && !type.equals(CommandLine.HelpCommand.class))
+                .filter(type -> CommandGroups.nameOf(type).equals(args[0]))
+                .toList();
+        List<Class<?>> commands = named.isEmpty() ? CommandGroups.ALL : named;
         CommandLine root = new CommandLine(new Main(adapter));
         commands.forEach(root::addSubcommand);
         root.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);

@@ -49,7 +49,10 @@ public final class Distribution implements AutoCloseable {
         if (Runtime.getRuntime().availableProcessors() <= 4) {
             // As the lab does: several nodes that optimise at once leave a small machine no core for their work.
             builder.environment()
-                    .merge("TIERCAST_JAVA_OPTS", "-XX:TieredStopAtLevel=1", (own, ours) -> ours + " " + own);
+                    .merge(
+                            "TIERCAST_JAVA_OPTS",
+                            "-XX:TieredStopAtLevel=1 -Dtiercast.noRehearsals=true",
+                            (own, ours) -> ours + " " + own);
         }
         Command command = new Command(builder.start(), out, err);
         started.add(command);

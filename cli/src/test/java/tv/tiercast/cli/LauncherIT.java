@@ -22,6 +22,7 @@ class LauncherIT {
         assertThat(launch("-Xlog:class+load", "agent", "--version")).doesNotContain(FROM_ARCHIVE);
 
         launch("", "--make-class-archive");
+        assertThat(launch("-Xlog:class+load -Xms64m", "agent", "--version")).contains(FROM_ARCHIVE);
         assertThat(launch("-Xlog:class+load", "agent", "--version")).contains(FROM_ARCHIVE);
         assertThat(launch("-Xlog:class+load", "status", "--version")).contains(FROM_ARCHIVE);
         assertThat(launch("-Xlog:class+load", "controller", "--version")).contains(FROM_ARCHIVE);
@@ -37,7 +38,8 @@ class LauncherIT {
     }
 
     @Test
-    void anOperatorsCollectorReplacesTheUsualOne() throws Exception {
+    void anOperatorsHeapOrCollectorReplacesTheUsualOne() throws Exception {
+        assertThat(launch("-Xms64m -Xlog:gc", "agent", "--version")).contains("Using The Z Garbage Collector");
         assertThat(launch("-XX:+UseG1GC -Xlog:gc", "agent", "--version")).contains("Using G1");
         assertThat(launch("-XX:-UseG1GC -XX:+UseSerialGC -Xlog:gc", "forwarder", "--version"))
                 .contains("Using Serial");

@@ -25,7 +25,7 @@ public final class Backstage implements AutoCloseable {
         return new Backstage();
     }
 
-    static boolean isHere() {
+    public static boolean isHere() {
         return HERE.get() != null;
     }
 

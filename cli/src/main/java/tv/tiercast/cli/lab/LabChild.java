@@ -32,6 +32,6 @@ public final class LabChild {
         orders.setDaemon(true);
         orders.start();
         StageLog.start();
-        System.exit(Main.commandLine(degradation::applyTo).execute(args));
+        System.exit(Main.commandLine(degradation::applyTo, args).execute(args));
     }
 }

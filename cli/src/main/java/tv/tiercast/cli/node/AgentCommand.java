@@ -89,7 +89,7 @@ public final class AgentCommand implements Runnable {
 
     @Override
     public void run() {
-        HeapLimit.keep();
+        HeapLimit heap = HeapLimit.keep();
         if (config != null
                 && spec.commandLine().getParseResult().matchedOptionsSet().size() > 1) {
             throw new BadInputException("--config takes the place of all other flags");
@@ -106,7 +106,7 @@ public final class AgentCommand implements Runnable {
             }
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(agent, failed)));
             spec.commandLine().getOut().println("agent ready: viewers at " + agent.viewerAddresses());
-            Rehearsals.begin(credentials);
+            Rehearsals.begin(credentials, heap::isExceeded);
             platform.awaitFailure();
         } finally {
             failed.complete(true);

@@ -56,7 +56,7 @@ public final class ForwarderCommand implements Runnable {
 
     @Override
     public void run() {
-        HeapLimit.keep();
+        HeapLimit heap = HeapLimit.keep();
         Credentials credentials = Credentials.load(keys);
         Identity identity = credentials.identity();
         SiteSet hosted = sites != null ? sites : identity.sites();
@@ -69,7 +69,7 @@ public final class ForwarderCommand implements Runnable {
         try (RealPlatform platform = RealPlatform.start(credentials)) {
             ForwarderNode forwarder = new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted));
             spec.commandLine().getOut().println("forwarder ready: listening on " + forwarder.address());
-            Rehearsals.begin(credentials);
+            Rehearsals.begin(credentials, heap::isExceeded);
             platform.awaitFailure();
         }
     }

@@ -15,37 +15,43 @@ final class HeapLimit {
     private static final long PERIOD_MS = 50;
 
     /** What a process with one usual site holds after a collection, at most. */
-    private static final long BASE_BYTES = 20 * MB;
+    private static final long BASE_BYTES = 32 * MB;
 
     private static final long LEAST_ROOM_BYTES = 10 * MB;
 
     /** More viewers also make more garbage, so collections stay about as far apart. */
     private static final int ROOM_PER_BYTE = 4;
 
+    private volatile long limitBytes = Long.MAX_VALUE;
+
     private HeapLimit() {}
 
-    /** Leaves alone a heap whose size an operator has fixed, and a collector that would stop the node to collect it. */
-    static void keep() {
+    /** Leaves alone a heap whose size an operator has given, and a collector that would stop the node to collect it. */
+    static HeapLimit keep() {
+        HeapLimit limit = new HeapLimit();
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         boolean concurrent = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .anyMatch(collector -> collector.getName().endsWith(" Cycles"));
-        if (concurrent && heap.getInit() < heap.getMax() / 2) {
-            Thread thread = new Thread(HeapLimit::watch, "heap");
+        if (concurrent && heap.getInit() < 2 * BASE_BYTES) {
+            Thread thread = new Thread(limit::watch, "heap");
             thread.setDaemon(true);
             thread.start();
         }
+        return limit;
     }
 
-    static long limitBytes(long heldBytes) {
-        return heldBytes + LEAST_ROOM_BYTES + ROOM_PER_BYTE * Math.max(0, heldBytes - BASE_BYTES);
+    /** Work that can wait should do so now, or the heap will grow for it while it is being collected. */
+    boolean isExceeded() {
+        return usedBytes() > limitBytes;
     }
 
-    private static void watch() {
-        long heldBytes = BASE_BYTES / 2;
+    private void watch() {
+        limitBytes = LEAST_ROOM_BYTES;
         while (true) {
-            if (usedBytes() > limitBytes(heldBytes)) {
+            if (isExceeded()) {
                 System.gc();
-                heldBytes = usedBytes();
+                long heldBytes = usedBytes();
+                limitBytes = heldBytes + LEAST_ROOM_BYTES + ROOM_PER_BYTE * Math.max(0, heldBytes - BASE_BYTES);
             }
             Uninterruptibles.sleepUninterruptibly(PERIOD_MS, MILLISECONDS);
         }

@@ -2,6 +2,7 @@ package tv.tiercast.cli.rehearsal;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.OperationFailedException;
@@ -14,30 +15,35 @@ import tv.tiercast.runtime.keys.Credentials;
 public final class Rehearsals {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsals.class);
 
-    /** Enough to link all of a cut's code and compile its loops. More would take cores from the first audience. */
-    private static final int CUTS = 40;
+    /** The JVM compiles a method after about 200 calls. */
+    private static final int FIRST_CUTS = 300;
 
-    /** Later rehearsals compile the rest, and mend what the compiler has thrown away since. */
+    /** These mend what the compiler has thrown away since. */
+    private static final int LATER_CUTS = 60;
+
     private static final Duration PAUSE = Duration.ofMinutes(5);
 
-    /** A smaller machine begins with the pause. */
-    private static final int LEAST_CORES_TO_BEGIN = 3;
+    /** The lab sets it where all of a run's nodes share a few cores, which they need for their viewers. */
+    private static final String NEVER = "tiercast.noRehearsals";
 
     private Rehearsals() {}
 
-    public static void begin(Credentials credentials) {
-        Thread thread = new Thread(() -> repeat(credentials), "rehearsals");
+    /** A rehearsal begins no round of cuts while {@code mustRest}. */
+    public static void begin(Credentials credentials, BooleanSupplier mustRest) {
+        if (Boolean.getBoolean(NEVER)) {
+            return;
+        }
+        Thread thread = new Thread(() -> repeat(credentials, mustRest), "rehearsals");
         thread.setDaemon(true);
         thread.start();
     }
 
-    private static void repeat(Credentials credentials) {
-        if (Runtime.getRuntime().availableProcessors() < LEAST_CORES_TO_BEGIN) {
-            Uninterruptibles.sleepUninterruptibly(PAUSE);
-        }
+    private static void repeat(Credentials credentials, BooleanSupplier mustRest) {
+        int cuts = FIRST_CUTS;
         while (true) {
             try {
-                ShadowSite.play(credentials, CUTS);
+                ShadowSite.play(credentials, cuts, mustRest);
+                cuts = LATER_CUTS;
             } catch (OperationFailedException e) {
                 LOG.info("A rehearsal of cuts on a made-up site ended early, and will be repeated: {}", e.getMessage());
             }

@@ -49,6 +49,7 @@ final class ShadowController implements LinkHandler {
     private long agentMs;
     private long installedVersion;
     private long answeredMend;
+    private @Nullable Mend question;
     private @Nullable Declaration passedOn;
     private long budgetVersion;
 
@@ -126,7 +127,7 @@ final class ShadowController implements LinkHandler {
                             .setViewerAddress(message.getAttach().getViewerAddress())));
         }
         if (message.getMend().getId() > answeredMend) {
-            answer(message.getMend());
+            question = message.getMend();
         }
         admit(message.getRequestsList());
     }
@@ -148,7 +149,13 @@ final class ShadowController implements LinkHandler {
         }
     }
 
-    private void answer(Mend mend) {
+    /** The site falls back many times for each answer, which costs far more to rehearse. */
+    void answerIfAsked() {
+        Mend mend = question;
+        if (mend == null) {
+            return;
+        }
+        question = null;
         answeredMend = mend.getId();
         passedOn = null;
         while (ledger.version() < mend.getAboveVersion()) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tv.tiercast.agent.AgentNode;
@@ -16,6 +17,7 @@ import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.runtime.Address;
@@ -42,10 +44,13 @@ public final class ShadowSite implements LinkHandler {
     static final Address CONTROLLER = new Address("shadow-controller", 1);
     private static final Address FORWARDER = new Address("shadow-forwarder", 1);
     private static final long SILENCE_MS = 3_000;
+    private static final long STEP_MS = 4;
     private static final long PATIENCE_MS = 20_000;
 
-    /** Of the load, for the cuts of one round. None parks a viewer, since the agent would then damp the flapping link. */
-    private static final double[] SHARES = {0.5, 0.3, 0.2};
+    /** A round's cuts end at a fifth of the load. None parks a viewer, since the agent would then damp the flapping link. */
+    private static final int CUTS_PER_ROUND = 12;
+
+    private static final double SHARE_PER_CUT = 0.87;
 
     /** For an operator's cut. */
     private static final double PARKING_SHARE = 0.03;
@@ -61,15 +66,16 @@ public final class ShadowSite implements LinkHandler {
     private final ShadowViewers viewers;
     private final Redialer monitor;
     private final int cuts;
+    private final BooleanSupplier mustRest;
     private int cutsMade;
-    private int rounds;
+    private int operatorCutsMade;
     private int depth;
-    private int heardBeforeCut;
     private long steppedMs;
     private long readingKbps = ShadowController.BUDGET_KBPS;
 
-    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts) {
+    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts, BooleanSupplier mustRest) {
         this.cuts = cuts;
+        this.mustRest = mustRest;
         Platform outside = parts.apply(Identity.Role.CONTROLLER);
         TicketKey master = MasterKeys.generate(1, outside::randomLong);
         SiteSet sites = SiteSet.of(IntStream.of(SITE));
@@ -92,17 +98,17 @@ public final class ShadowSite implements LinkHandler {
     }
 
     /**
-     * Makes a site, cuts it so many times and takes it down again.
+     * Makes a site, cuts its link so many times, cuts it as an operator would, and takes it down again.
      *
      * @return how often a viewer heard of a fallback
      * @throws OperationFailedException if the site fails or stands still
      */
-    public static int play(Credentials credentials, int cuts) {
+    public static int play(Credentials credentials, int cuts, BooleanSupplier mustRest) {
         try (Backstage unused = Backstage.enter();
                 RealPlatform real = RealPlatform.start(credentials)) {
             PrivateNetwork network = new PrivateNetwork(real, credentials.identity());
-            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts);
-            site.loop.every(2, MILLISECONDS, site::step);
+            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts, mustRest);
+            site.loop.every(STEP_MS, MILLISECONDS, site::step);
             Object outcome = CompletableFuture.anyOf(site.finished, real.failure())
                     .exceptionally(Throwable::getCause)
                     .join();
@@ -118,6 +124,9 @@ public final class ShadowSite implements LinkHandler {
         if (nowMs - steppedMs > PATIENCE_MS) {
             finished.completeExceptionally(new OperationFailedException("it stood still after " + cutsMade + " cuts"));
         }
+        if (depth == 0 || depth >= CUTS_PER_ROUND) {
+            controller.answerIfAsked();
+        }
         if (!controller.isInStep() || monitor.link() == null) {
             return;
         }
@@ -128,44 +137,43 @@ public final class ShadowSite implements LinkHandler {
                 controller.liftCut();
                 depth = 0;
             }
-        } else if (depth > 0) {
-            // The answer takes 20 ms, which is time for more cuts.
-            if (depth < SHARES.length && viewers.fallbacksHeard() > heardBeforeCut) {
-                cutLink();
-            }
-        } else if (viewers.allKnowTheirPlaces()) {
+        } else if (depth > 0 && depth < CUTS_PER_ROUND) {
+            cutLink(readingKbps);
+        } else if (depth == 0 && !mustRest.getAsBoolean() && viewers.allKnowTheirPlaces()) {
             beginRound(nowMs);
         }
     }
 
     private void beginRound(long nowMs) {
         steppedMs = nowMs;
-        if (cutsMade >= cuts) {
+        if (operatorCutsMade == OPERATOR_CUTS) {
             finished.complete(viewers.fallbacksHeard());
-        } else if (cutsMade < cuts - OPERATOR_CUTS) {
-            rounds++;
-            cutLink();
+        } else if (cutsMade < cuts) {
+            cutLink(controller.ledger().loadKbps());
         } else if (nowMs - controller.servingSinceMs() > OPERATOR_AFTER_MS) {
             controller.passOnCut((long) (controller.ledger().loadKbps() * PARKING_SHARE));
-            depth = SHARES.length;
-            cutsMade++;
+            depth = CUTS_PER_ROUND;
+            call(ForwarderCall.newBuilder().setWatch(Watch.newBuilder().setDecisions(true)));
+            operatorCutsMade++;
         }
     }
 
-    private void cutLink() {
-        heardBeforeCut = viewers.fallbacksHeard();
-        read((long) (controller.ledger().loadKbps() * SHARES[depth++] * (1 + rounds % 3 * 0.1)));
+    private void cutLink(long fromKbps) {
+        read((long) (fromKbps * SHARE_PER_CUT));
+        depth++;
         cutsMade++;
     }
 
     private void read(long kbps) {
         readingKbps = kbps;
+        call(ForwarderCall.newBuilder().setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)));
+    }
+
+    private void call(ForwarderCall.Builder call) {
         Link link = monitor.link();
         if (link != null) {
             link.send(ToForwarder.newBuilder()
-                    .addCalls(ForwarderCall.newBuilder()
-                            .setSite(SITE)
-                            .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)))
+                    .addCalls(call.setSite(SITE))
                     .build()
                     .toByteArray());
         }

@@ -33,7 +33,7 @@ class ShadowSiteTest {
         List<CutStage> announced = new CopyOnWriteArrayList<>();
         CutStage.listen((stage, site) -> announced.add(stage));
         try {
-            assertThat(ShadowSite.play(credentials(), 6)).isGreaterThan(ShadowViewers.COUNT);
+            assertThat(ShadowSite.play(credentials(), 6, () -> false)).isGreaterThan(ShadowViewers.COUNT);
         } finally {
             CutStage.listen((stage, site) -> {});
         }

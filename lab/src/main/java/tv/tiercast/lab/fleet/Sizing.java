@@ -20,6 +20,7 @@ public record Sizing(
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int SMALL_MACHINE_CORES = 4;
     private static final long CROWDED_VIEWERS_PER_CORE = 10_000;
+    private static final long VIEWERS_OF_A_LARGE_NODE = 3_000;
     private static final long LARGE_FLEET = 200_000;
     private static final double VIEWERS_PER_LANE = 125_000;
 
@@ -91,7 +92,12 @@ public record Sizing(
             case AGENT -> 256 + viewers / hosts / 300;
             case FORWARDER -> 192 + viewers / hosts / 1000;
         };
-        return options(heapMb, sharesMachine);
+        List<String> options = new ArrayList<>();
+        if (heapMb > 0 && viewers / hosts > VIEWERS_OF_A_LARGE_NODE) {
+            options.add("-Xms" + heapMb + "m");
+        }
+        options.addAll(List.of(options(heapMb, sharesMachine)));
+        return options.toArray(String[]::new);
     }
 
     String[] viewersOptions(boolean sharesMachine) {
@@ -102,7 +108,7 @@ public record Sizing(
         List<String> options = new ArrayList<>();
         if (sharesMachine && CORES <= SMALL_MACHINE_CORES) {
             // Nine JVMs that optimise at once leave no core for their work.
-            options.add("-XX:TieredStopAtLevel=1");
+            options.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dtiercast.noRehearsals=true"));
         }
         if (isCrowded() && viewers <= LARGE_FLEET) {
             // A concurrent collector needs a spare core.

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.runtime.Backstage;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Urgency;
 
@@ -28,7 +29,7 @@ final class UrgentThreads {
     UrgentThreads(RealLoop loop, int cores) {
         this.loop = loop;
         governor = new RealTimeGovernor(cores);
-        allowed = CompletableFuture.supplyAsync(() -> Transport.EPOLL && start(), loop.netty());
+        allowed = CompletableFuture.supplyAsync(() -> Transport.EPOLL && !Backstage.isHere() && start(), loop.netty());
     }
 
     /** The same for a loop, which need not wait the tenths of a second that the first native call takes. */
