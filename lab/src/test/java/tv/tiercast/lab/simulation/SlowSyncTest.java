@@ -1,11 +1,13 @@
 package tv.tiercast.lab.simulation;
 
+import static com.google.common.math.Quantiles.median;
 import static com.google.common.math.Quantiles.percentiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,11 +44,15 @@ class SlowSyncTest {
         boolean ownDisk = node.startsWith("forwarder");
         assertThat(run.figure("/time_to_fit_ms/max"))
                 .isBetween(ownDisk ? syncMs / 2.0 : 0, ownDisk ? twoSyncsMs + 50 : syncMs / 2.0);
-        assertThat(run.figure("/tune_ms/p50")).isBetween(syncMs / 2.0, 2.0 * syncMs);
+        // The slow forwarder serves the even sites.
+        List<Wait> slowed = waits(run.history(), site -> !ownDisk || site % 2 == 0);
+        assertThat(median().compute(
+                                slowed.stream().map(wait -> wait.ms(wait.dueUs)).toList()))
+                .isBetween(syncMs / 2.0, 2.0 * syncMs);
         // The slowest requests also wait for the same viewer's previous one.
         assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + 50);
 
-        List<Wait> waits = waits(run.history());
+        List<Wait> waits = waits(run.history(), site -> true);
         // The answer to a fallback may just miss the sync of a request that is on its way, which then waits for a
         // third.
         assertThat(waits)
@@ -63,7 +69,7 @@ class SlowSyncTest {
         return percentiles().index(99).compute(values.toList());
     }
 
-    private static List<Wait> waits(History history) {
+    private static List<Wait> waits(History history, IntPredicate sites) {
         record Asked(int site, long viewer, long id) {}
         Map<Asked, Wait> waits = new HashMap<>();
         Map<Integer, Long> fallbacks = new HashMap<>();
@@ -71,7 +77,9 @@ class SlowSyncTest {
             history.readPart(part, event -> {
                 int site = event.getSite();
                 long fallback = event.getDelivery().getFallbackNumber();
-                if (event.hasRequest() && event.getAtUs() >= history.window().getStartUs()) {
+                if (event.hasRequest()
+                        && sites.test(site)
+                        && event.getAtUs() >= history.window().getStartUs()) {
                     waits.put(
                             new Asked(
                                     site, event.getViewer(), event.getRequest().getId()),
