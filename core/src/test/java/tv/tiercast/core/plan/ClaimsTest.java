@@ -53,6 +53,25 @@ class ClaimsTest {
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactlyInAnyOrder(800, 1500);
     }
 
+    /** Beside the premium viewer's claim to 4,500 there is room for the basic one's step, but not for both its groups. */
+    @Test
+    void aRaiseBesideAClaimIsChargedOnlyWhatItAdds() {
+        TestSite site = new TestSite(LINEUP, 7_500);
+        site.join(1, 1, PREMIUM, 4500);
+        site.join(2, 2, BASIC, 800);
+        site.join(3, 3, CRITICAL, 4500);
+        int loweredKbps = site.kbps(1);
+        site.report(1, LinkState.NONE);
+        site.leave(3);
+        site.budget(loweredKbps + 4_500 + 1_500);
+        site.report(2, LinkState.of(1500, 0));
+
+        site.run(12_000);
+
+        assertThat(site.kbps(1)).isEqualTo(loweredKbps).isLessThan(4_500);
+        assertThat(site.kbps(2)).isEqualTo(1_500);
+    }
+
     @Test
     void requestsThatComeTogetherAreJudgedOneAtATime() {
         TestSite site = new TestSite(LINEUP, 1200);

@@ -32,7 +32,7 @@ final class UplinkOffer {
     private boolean served = true;
     private double price;
 
-    /** {@code openableKbps} is the most that the groups which it opens may cost together. */
+    /** {@code openableKbps} is the most that the groups which it opens may add to the load. */
     UplinkOffer(
             SurveyedDraft site, int level, List<ChannelSurvey> channels, Predicate<Seat> eligible, long openableKbps) {
         this.openableKbps = openableKbps;
@@ -151,8 +151,22 @@ final class UplinkOffer {
         price = knapsack.price();
     }
 
+    /** What the groups that these tiers open would cost, less those that a grant would empty. */
     private int openingKbps(int c, int tiers) {
-        return ChannelSurvey.costKbps(channels.get(c).ladder, tiers & ~channels.get(c).openTiers);
+        ChannelSurvey channel = channels.get(c);
+        int openedKbps = ChannelSurvey.costKbps(channel.ladder, tiers & ~channel.openTiers);
+        int emptied = openedKbps == 0 || openableKbps == Long.MAX_VALUE ? 0 : channel.openTiers & ~tiers;
+        ChannelAudience audience = emptied == 0 ? null : site.audience(channel.ladder);
+        for (int i = 0; audience != null && emptied != 0 && i < audience.seats.size(); i++) {
+            Seat seat = audience.seats.get(i);
+            emptied &= eligible.test(seat) && gains(audience, seat, tiers) ? -1 : ~channel.ladder.bitOf(seat.kbps());
+        }
+        return Math.max(0, openedKbps - ChannelSurvey.costKbps(channel.ladder, emptied));
+    }
+
+    private static boolean gains(ChannelAudience audience, Seat seat, int tiers) {
+        return seat.wish().penalty(seat.wish().bestOf(tiers, seat.heldTier()))
+                < seat.wish().penalty(audience.tierOf(seat));
     }
 
     /** Starts a channel on the best item that costs no more than what it keeps now, and returns what that saves. */
@@ -181,9 +195,8 @@ final class UplinkOffer {
     private static boolean grant(ChannelAudience audience, Predicate<Seat> eligible, int tiers, boolean regrouping) {
         boolean any = false;
         for (Seat seat : audience.seats) {
-            int tier = seat.wish().bestOf(tiers, seat.heldTier());
-            if (eligible.test(seat) && seat.wish().penalty(tier) < seat.wish().penalty(audience.tierOf(seat))) {
-                audience.grant(seat, tier);
+            if (eligible.test(seat) && gains(audience, seat, tiers)) {
+                audience.grant(seat, seat.wish().bestOf(tiers, seat.heldTier()));
                 any = true;
             } else if (regrouping && rides(seat, tiers)) {
                 audience.ride(seat, tiers);
