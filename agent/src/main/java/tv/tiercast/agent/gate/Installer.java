@@ -124,7 +124,7 @@ public final class Installer {
     }
 
     public void onLink(boolean up, long epoch) {
-        backlog.witness().onLink(backlog.installed().version(), sentVersion);
+        backlog.witness().onLink(up, backlog.installed().version(), sentVersion);
         unconfirmedFallback = sentFallback == null ? unconfirmedFallback : sentFallback;
         fitness.onLink();
         linked = up;

@@ -25,8 +25,11 @@ final class TableWitness {
     private TableTrust trust = TableTrust.DISK_ONLY;
     private long unconfirmedVersion;
     private long standbysTurnEndsMs = NEVER;
+    private long closedMs = NEVER;
+    private long closedForMs;
     private boolean toldBudgets;
     private boolean followedBudgets;
+    private boolean followedItself;
     private List<FollowedTable> followedByOthers = List.of();
 
     TableTrust trust() {
@@ -34,7 +37,8 @@ final class TableWitness {
     }
 
     /** The link to the forwarder has opened or closed. */
-    void onLink(long installedVersion, long sentVersion) {
+    void onLink(boolean up, long installedVersion, long sentVersion) {
+        closedMs = up ? closedMs : NEVER;
         unconfirmedVersion = Math.max(unconfirmedVersion, sentVersion > installedVersion ? sentVersion : 0);
         standbysTurnEndsMs = NEVER;
     }
@@ -47,6 +51,7 @@ final class TableWitness {
         } else if (trust == TableTrust.WITNESSED) {
             trust = TableTrust.FOLLOWED;
             followedBudgets = toldBudgets;
+            followedItself = true;
         }
         toldBudgets = table.getTellsBudgets();
     }
@@ -65,6 +70,8 @@ final class TableWitness {
     }
 
     void advance(long installedVersion, long nowMs) {
+        closedMs = Math.min(closedMs, nowMs);
+        closedForMs = nowMs - closedMs;
         standbysTurnEndsMs = Math.min(standbysTurnEndsMs, nowMs + STANDBYS_TURN_MS);
         if (trust == TableTrust.AWAITING_STANDBY && nowMs >= standbysTurnEndsMs) {
             trust = TableTrust.DISK_ONLY;
@@ -73,6 +80,7 @@ final class TableWitness {
             if (followedByOthers.get(i).getVersion() == installedVersion) {
                 trust = TableTrust.FOLLOWED;
                 followedBudgets = followedByOthers.get(i).getWithBudgets();
+                followedItself = false;
             }
         }
     }
@@ -91,6 +99,7 @@ final class TableWitness {
         question.setWitnessed(trust.isFirstHand())
                 .setFollowed(!trust.restsOnDisk())
                 .setFollowedBudgets(trust == TableTrust.FOLLOWED && followedBudgets)
+                .setFollowedAgoMs(trust == TableTrust.FOLLOWED && followedItself ? closedForMs : 0)
                 .setUnconfirmedVersion(unconfirmedVersion);
     }
 }

@@ -64,13 +64,26 @@ class TableWitnessTest {
     @Test
     void anInstallThatALinkClosedOverIsUnconfirmedUntilTheTableHasIt() {
         witness.onInstalled(5);
-        witness.onLink(5, 7);
+        witness.onLink(false, 5, 7);
         witness.onTable(RELOADED, TableWitness.Reading.OWN, 5);
         assertThat(witness.trust()).isEqualTo(TableTrust.UNCONFIRMED);
         assertThat(question().getUnconfirmedVersion()).isEqualTo(7);
 
         witness.onInstalled(7);
         assertThat(witness.trust()).isEqualTo(TableTrust.WITNESSED);
+    }
+
+    @Test
+    void aStandbySaysHowLongAgoItLostTheForwarder() {
+        witness.onTable(RUNNING, TableWitness.Reading.NEWS, 5);
+        witness.advance(5, 0);
+        witness.onLink(false, 5, 5);
+        witness.advance(5, 1_000);
+        witness.onLink(true, 5, 5);
+        witness.onTable(RELOADED, TableWitness.Reading.KNOWN, 5);
+        witness.advance(5, 8_000);
+
+        assertThat(question().getFollowedAgoMs()).isEqualTo(7_000);
     }
 
     private Mend question() {
