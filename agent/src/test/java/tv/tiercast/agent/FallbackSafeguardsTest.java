@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -107,8 +109,9 @@ class FallbackSafeguardsTest {
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
     }
 
-    @Test
-    void oneThatWasDeliveredButNotConfirmedIsPutBackWithALostTable() {
+    @ParameterizedTest
+    @CsvSource({"false, 800", "true, " + JOIN_KBPS})
+    void oneThatWasNotConfirmedIsPutBackWithALostTableUnlessTheSiteIsCutOff(boolean cutOff, int kbps) {
         rig.forwarder.disk().setSyncTime(Duration.ofMillis(100));
         rig.setCapacity(1_000);
         rig.run(5);
@@ -117,14 +120,17 @@ class FallbackSafeguardsTest {
         rig.forwarder.powerLoss();
         rig.forwarder.disk().erase();
         rig.forwarder.restart();
+        if (cutOff) {
+            rig.cutOff();
+        }
         rig.run(6_000);
         assertThat(viewer.assignment.getKbps()).isEqualTo(JOIN_KBPS);
 
         deafness.heal();
         rig.run(3_000);
 
-        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
-        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(kbps);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(kbps);
     }
 
     @Test

@@ -70,6 +70,12 @@ public final class SiteFallback {
         return state;
     }
 
+    /** Until when a site of this shard may fall back; 0 if it may not now. */
+    public static long leaseEndMs(Shard shard, long nowMs) {
+        long endMs = FallbackObstacles.leaseEndMs(shard);
+        return nowMs < endMs ? endMs : 0;
+    }
+
     /** Takes an operator's cut from a controller, and has {@code wake} run once its record is overdue. */
     public void onPassedOn(Declaration cut, Shard shard, SiteClock clock, Runnable wake) {
         long nowMs = clock.nowMs();

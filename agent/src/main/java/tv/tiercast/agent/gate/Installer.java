@@ -156,8 +156,9 @@ public final class Installer {
      * Catches up with a table that is ahead of us, and mends one that is behind.
      *
      * @param epoch under which to mend it; 0 to leave that to the owner
+     * @param leaseEndMs until when the site may fall back; 0 if it may not
      */
-    public void onTable(Table table, long epoch, long ownClockId, ByteString note) {
+    public void onTable(Table table, long epoch, long ownClockId, ByteString note, long leaseEndMs) {
         if (tablesAwaited == 0 || --tablesAwaited > 0) {
             return;
         }
@@ -175,9 +176,10 @@ public final class Installer {
         // An owner whose grant we never saw installed may be a new agent, which knows only what the disk says.
         long mendEpoch = epoch == 0 && table.getEpoch() > installed.owner().getEpoch() ? table.getEpoch() : epoch;
         boolean restores = (held.getVersion() < installed.version() || lostFallback) && mendEpoch != 0;
-        // It may have been delivered, and lost with the disk. Viewers hear of it once it is saved again.
+        // It may have been delivered, and lost with the disk. If it was not, it is a new one, and so needs the lease.
         if (restores
                 && held.getVersion() < installed.version()
+                && leaseEndMs != 0
                 && unconfirmedFallback != null
                 && unconfirmedFallback.message().getTableVersion() == installed.version()) {
             sentFallback = unconfirmedFallback;
@@ -202,7 +204,8 @@ public final class Installer {
         if (restores) {
             LOG.warn(
                     "Site {}: the forwarder is back at version {}; restoring {}", site, held.getVersion(), sentVersion);
-            send(restoring(note).setEpoch(mendEpoch).setWitnessed(vouches));
+            Install.Builder restore = restoring(note).setEpoch(mendEpoch).setWitnessed(vouches);
+            send(sentFallback == null ? restore : restore.setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
         } else if (vouches) {
             send(Install.newBuilder().setEpoch(epoch).setWitnessed(true));
         }

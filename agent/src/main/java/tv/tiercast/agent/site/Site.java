@@ -358,7 +358,12 @@ public final class Site implements Standing {
         }
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.
-        installer.onTable(table, takeover.ownerIsAlive() ? 0 : claim.highestEpoch(), claim.clockId(), keyring.note());
+        installer.onTable(
+                table,
+                takeover.ownerIsAlive() ? 0 : claim.highestEpoch(),
+                claim.clockId(),
+                keyring.note(),
+                SiteFallback.leaseEndMs(shard(), lane.clock().nowMs()));
         ControllerLink adopter = offer.onTable(table.getEpoch());
         if (adopter != null) {
             adopter.send(courier.header(lane.clock().nowMs())
