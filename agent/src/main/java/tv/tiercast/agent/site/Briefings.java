@@ -43,7 +43,7 @@ final class Briefings {
         }
         List<ViewerBrief> briefs = viewers.next(nowMs);
         if (listeners != 0 && (nowMs >= dueMs || !briefs.isEmpty())) {
-            dueMs = nowMs + PERIOD_MS;
+            dueMs = (nowMs / PERIOD_MS + 1) * PERIOD_MS; // with the lane's other sites, in one frame
             forwarder.send(ForwarderCall.newBuilder()
                     .setSite(site)
                     .setBrief(Briefing.newBuilder()
@@ -53,6 +53,10 @@ final class Briefings {
                             .addAllViewers(briefs))
                     .build());
         }
+    }
+
+    long nextDueMs() {
+        return listeners == 0 ? Long.MAX_VALUE : dueMs;
     }
 
     void take(Briefing briefing, long nowMs) {

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.site;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,7 +92,7 @@ public final class Site implements Standing {
         courier = new Courier(id, claim, backlog, gate, audience, digests, fallback);
         offer = new LedgerOffer(claim, takeover, installer);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
-        surveyAtMs = lane.clock().nowMs() + Digests.offsetMs(phase);
+        surveyAtMs = lane.clock().nowMs() / Digests.PERIOD_MS * Digests.PERIOD_MS + Digests.offsetMs(phase);
     }
 
     /** What viewers hold. */
@@ -260,7 +261,7 @@ public final class Site implements Standing {
 
     private long nextChoreMs(long nowMs) {
         long attachMs = LongMath.saturatedAdd(attachedMs, attachEveryMs(nowMs));
-        return Math.min(Math.min(nowMs + LONGEST_REST_MS, surveyAtMs), Math.min(attachMs, audience.nextChoreMs()));
+        return Longs.min(nowMs + LONGEST_REST_MS, surveyAtMs, attachMs, briefings.nextDueMs(), audience.nextChoreMs());
     }
 
     @Override
