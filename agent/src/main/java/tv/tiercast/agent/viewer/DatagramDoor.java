@@ -1,7 +1,6 @@
 package tv.tiercast.agent.viewer;
 
 import java.net.InetSocketAddress;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -9,9 +8,7 @@ import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Hello;
 import tv.tiercast.protocol.viewer.Identify.Cause;
-import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.runtime.BurstSender.Datagram;
 import tv.tiercast.runtime.DatagramBatch;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Network;
@@ -61,7 +58,7 @@ public final class DatagramDoor implements ViewerLane.Door {
 
     @Override
     public Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket) {
-        return new Sender(address, site, viewer, ticket);
+        return new DatagramEndpoint(port.replyPort(), out, address, site, viewer, ticket.key());
     }
 
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
@@ -74,7 +71,7 @@ public final class DatagramDoor implements ViewerLane.Door {
     private void onBatch(DatagramBatch batch, int backlog) {
         sleptUntilMs = lane.sleptUntilMs();
         long nowMs = lane.siteTimeUs() / 1_000;
-        shortWay.begin(batch, fingerprintOf(port.replyPort()), sleptUntilMs, nowMs);
+        shortWay.begin(batch, DatagramEndpoint.fingerprintOf(port.replyPort()), sleptUntilMs, nowMs);
         for (int i = 0; i < batch.size(); i++) {
             Reception reception = shortWay.reception(i);
             if (reception != null) {
@@ -132,7 +129,7 @@ public final class DatagramDoor implements ViewerLane.Door {
         Session session = reception.find(viewer);
         Credential known = session != null && message.hasCheckIn() ? session.sealerOf(data, length) : null;
         if (known != null) {
-            return checkIn(reception, message, new Sender(from, site, viewer, known), nowMs);
+            return checkIn(reception, message, from, data, known, nowMs);
         }
         if (message.hasHello() || message.hasCheckIn()) {
             return triage.wantsHello(from, viewer, nowMs) ? greet(reception, message, from, data, length, nowMs) : null;
@@ -146,7 +143,7 @@ public final class DatagramDoor implements ViewerLane.Door {
         }
         Credential ticket = session == null ? null : session.sealerOf(data, length);
         if (session != null && ticket != null) {
-            Sender sender = new Sender(from, site, viewer, ticket);
+            Endpoint sender = endpoint(from, site, viewer, ticket);
             session.clock().noteSleep(sleptUntilMs);
             boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)
@@ -180,20 +177,24 @@ public final class DatagramDoor implements ViewerLane.Door {
             return Cause.BAD_TICKET;
         }
         if (message.hasCheckIn()) {
-            return checkIn(reception, message, new Sender(from, Datagrams.site(data), viewer, ticket), nowMs);
+            return checkIn(reception, message, from, data, ticket, nowMs);
         }
         reception.onHello(
-                viewer, ticket, hello.getNonce(), new Sender(from, Datagrams.site(data), viewer, ticket), nowMs);
+                viewer, ticket, hello.getNonce(), endpoint(from, Datagrams.site(data), viewer, ticket), nowMs);
         return null;
     }
 
-    private static @Nullable Cause checkIn(Reception reception, FromViewer message, Sender from, long nowMs) {
-        reception.onCheckIn(from.viewer, from.ticket, message.getClockId(), message.getCheckIn(), from, nowMs);
+    private @Nullable Cause checkIn(
+            Reception reception,
+            FromViewer message,
+            InetSocketAddress from,
+            byte[] data,
+            Credential ticket,
+            long nowMs) {
+        long viewer = Datagrams.viewer(data);
+        Endpoint sender = endpoint(from, Datagrams.site(data), viewer, ticket);
+        reception.onCheckIn(viewer, ticket, message.getClockId(), message.getCheckIn(), sender, nowMs);
         return null;
-    }
-
-    private static long fingerprintOf(DatagramPort recipient) {
-        return (long) recipient.address().host().hashCode() << Integer.SIZE;
     }
 
     private void noteBacklog(Reception reception, int backlog, long nowMs) {
@@ -204,42 +205,6 @@ public final class DatagramDoor implements ViewerLane.Door {
         if (nowMs >= quietUntilMs) {
             quietUntilMs = nowMs + WARN_EVERY_MS;
             LOG.warn("{} is behind with its datagrams. If this recurs, add a lane or a core", address());
-        }
-    }
-
-    private final class Sender implements Endpoint {
-        private final DatagramPort replyPort = port.replyPort();
-        private final InetSocketAddress address;
-        private final int site;
-        private final long viewer;
-        private final Credential ticket;
-
-        Sender(InetSocketAddress address, int site, long viewer, Credential ticket) {
-            this.address = address;
-            this.site = site;
-            this.viewer = viewer;
-            this.ticket = ticket;
-        }
-
-        @Override
-        public void send(ToViewer message) {
-            replyPort.send(address, out, Datagrams.write(out, site, viewer, message, ticket.key()));
-        }
-
-        @Override
-        public Datagram seal(ToViewer message) {
-            return new Datagram(
-                    replyPort, address, Arrays.copyOf(out, Datagrams.write(out, site, viewer, message, ticket.key())));
-        }
-
-        @Override
-        public InetSocketAddress datagramAddress() {
-            return address;
-        }
-
-        @Override
-        public long fingerprint() {
-            return DatagramBatch.fingerprint(address) ^ fingerprintOf(replyPort);
         }
     }
 }

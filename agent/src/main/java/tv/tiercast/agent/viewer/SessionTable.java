@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import static tv.tiercast.agent.viewer.SessionRow.CELLS;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,16 @@ final class SessionTable {
     private static final int LEAST_GROWTH = 16;
     private static final int CELLS_PER_CACHE_LINE = 8;
 
-    private final Long2IntOpenHashMap slots = new Long2IntOpenHashMap();
+    private static final class Index extends Long2IntOpenHashMap {
+        private static final long serialVersionUID = 1;
+
+        long touch(long viewer) {
+            int home = (int) HashCommon.mix(viewer) & mask;
+            return key[home] + value[home];
+        }
+    }
+
+    private final Index slots = new Index();
     private final List<Session> all = new ArrayList<>();
     private final SessionRow.Cursor cursor = new SessionRow.Cursor();
     private long[] cells = {};
@@ -52,6 +62,11 @@ final class SessionTable {
     /** The same with a view of the caller's. */
     void point(SessionRow.Cursor view, int slot) {
         view.at(cells, slot * CELLS);
+    }
+
+    /** The same as {@link #prefetch}, for what {@link #slotOf} will read. */
+    void prefetchSlot(long viewer) {
+        unusedSum += slots.touch(viewer);
     }
 
     /** Brings a row into the processor's cache. In a loop that does nothing else, the waits for many rows overlap. */

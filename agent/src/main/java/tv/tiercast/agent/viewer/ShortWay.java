@@ -53,7 +53,13 @@ final class ShortWay {
                     ? receptionOf(Datagrams.site(data))
                     : null;
             receptions[i] = reception;
-            slots[i] = reception == null ? SessionTable.NONE : reception.table.slotOf(Datagrams.viewer(data));
+            if (reception != null) {
+                reception.table.prefetchSlot(Datagrams.viewer(data));
+            }
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            Reception reception = receptions[i];
+            slots[i] = reception == null ? SessionTable.NONE : reception.table.slotOf(Datagrams.viewer(batch.data(i)));
         }
         for (int i = 0; i < batch.size(); i++) {
             if (slots[i] != SessionTable.NONE) {

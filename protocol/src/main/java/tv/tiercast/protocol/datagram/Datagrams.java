@@ -78,7 +78,11 @@ public final class Datagrams {
     }
 
     public static int write(byte[] into, int site, long viewer, ToViewer body, DatagramKey key) {
-        return seal(into, frame(into, TO_VIEWER, site, viewer, body), key.k0(), key.k1());
+        return write(into, site, viewer, body, key.k0(), key.k1());
+    }
+
+    public static int write(byte[] into, int site, long viewer, ToViewer body, long k0, long k1) {
+        return seal(into, frame(into, TO_VIEWER, site, viewer, body), k0, k1);
     }
 
     /** The one datagram that carries no proof: its tag is zero. */
