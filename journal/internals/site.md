@@ -19,7 +19,8 @@
 
 ## Overload
 
-A lane is *behind* once it has read 2,048 datagrams without finding its socket empty. It then answers one Hello of a viewer
+Reports, Confirms and routine check-ins wait for the 10 ms tick in [a second socket](../reading-at-the-tick.md), so they never crowd out a request.
+A lane is *behind* once it has read 2,048 datagrams more than usual without finding a socket empty. It then answers one Hello of a viewer
 in 0.2 s, repeats assignments more slowly, and asks only 500 quiet viewers a second for a Hello. Past 65,536 datagrams it reads
 one report in 2.5 s from `basic` viewers, and each time the count grows fourfold, from the next priority up. Requests, and viewers
 with a move to hear of, are served as usual, and the time does not count as any viewer's silence.
