@@ -10,7 +10,6 @@ import java.util.List;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.ToSite;
@@ -35,10 +34,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     long topologyVersion = UNKNOWN;
     long configVersion = UNKNOWN;
     long stallEndedMs;
-
-    /** Whether a presence has had news for the routes since they were last chosen. */
-    boolean leadersChanged;
-
     private long presenceMs;
     private long connections;
 
@@ -107,27 +102,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         if (frame.hasPresence()) {
             stallEndedMs = presenceMs != 0 && heardMs() - presenceMs > STALL_MS ? heardMs() : stallEndedMs;
             presenceMs = heardMs();
-            leadersChanged |= id != frame.getPresence().getController() || !namesSameLeaders(frame.getPresence());
             id = frame.getPresence().getController();
             takesFallbacks = frame.getPresence().getTakesFallbacks();
             shards.clear();
             frame.getPresence().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
         }
         controllers.onFrame(this, frame);
-    }
-
-    private boolean namesSameLeaders(Presence presence) {
-        for (ShardPresence said : presence.getShardsList()) {
-            ShardPresence before = shards.get(said.getShard());
-            if (!shards.containsKey(said.getShard())
-                    || said.getTerm() != before.getTerm()
-                    || said.hasLeader() != before.hasLeader()
-                    || said.getLeader() != before.getLeader()
-                    || said.getServed() != before.getServed()) {
-                return false;
-            }
-        }
-        return presence.getShardsCount() == shards.size();
     }
 
     @Override

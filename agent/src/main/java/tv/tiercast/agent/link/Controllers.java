@@ -37,7 +37,6 @@ public final class Controllers {
     /** The last catalog that an operator applied, which a cluster restored from an earlier backup lacks. */
     private SealedCatalog kept = SealedCatalog.getDefaultInstance();
 
-    private boolean allWereHeard;
     private Topology topology = Topology.getDefaultInstance();
 
     public Controllers(Network network, Loop loop, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
@@ -102,9 +101,7 @@ public final class Controllers {
         }
         if (frame.hasPresence() || frame.hasTopology()) {
             shards.forEach(shard -> shard.heard(from, from.heardMs()));
-            if (frame.hasTopology() || from.leadersChanged || !allWereHeard || !allAreHeard()) {
-                review();
-            }
+            review();
         }
     }
 
@@ -113,14 +110,7 @@ public final class Controllers {
         shards.forEach(Shard::listen);
     }
 
-    private boolean allAreHeard() {
-        long sinceMs = clock.nowMs() - Shard.UNHEARD_AFTER_MS;
-        return links.stream().allMatch(link -> link.heardMs() >= sinceMs);
-    }
-
     void review() {
-        allWereHeard = allAreHeard();
-        links.forEach(link -> link.leadersChanged = false);
         boolean changed = false;
         for (Shard shard : shards) {
             changed |= shard.review();

@@ -17,7 +17,7 @@ public final class Shard {
     private static final long SILENT_CUT_OFF_MS = 750;
 
     /** A controller speaks every 100 ms. Silence is measured against the others, so our own pause blames nobody. */
-    static final long UNHEARD_AFTER_MS = 250;
+    private static final long UNHEARD_AFTER_MS = 250;
 
     /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
     private static final long SPARE_MS = 450;

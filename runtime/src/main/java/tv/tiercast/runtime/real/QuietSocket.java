@@ -3,7 +3,6 @@ package tv.tiercast.runtime.real;
 import com.sun.jna.Platform;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.BatchReader;
 import tv.tiercast.runtime.DatagramSieve;
-import tv.tiercast.runtime.Network;
 
 /**
  * A second socket on a port, to which the kernel gives the datagrams that may wait. No loop watches it, so an arrival
@@ -24,8 +22,6 @@ final class QuietSocket {
 
     /** About 2,500 datagrams. A smaller buffer could overflow between two reads. */
     static final int LEAST_BUFFER_BYTES = 2 << 20;
-
-    private static final int SMALLER_BATCH_TIMES = 8;
 
     private QuietSocket() {}
 
@@ -48,11 +44,6 @@ final class QuietSocket {
             socket.setSendBufferSize(bufferBytes / 2);
             socket.bind(channel.localAddress());
             SieveProgram.attach(sieve, socket);
-            // Netty prepares for a whole batch at every read, and the rest now comes singly.
-            channel.config()
-                    .setOption(
-                            EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE,
-                            Network.MAX_DATAGRAM_BYTES * SMALLER_BATCH_TIMES);
             channel.closeFuture().addListener(closed -> close(socket));
             return new BatchReader(loop, () -> batch.read(socket), (read, backlog) -> {
                 handler.onBatch(read, backlog);
