@@ -83,13 +83,13 @@ public record Sizing(
     }
 
     /**
-     * As an operator would for a large fleet: a heap of its final size, touched before it is needed. A controller's own
-     * options already suit one.
+     * As an operator would for a large fleet: a heap of its final size, with room for a storm, touched before it is
+     * needed. A controller's own options already suit one.
      */
     String[] javaOptions(Node.Kind kind, boolean sharesMachine) {
         long heapMb = switch (kind) {
             case CONTROLLER -> 0;
-            case AGENT -> 256 + viewers / hosts / 300;
+            case AGENT -> 256 + viewers / hosts / 125;
             case FORWARDER -> 192 + viewers / hosts / 1000;
         };
         List<String> options = new ArrayList<>();
@@ -101,7 +101,7 @@ public record Sizing(
     }
 
     String[] viewersOptions(boolean sharesMachine) {
-        return options(256 + viewers / hosts / 250, sharesMachine);
+        return options(256 + viewers / hosts / 125, sharesMachine);
     }
 
     private String[] options(long heapMb, boolean sharesMachine) {
