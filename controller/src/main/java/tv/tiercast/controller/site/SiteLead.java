@@ -119,10 +119,12 @@ public final class SiteLead {
         int settled = 0;
         Step step = nextStep(requests, wallMs, commitMs);
         while (step != null) {
+            boolean skipped = step.record().getVersion() <= skipsThrough();
             steps++;
             settled = (int)
                     Math.min(requests.size(), Math.max(settled, step.record().getThroughSeq() - firstSeq));
-            boolean more = entry.test(step)
+            // An empty record costs next to nothing, and the answer behind it would otherwise wait for its commit.
+            boolean more = (entry.test(step) || skipped)
                     && (settled < requests.size() || openMend() != null)
                     && steps < REQUESTS_PER_ENTRY
                     && !inFlight.endsSession()
@@ -204,6 +206,14 @@ public final class SiteLead {
         return mend == null || inFlight.answersMend(mend.getId()) ? null : mend;
     }
 
+    /** The last version whose number a fallback may have used; 0 if no question is open. */
+    private long skipsThrough() {
+        Mend question = openMend();
+        return question == null
+                ? 0
+                : Math.min(question.getAboveVersion(), question.getHeldThrough() + FallbackOverlay.MAX_RECORDS);
+    }
+
     /** None if a record that rested on them would be stale on arrival, as it always would at a cut-off site. */
     private Measurements measurements(long commitMs) {
         Measurements measurements = site.measurements();
@@ -229,8 +239,7 @@ public final class SiteLead {
         if (question == null) {
             return plan(inFlight.ledger(), requests, budget, null, commitMs);
         }
-        if (inFlight.version()
-                < Math.min(question.getAboveVersion(), question.getHeldThrough() + FallbackOverlay.MAX_RECORDS)) {
+        if (inFlight.version() < skipsThrough()) {
             return emptyRecord();
         }
         host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, question.getFallen() ? 1 : 0);

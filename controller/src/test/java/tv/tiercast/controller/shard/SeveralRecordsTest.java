@@ -13,6 +13,7 @@ import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.site.Formats;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
 
@@ -56,6 +57,19 @@ class SeveralRecordsTest {
         leader.commitAll();
 
         assertThat(recordsByEntry()).allMatch(records -> records > 1 && (records - 1) * 150 < 1_000);
+    }
+
+    @Test
+    void theVersionsThatAMendSkipsShareTheEntryOfItsAnswerHoweverLateTheTurn() {
+        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
+        leader.clockReadNanos = 2_000_000;
+
+        leader.hear(
+                fromSite(0).setMend(Mend.newBuilder().setId(1).setHeldThrough(2).setAboveVersion(10)));
+        leader.commitAll();
+
+        assertThat(leader.proposed).last().matches(answer -> answer.getMendId() == 1 && answer.getVersion() == 11);
+        assertThat(recordsByEntry()).hasSize(1);
     }
 
     @Test
