@@ -43,7 +43,11 @@ final class UrgentThreads {
     void enrol(Urgency urgency) {
         if (allowed.join()) {
             ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
-            loop.execute(() -> governor.add(thread));
+            if (urgency == Urgency.PULSE) {
+                thread.setRealTime(true); // it does next to nothing, and matters most when the node is busy
+            } else {
+                loop.execute(() -> governor.add(thread));
+            }
         }
     }
 
