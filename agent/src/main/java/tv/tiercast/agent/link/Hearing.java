@@ -21,6 +21,7 @@ public final class Hearing {
     private long connectedSinceMs;
     private long stallEndedMs;
     private boolean cutOff;
+    private boolean surelyCutOff;
 
     /** Call it every few milliseconds. */
     public void look(Shard shard, ForwarderLink forwarder, long nowMs) {
@@ -29,6 +30,7 @@ public final class Hearing {
         quietMs = newestMs > heardMs ? 0 : quietMs + Math.min(LONGEST_STEP_MS, nowMs - lookedMs);
         heardMs = newestMs;
         cutOff = shard.cutOff(nowMs);
+        surelyCutOff = cutOff && (surelyCutOff || !forwarder.clock.catchingUp(nowMs));
         connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
 
         if (lookedMs == 0 || nowMs - shard.servedMs() >= CONTROLLER_GAP_MS) {
@@ -40,9 +42,9 @@ public final class Hearing {
         lookedMs = nowMs;
     }
 
-    /** Whether any controller has spoken lately, and the site is not cut off. */
+    /** Whether any controller has spoken lately, and the site is not cut off. The lane's own stall counts for neither. */
     public boolean inTouch() {
-        return quietMs < CONTROLLER_GAP_MS && !cutOff;
+        return quietMs < CONTROLLER_GAP_MS && !surelyCutOff;
     }
 
     /** Whether the last look found everybody speaking as often as usual. */

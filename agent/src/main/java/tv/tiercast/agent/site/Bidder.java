@@ -23,6 +23,8 @@ final class Bidder {
     private boolean turnCame;
     private @Nullable String cause;
     private long causeSinceMs;
+    /** The cause of the last claim. It may have passed by the time that the claim is granted. */
+    private @Nullable String claimedFor;
 
     Bidder(Claim claim, Takeover takeover, LaneServices lane) {
         this.claim = claim;
@@ -37,7 +39,10 @@ final class Bidder {
 
     /** Returns why we have replaced the owner. */
     String onGained() {
-        String why = cause != null ? cause : seizing ? "it was told to" : "the controllers no longer hear its agent";
+        String why = claimedFor != null
+                ? claimedFor
+                : seizing ? "it was told to" : "the controllers no longer hear its agent";
+        claimedFor = null;
         seizing = false;
         turnCame = false;
         cause = null;
@@ -65,6 +70,7 @@ final class Bidder {
 
     /** An owner attaches only to get the keys again, and must not take the site back by doing so. */
     Attach attach(boolean tableRead, List<Long> revokedTokens) {
+        claimedFor = cause;
         return Attach.newBuilder()
                 .setForwarderEpoch(claim.highestEpoch())
                 .setViewerAddress(lane.viewerAddress())
