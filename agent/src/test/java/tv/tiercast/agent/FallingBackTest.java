@@ -54,6 +54,18 @@ class FallingBackTest {
     }
 
     @Test
+    void theQuestionWaitsForTheTellingUnlessARequestWaitsForIt() {
+        rig.setCapacity(1_000);
+        rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == 800);
+        rig.run(7);
+        assertThat(controllers.mends).isEmpty();
+
+        viewer.ask(6);
+
+        rig.await("the question", 8, () -> !controllers.mends.isEmpty());
+    }
+
+    @Test
     void aLinkThatSlidesIsFollowedAllTheWay() {
         LongStream.rangeClosed(2, 12).forEach(id -> rig.player(id).tune(10 + (int) id));
         rig.run(100);

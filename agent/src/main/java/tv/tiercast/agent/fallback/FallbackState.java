@@ -8,7 +8,7 @@ public enum FallbackState {
     DUE,
     /** It has been sent to the forwarder. */
     SAVING,
-    /** It is delivered. Telling its viewers goes before asking the controllers to take it in. */
+    /** It is delivered. Telling its viewers goes before asking the controllers to take it in, unless a request waits. */
     TELLING,
     /** It waits for the controllers' answer. */
     STANDING;

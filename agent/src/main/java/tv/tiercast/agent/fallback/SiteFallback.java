@@ -169,7 +169,8 @@ public final class SiteFallback {
         } else if (fallback == null) {
             state = FallbackState.NONE;
         } else {
-            state = nowMs - sentMs < TELLING_MS ? FallbackState.TELLING : FallbackState.STANDING;
+            boolean telling = nowMs - sentMs < TELLING_MS && !audience.hasOpenRequests();
+            state = telling ? FallbackState.TELLING : FallbackState.STANDING;
         }
         if (fallback != null && fallback.number() != toldNumber && !duty.ownsSite()) {
             tellAsStandby(fallback, nowMs);

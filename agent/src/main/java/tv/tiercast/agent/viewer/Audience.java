@@ -141,6 +141,10 @@ public final class Audience {
         return queue.hasUnsent();
     }
 
+    public boolean hasOpenRequests() {
+        return queue.hasUnsent() || !queue.underWay().isEmpty();
+    }
+
     /** Call it when the leader is asked to take a fallback in, as its answer may withdraw admissions. */
     public void repeatRequests(long nowMs) {
         queue.repeatUnderWay(nowMs);
