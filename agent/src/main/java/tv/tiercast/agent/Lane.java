@@ -18,6 +18,7 @@ import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.LaneServices;
 import tv.tiercast.agent.site.Site;
 import tv.tiercast.agent.viewer.Allowance;
+import tv.tiercast.agent.viewer.CallPace;
 import tv.tiercast.agent.viewer.DatagramDoor;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Ladders;
@@ -44,6 +45,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     private final ForwarderLink forwarder;
     private final Ladders ladders = new Ladders();
     private final Int2ObjectLinkedOpenHashMap<Site> sites = new Int2ObjectLinkedOpenHashMap<>();
+    private final CallPace calls = new CallPace();
     private final DatagramDoor door;
     private final long id;
     private final Pulse pulse;
@@ -99,6 +101,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
 
     /** Completes when the lane may stop. */
     CompletableFuture<Void> handOver() {
+        loop.execute(calls::hurry);
         return Handover.begin(loop, clock, pulse, sites.values());
     }
 
@@ -143,7 +146,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
                 clock,
                 controllers,
                 forwarder,
-                new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs),
+                new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs, calls),
                 id,
                 advertised.toString(),
                 agent.role(),

@@ -8,7 +8,7 @@ import tv.tiercast.runtime.BurstSender;
  * What the audiences of one lane share.
  *
  * @param sleptUntilMs as {@link Entrance#sleptUntilMs}
- * @param notices viewers that may be told, unasked, where an agent is
+ * @param notices viewers that may be told, unasked, who the standby is
  * @param briefs viewers that may be described to the standbys
  */
 public record ViewerLane(
@@ -16,6 +16,7 @@ public record ViewerLane(
         Door door,
         BurstSender bursts,
         LongSupplier sleptUntilMs,
+        CallPace calls,
         Allowance notices,
         Allowance briefs) {
     private static final long NOTICES_PER_S = 20_000;
@@ -28,12 +29,13 @@ public record ViewerLane(
         Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket);
     }
 
-    public ViewerLane(Ladders ladders, Door door, BurstSender bursts, LongSupplier sleptUntilMs) {
+    public ViewerLane(Ladders ladders, Door door, BurstSender bursts, LongSupplier sleptUntilMs, CallPace calls) {
         this(
                 ladders,
                 door,
                 bursts,
                 sleptUntilMs,
+                calls,
                 new Allowance(NOTICES_PER_S, BURST_MS),
                 new Allowance(BRIEFS_PER_S, BURST_MS));
     }
