@@ -194,6 +194,30 @@ class StandbyTest {
     }
 
     @Test
+    void anOwnerWhosePulsesHaveBeenLateIsGivenLongerForAWhile() {
+        rig.run(3_000);
+        stallOwner(75);
+        stallOwner(400);
+        stallOwner(1_500);
+        assertThat(epoch()).isEqualTo(1);
+
+        rig.run(10_000);
+        rig.agent.pause();
+        rig.await("the takeover", 150, () -> epoch() == 2);
+    }
+
+    @Test
+    void anOwnerThatIsKilledIsReplacedAtOnceHoweverLateItsPulsesHaveBeen() {
+        rig.run(3_000);
+        stallOwner(75);
+        stallOwner(400);
+
+        rig.agent.kill();
+
+        rig.await("the takeover", 50, () -> epoch() == 2);
+    }
+
+    @Test
     void ofTwoStandbysOneTakesOverAtATime() {
         rig.startStandby("third", Address.loopback(7502));
         rig.run(3_000);
@@ -298,6 +322,13 @@ class StandbyTest {
         rig.run(20_000);
         assertThat(rig.holdings).containsOnlyKeys(1L, 2L);
         assertThat(concerns()).containsExactly("mass_expiry");
+    }
+
+    private void stallOwner(long ms) {
+        rig.agent.pause();
+        rig.run(ms);
+        rig.agent.resume();
+        rig.run(500);
     }
 
     private List<String> concerns() {

@@ -14,9 +14,6 @@ import tv.tiercast.runtime.Loop;
  * that link's loop and not by the clock, so that the forwarder's own pause blames nobody.
  */
 final class Pulses {
-    private static final long CHECK_MS = 10;
-    private static final int SILENT_CHECKS = 10;
-
     /** The name keeps one agent from vouching for another. */
     private record LaneKey(String agent, long laneId) {}
 
@@ -54,14 +51,14 @@ final class Pulses {
 
     private static Map<Link, Monitor> startChecking(Loop loop) {
         Map<Link, Monitor> monitors = new LinkedHashMap<>();
-        loop.every(CHECK_MS, MILLISECONDS, () -> monitors.values().forEach(Monitor::check));
+        loop.every(PulsePatience.CHECK_MS, MILLISECONDS, () -> monitors.values().forEach(Monitor::check));
         return monitors;
     }
 
     private final class Monitor {
         private final Link link;
         private final LaneKey key;
-        private int silentChecks;
+        private final PulsePatience patience = new PulsePatience();
 
         Monitor(Link link, long laneId) {
             this.link = link;
@@ -69,7 +66,7 @@ final class Pulses {
         }
 
         void onPulse() {
-            silentChecks = 0;
+            patience.onPulse();
             if (beating.put(key, link) == null) {
                 onChange.accept(key.laneId());
             }
@@ -82,7 +79,7 @@ final class Pulses {
         }
 
         private void check() {
-            if (++silentChecks == SILENT_CHECKS) {
+            if (patience.isOverAfterCheck()) {
                 onSilence();
             }
         }

@@ -12,10 +12,9 @@ import tv.tiercast.protocol.viewer.Standby;
  *
  * @param alive those whose pulses the forwarder hears, this agent among them
  * @param owner another agent that is alive and owns the site
- * @param ownerIsSilent the owner still has its link, but its pulses have stopped
  * @param line those that own nothing, in the order in which they would take over; this agent may be among them
  */
-record Colleagues(List<Attendance> alive, @Nullable Attendance owner, boolean ownerIsSilent, List<Attendance> line) {
+record Colleagues(List<Attendance> alive, @Nullable Attendance owner, List<Attendance> line) {
 
     private static final int MAX_NAMED = 4;
     private static final int MAX_NAMED_BYTES = 300;
@@ -34,9 +33,7 @@ record Colleagues(List<Attendance> alive, @Nullable Attendance owner, boolean ow
                 .filter(agent -> agent.getEpoch() == 0)
                 .sorted(Comparator.comparing(agent -> !agent.getInTouch()))
                 .toList();
-        boolean ownerIsSilent = roster.getEntriesList().stream()
-                .anyMatch(entry -> entry.getSilent() && entry.getAttendance().getEpoch() >= Math.max(1, epoch));
-        return new Colleagues(alive, owner, ownerIsSilent, line);
+        return new Colleagues(alive, owner, line);
     }
 
     boolean isAlive(long laneId) {

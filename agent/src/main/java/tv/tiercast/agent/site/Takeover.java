@@ -34,10 +34,6 @@ final class Takeover implements Whereabouts, SiteDuty {
     /** The same if our own links have been losing segments too. */
     private static final long SHARED_LOSS_MS = 3_000;
 
-    /** If our own pulses have failed twice in this time, the machines are starved, and we would do no better. */
-    private static final long SHAKY_MS = 20_000;
-    /** The owner then has this long to speak again, unless its link has closed. */
-    private static final long PATIENCE_MS = 2_000;
 
     private static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -61,9 +57,6 @@ final class Takeover implements Whereabouts, SiteDuty {
     private boolean passedOver;
     private long passedOverMs;
     private long aliveSinceMs = NEVER;
-    private long lastSilentMs = -NEVER;
-    private long shakyUntilMs;
-    private long ownerSilentSinceMs = NEVER;
     private long complaintMs = NEVER;
     private long answeredMs;
 
@@ -101,13 +94,7 @@ final class Takeover implements Whereabouts, SiteDuty {
             passedOver = !claim.owned() && colleagues.nextInLine() != null && !colleagues.isNextInLine(lane.id());
         }
         complaintMs = owner == null || owner.getInTouch() ? NEVER : Math.min(complaintMs, nowMs);
-        boolean silent = colleagues != null && colleagues.ownerIsSilent();
-        ownerSilentSinceMs = silent ? Math.min(ownerSilentSinceMs, nowMs) : NEVER;
         boolean alive = colleagues != null && colleagues.isAlive(lane.id());
-        if (colleagues != null && !alive && aliveSinceMs != NEVER) {
-            shakyUntilMs = lastSilentMs + SHAKY_MS;
-            lastSilentMs = nowMs;
-        }
         aliveSinceMs = alive ? Math.min(aliveSinceMs, nowMs) : NEVER;
         toUs = claim.owned() ? redirect(lane.viewerAddress(), claim.epoch()) : null;
         Owner known = claim.other();
@@ -175,9 +162,6 @@ final class Takeover implements Whereabouts, SiteDuty {
                 || epoch == 0
                 || !colleagues.isNextInLine(lane.id())
                 || nowMs - Math.max(aliveSinceMs, hearing.forwarderSinceMs()) < STEADY_MS) {
-            return null;
-        }
-        if (nowMs < shakyUntilMs && colleagues.ownerIsSilent() && nowMs - ownerSilentSinceMs < PATIENCE_MS) {
             return null;
         }
         if (!ownerIsAlive()) {
