@@ -34,7 +34,6 @@ final class Takeover implements Whereabouts, SiteDuty {
     /** The same if our own links have been losing segments too. */
     private static final long SHARED_LOSS_MS = 3_000;
 
-
     private static final long NEVER = Long.MAX_VALUE / 2;
 
     private final int site;

@@ -44,11 +44,13 @@ final class Announcer {
 
     private final PriorityQueue<Reminder> reminders = new PriorityQueue<>();
     private final Runnable wake;
+    private final Allowance repeats;
     private long lastOrder;
     private @Nullable Redirect summons;
     private long behindMs = Long.MIN_VALUE;
 
-    Announcer(Runnable wake) {
+    Announcer(Runnable wake, Allowance repeats) {
+        this.repeats = repeats;
         this.wake = wake;
     }
 
@@ -121,6 +123,10 @@ final class Announcer {
             Endpoint to = session.endpoint();
             boolean owed = session.reminderOrder == reminder.order && isOwed(session);
             boolean due = owed && nowMs >= dueMs(session);
+            if (due && session.tellings > 0 && !repeats.draw(1, nowMs)) {
+                reminders.add(reminder);
+                return;
+            }
             looks += due ? LOOKS_PER_TELLING : 1;
             if (owed && to != null) {
                 if (due) {

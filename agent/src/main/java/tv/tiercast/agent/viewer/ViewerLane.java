@@ -10,6 +10,7 @@ import tv.tiercast.runtime.BurstSender;
  * @param sleptUntilMs as {@link Entrance#sleptUntilMs}
  * @param notices viewers that may be told, unasked, who the standby is
  * @param briefs viewers that may be described to the standbys
+ * @param repeats viewers that may be told of a move again
  */
 public record ViewerLane(
         Ladders ladders,
@@ -18,9 +19,14 @@ public record ViewerLane(
         LongSupplier sleptUntilMs,
         CallPace calls,
         Allowance notices,
-        Allowance briefs) {
+        Allowance briefs,
+        Allowance repeats) {
     private static final long NOTICES_PER_S = 20_000;
     private static final long BRIEFS_PER_S = 50_000;
+    /** When a whole crowd has not confirmed, the path is slow rather than lossy, and repeats would slow it more. */
+    private static final long REPEATS_PER_S = 4_000;
+
+    private static final long REPEATS_BURST_MS = 500;
     /** Two of the lane's ticks. */
     private static final long BURST_MS = 20;
 
@@ -37,6 +43,7 @@ public record ViewerLane(
                 sleptUntilMs,
                 calls,
                 new Allowance(NOTICES_PER_S, BURST_MS),
-                new Allowance(BRIEFS_PER_S, BURST_MS));
+                new Allowance(BRIEFS_PER_S, BURST_MS),
+                new Allowance(REPEATS_PER_S, REPEATS_BURST_MS));
     }
 }

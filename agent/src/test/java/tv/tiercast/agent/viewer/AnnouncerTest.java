@@ -20,7 +20,8 @@ class AnnouncerTest {
     private final List<Long> told = new ArrayList<>();
     private final List<Long> called = new ArrayList<>();
     private boolean woken;
-    private final Announcer announcer = new Announcer(() -> woken = true);
+    private final Allowance repeats = new Allowance(10_000, 500);
+    private final Announcer announcer = new Announcer(() -> woken = true, repeats);
     private final List<Session> sessions =
             LongStream.range(0, VIEWERS).mapToObj(this::watching).toList();
 
@@ -41,6 +42,24 @@ class AnnouncerTest {
         finish(1000);
         announcer.tell(1001);
         assertThat(told).hasSize(VIEWERS + 1).endsWith(0L);
+    }
+
+    @Test
+    void repeatsWaitForTheLanesAllowanceAndNewMovesDoNot() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        finish(1000);
+        repeats.draw(6_000, 2000);
+        told.clear();
+
+        move(sessions.get(9));
+        announcer.tell(2000);
+        finish(2000);
+        assertThat(told).containsExactly(9L);
+
+        announcer.tell(2110);
+        finish(2110);
+        assertThat(told).hasSizeBetween(100, 103);
     }
 
     @Test
