@@ -23,7 +23,7 @@ Reports, Confirms and routine check-ins wait for the 10 ms tick in [a second soc
 A lane is *behind* once it has read 2,048 datagrams more than usual without finding a socket empty. It then answers one Hello of a viewer
 in 0.2 s, repeats assignments more slowly, and asks only 500 quiet viewers a second for a Hello. Past 65,536 datagrams it reads
 one report in 2.5 s from `basic` viewers, and each time the count grows fourfold, from the next priority up. Requests, and viewers
-with a move to hear of, are served as usual, and the time does not count as any viewer's silence.
+with a move to hear of, are served as usual, and the time does not count as any viewer's silence. A lane never repeats more than 4,000 assignments a second, after a burst of 2,000.
 
 ## The gate
 
@@ -70,8 +70,8 @@ busy lane does not look dead. The forwarder tells every agent whose pulses it he
 | is not heard by the controllers, or fails beside a forwarder that is down | 3 to 5 s |
 
 A standby blames the owner only if it has itself been in touch with the forwarder for the last second. A fault that both share, such as a
-cut-off of the whole site or a paused forwarder, therefore changes nothing. If its own pulses have failed twice in 20 s, as on starved
-machines, it gives a silent owner 2 s. The controllers then commit a new epoch, and the new owner
+cut-off of the whole site or a paused forwarder, therefore changes nothing. After a gap of 60 ms or more between a lane's pulses, the forwarder allows
+eight times that gap, up to 2 s, for the next 10 s. The controllers then commit a new epoch, and the new owner
 fences the forwarder with it, so a wrong judgement can never make two owners.
 
 If the owner fails while the site is cut off, nobody can be granted the site. The next in line *stands in*: it calls the viewers over and
@@ -89,7 +89,7 @@ refuses their requests as `CUT_OFF`, until it or the owner is in touch again.
 | Requests in flight | It looks each up in the ledger. One that took effect is `ADMITTED`; any other is `AGENT_CHANGED`, and the client asks anew. |
 
 It has no measurements. Viewers count as unmeasured, and are moved only for budget, until they report to it. It tells moved viewers
-at once, and calls the others over at 5,000 a second for each lane. A viewer whose request goes unanswered finds it sooner.
+at once, and calls the others over with 128 calls open in each lane. A viewer whose request goes unanswered finds it sooner.
 
 ## Handoffs
 
@@ -121,7 +121,7 @@ site's whole table is appended again, 64 KiB at a time between other work, and t
 1. The agent runs the controllers' [planner](../../docs/planner.md) on the table that the forwarder delivers. It uses no measurement, so each viewer's ceiling is its present tier, and the plan is [a rule for each cohort](../rules-for-cohorts.md).
 2. The forwarder checks that the plan only lowers or parks. It saves the plan beside the committed table, delivers it and confirms.
 3. The agent tells the viewers. At table version v their assignments have the number v+1, and those of a second cut v+2.
-4. New requests wait, and committed records are held back. After 20 ms the agent sends the leader a `Mend` with the reading and the table. The waiting requests go with it, and those under way are repeated.
+4. New requests wait, and committed records are held back. After 20 ms, or at once if a request waits, the agent sends the leader a `Mend` with the reading and the table. The waiting requests go with it, and those under way are repeated.
 5. The leader commits empty records until its version has reached the fallback's number. Its answer then commits the reading and those tiers. It moves someone
    only to make room for a request that was admitted meanwhile, or because a link has changed. It withdraws an admission that a higher priority would pay for, and the repeat is judged behind it.
 6. The forwarder installs the held records and the answer in one step, which ends the fallback. It refuses any install that would leave a
