@@ -242,6 +242,27 @@ class LoweringTest {
         }
     }
 
+    @Test
+    void anOlderTableGivesAnUnmeasuredViewerNoRightToMoreThanWasInstalled() {
+        for (int kbps : new int[] {1_500, 400}) {
+            Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 4_500);
+            story.at(5)
+                    .budget(1_500)
+                    .delivers(holds(2, 1, 1_500, Reason.BUDGET))
+                    .waitsUntil(15)
+                    .fallsSilent(2);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=old", 1);
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(16);
+            story.shows(
+                    story.delivery().setWhole(true).setVersion(1),
+                    holds(2, 1, 4_500, Reason.REQUESTED).setNumber(1));
+            story.budget(10_000)
+                    .commitsSnapshot(holds(2, 1, 4_500, RECOVERY).setNumber(3))
+                    .mends(holds(2, 1, kbps, Reason.HOLD_DOWN));
+            assertThat(story.broken()).isEqualTo(kbps == 1_500 ? List.of() : List.of("priority"));
+        }
+    }
+
     private static Story mendedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {
         Story story =
                 new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500).at(5).delivers(holds(2, 1, 4_500, RECOVERY));

@@ -50,9 +50,11 @@ public record Commit(
     public record Placement(Viewer viewer, Place from, Place to, int heldKbps, int settledKbps, boolean requested) {
         public static final int NOT_HELD = -1;
 
-        /** The lower of its committed tier and what it really had of that channel, if anything. */
+        /** The lower of its committed tier and what it had of that channel. An older table that is put back gives it no more than was installed. */
         public int leastKbps() {
-            int hadKbps = heldKbps == NOT_HELD ? settledKbps : heldKbps;
+            int hadKbps = heldKbps == NOT_HELD || settledKbps == NOT_HELD
+                    ? Math.max(heldKbps, settledKbps)
+                    : Math.min(heldKbps, settledKbps);
             return hadKbps == NOT_HELD ? from.kbps() : Math.min(hadKbps, from.kbps());
         }
 
