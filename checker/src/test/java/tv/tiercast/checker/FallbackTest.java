@@ -221,6 +221,21 @@ class FallbackTest {
     }
 
     @Test
+    void aFullDiskMayLoseItOnlyIfThatDiskWasEmptiedMeanwhile() {
+        for (String disk : List.of("disk=empty", "disk=kept")) {
+            Story story = fallen().at(3).fault(Fault.Kind.DEGRADE, Fault.Target.FORWARDER, "disk=full", 5);
+            story.at(4)
+                    .fault(Fault.Kind.KILL, Fault.Target.FORWARDER, disk, 0.1)
+                    .waitsUntil(6);
+            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=kept", 0.1)
+                    .site(SiteEvent.newBuilder().setForwarderUp(false))
+                    .at(6.2)
+                    .shows(story.delivery().setWhole(true).setVersion(0).setFallbackNumber(0));
+            assertThat(story.verdict().toText().contains("went back")).isEqualTo(disk.equals("disk=kept"));
+        }
+    }
+
+    @Test
     void itsOwnAnswerHasNoSuchExcuseThoughARecordFollowsIt() {
         Story story = twoViewers().measures(1, 50_000).measures(4, 50_000).at(20);
         story.linkReads(800).fallsBack(800, holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));

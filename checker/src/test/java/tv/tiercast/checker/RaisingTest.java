@@ -46,6 +46,14 @@ class RaisingTest {
     }
 
     @Test
+    void aViewerWhoseLeaveWasRefusedHasStoppedReporting() {
+        for (int channel : new int[] {0, 2}) {
+            Story story = recovered(AMPLE).asks(1, channel).hears(1, Answer.Outcome.REFUSED, Reason.TOO_OLD);
+            assertThat(story.waitsUntil(25).broken()).isEqualTo(channel == 0 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
     void aFailoverStopsTheClockButDoesNotRestartIt() {
         assertThat(recovered(AMPLE)
                         .waitsUntil(15)

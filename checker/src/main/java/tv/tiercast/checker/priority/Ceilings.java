@@ -117,6 +117,7 @@ final class Ceilings {
     static boolean isMeasured(Viewer viewer, long fromUs, long untilUs) {
         return viewer.link().between(fromUs - DIGEST_US, untilUs).missed() <= MOST_MISSED
                 && viewer.memberSinceUs() <= fromUs - WINDOW_US
+                && !viewer.hasAskedToLeave()
                 && !viewer.hadRequestOpen(fromUs - DIGEST_US, untilUs);
     }
 

@@ -137,6 +137,11 @@ public final class Viewer {
                 : Commit.Placement.NOT_HELD;
     }
 
+    /** It has then stopped reporting, whatever became of that request. */
+    public boolean hasAskedToLeave() {
+        return !requests().isEmpty() && requests().get(requests().size() - 1).channel() == 0;
+    }
+
     /** Whether its last request was carried out inside a snapshot, and has not been delivered. */
     boolean awaitsHiddenGuess() {
         return requested.reason() == Reason.REASON_UNSPECIFIED && requested.channel() != place.channel();

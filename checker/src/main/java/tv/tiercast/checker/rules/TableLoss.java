@@ -34,7 +34,14 @@ final class TableLoss {
         boolean failedWhileFull = site.table().fallbackNumber() == 0
                 && faults.stream().anyMatch(FaultSpan::fullDisk)
                 && !faults.stream().allMatch(FaultSpan::fullDisk);
-        if (!failedWhileFull && faults.stream().noneMatch(FaultSpan::spoiledDisk)) {
+        // A table that was put back on a full disk is still lost there.
+        long unsavedSinceUs = faults.stream()
+                .filter(FaultSpan::fullDisk)
+                .mapToLong(FaultSpan::fromUs)
+                .reduce(lostAtUs - SLACK_US, Math::min);
+        if (!failedWhileFull
+                && !site.outages()
+                        .any(unsavedSinceUs, atUs, span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())) {
             report(atUs, "its forwarder went back from version " + site.table().number() + " to " + version);
         }
     }
