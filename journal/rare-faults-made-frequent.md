@@ -32,7 +32,7 @@ But raises are held back only while someone is waited for, which at an ample bud
 In one, the cut lay behind a fallback, whose question did not say what the uplink's hold had been, since the fallback's own hold must apply. It now says that, with the fallback's budget, and the leader replays
 the one dip. It has a field of its own, since a leader of 0.3.0 would forget the fallback too.
 
-In the other, the cut was too shallow to move anyone (8,000 to 7,950 kbit/s), so the site asked no question. That remains, in 2 of 3,800 seeds. Asking after every ended dip would mend it, at one more round trip after each cut-off.
+In the other, the cut was too shallow to move anyone (8,000 to 7,950 kbit/s), so the site asked no question. That came in 2 of 3,800 seeds, and the site [now asks](last-wrong-answers.md).
 
 `fallback` found a site that fell back for a cut that had ended 13 s before, in 1 of 2,200 seeds. A restarted forwarder assumes its table's link reading, and this one had an old disk. The assumption now follows the table when an
 agent puts that back, and an agent with a later table ignores it. An agent alone could not tell, since a monitor may have repeated the same value, so the forwarder says whether a reading is assumed.

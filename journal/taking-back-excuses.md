@@ -11,11 +11,20 @@ the real fault. Each allowance was removed outright first, and narrowed only if 
 |---|---|---|
 | A mend rises unmeasured | A cut inside a snapshot was credited to the viewer's open request to leave | Only a request for that channel counts. This also catches rises that passed before |
 | A refused request took effect | When a fallback was lost, a viewer was put back on its former channel | It stays on its channel |
-| A lower priority takes kept room; in the outside check, a mend rises unmeasured | A fallback overtook the mend, which had started from the tiers before it | Those tiers count, for a mend that a later record of its install replaces |
+| A lower priority takes kept room; in the outside check, a mend rises unmeasured | A fallback overtook the mend, which had started from the tiers before it | Those tiers count, for a mend that a later mend of its install replaces |
 | An ended cut lowered a viewer | The mend had lowered it for a higher priority's request, and a leave in the same install freed the room | The mend is judged by the room that it had |
 | The same | The site had forgotten its table before the cut-off began, and had not had it back | The stated limit counts from the loss of the table |
 | A mend rises unmeasured | It gave an undelivered join its guess, which a snapshot hid, with two records between | The guess counts until the channel is delivered |
 | A raise is late | The site fell back for an operator's cut that its answer did not commit. That dip undid a recovery, and earns the longer hold | The fallback's budget counts as a cut |
+| The same | Equals had taken the room that the viewer waited for, and what was left had come with a later rise | The wait counts from that rise |
+| A mend rises unmeasured | It left a viewer on its installed tier, and a repeat of its request had been given less | The installed tier counts |
+| A mend lowers a viewer | A standby had put back an older table, with a tier that `fresh` forbade | The viewer has no right to more than was last installed |
+| A waiting viewer's room was taken | Its leave had been refused as too old, and it had long stopped reporting | A viewer that has asked to leave is unmeasured |
+| A forwarder lost a saved fallback | Its disk had been emptied while full, so what the agent put back was never saved | The loss of a disk counts until that disk can be written again |
+| In the outside check, a mend gives room to basic viewers | It took back a lowering that was never delivered | Only more than a viewer held is a gain |
+
+A second reader found three of these changes wider than their cases. A fallback's own answer had the excuse of an overtaken mend whenever any record followed it. A hidden guess excused even a parking.
+And the rolling upgrade's allowance for late raises also matched the text of a wrong lowering. All three were narrowed.
 
 ## Allowances
 

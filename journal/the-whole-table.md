@@ -82,5 +82,3 @@ The other versions that were built first were replaced before any commit.
 
 A site that loses its forwarder's disk while all its agents are down still forgets a fallback that no controller has heard of, and cannot know which recent rises it installed.
 The checker excuses that only if the agents failed within 2 s of the forwarder's return, or before it.
-
-`fallback` seed 880100418, at `4a760efc`, still fails and is not traced. After a restore, a lost disk and the loss of both agents, requests just behind the mend are refused although they would fit.
