@@ -26,6 +26,8 @@ final class BridgeOptions {
     private static final String SITE = "{site}";
     private static final int MOST_SITES = 64;
 
+    // Steers real video in place of byte counters. It is off since it takes over a bridge that only the operator can
+    // name, and needs privileges. Turn it on at every real site. See journal/linux-bridge.md.
     @Option(
             names = "--bridge",
             paramLabel = "NAME",

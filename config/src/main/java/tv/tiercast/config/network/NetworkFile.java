@@ -175,6 +175,8 @@ public final class NetworkFile {
     private static Policy policy(YamlMap root) {
         Policy usual = BuiltIn.policy();
         Policy.Builder policy = usual.toBuilder()
+                // Finds a tier without an address before any site is asked for it. It is off since trials with byte
+                // counters need none. Turn it on for a real network. See journal/real-video.md.
                 .setRequireAddresses(root.bool("require_addresses", false))
                 .setMaxGroups(root.integer("max_groups", usual.getMaxGroups(), 1, Ladder.MAX_TIERS))
                 .setLossEventsConstant(root.number("loss_events_constant", usual.getLossEventsConstant(), 0.001, 1000));
