@@ -86,11 +86,7 @@ public final class SiteFallback {
 
     /** Falls back if the site is over its link or an overdue cut and may, as soon as the forwarder has confirmed every earlier install. */
     public void advance(Shard shard, long capacityKbps, long nowMs) {
-        FallbackOverlay saving = installer.awaitedFallback();
-        if (saving != null) {
-            // A turn after the plan, so that the lane's other cut sites have sent theirs.
-            audience.prepareToTell(saving.delivered());
-        }
+        prepareToTell(); // a turn after the plan, so that the lane's other cut sites have sent theirs
         Budget cut = cutToFit(capacityKbps, nowMs);
         Lineup lineup = ladders.lineup();
         boolean due =
@@ -108,6 +104,14 @@ public final class SiteFallback {
             sentMs = nowMs;
         }
         review(due, nowMs);
+    }
+
+    /** Call it before the forwarder's confirmation is taken, which may come before the next {@link #advance}. */
+    public void prepareToTell() {
+        FallbackOverlay saving = installer.awaitedFallback();
+        if (saving != null) {
+            audience.prepareToTell(saving.delivered());
+        }
     }
 
     /** Call it whenever what the forwarder delivers has changed. */

@@ -151,7 +151,10 @@ public final class Site implements Standing {
         }
         switch (event.getBodyCase()) {
             case TABLE -> onTable(event.getTable());
-            case INSTALLED -> installer.onInstalled(event.getInstalled());
+            case INSTALLED -> {
+                fallback.prepareToTell();
+                installer.onInstalled(event.getInstalled());
+            }
             case REJECTED -> {
                 observeEpoch(event.getRejected().getEpoch());
                 installer.onRejected(

@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import com.google.common.collect.Lists;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,6 +37,7 @@ final class SenderThreads implements BurstSender {
                 new PriorityBlockingQueue<>(),
                 work -> factory.newThread(() -> {
                     first.run();
+                    scratch.get().clear(); // made now, and not in the first cut
                     work.run();
                 }));
         threads.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy()); // only once stopped
@@ -48,10 +50,9 @@ final class SenderThreads implements BurstSender {
             whenSent.run();
             return;
         }
-        Burst burst = new Burst(datagrams.size(), lastBurst.incrementAndGet(), new AtomicInteger(), whenSent);
-        for (int from = 0; from < datagrams.size(); from += DATAGRAMS_PER_PARCEL) {
-            threads.execute(new Parcel(
-                    burst, datagrams.subList(from, Math.min(datagrams.size(), from + DATAGRAMS_PER_PARCEL))));
+        Burst burst = new Burst(datagrams, whenSent);
+        for (int i = Math.min(threads.getCorePoolSize(), burst.parcels.size()); i > 0; i--) {
+            threads.execute(burst);
         }
     }
 
@@ -59,33 +60,41 @@ final class SenderThreads implements BurstSender {
         threads.shutdownNow();
     }
 
-    private record Burst(int size, long order, AtomicInteger sent, Runnable whenSent) {}
+    /** Is queued once for each thread. All of it can be sent as soon as one is awake, which may take the caller's core. */
+    private final class Burst implements Runnable, Comparable<Burst> {
+        private final long order = lastBurst.incrementAndGet();
+        private final AtomicInteger taken = new AtomicInteger();
+        private final AtomicInteger sent = new AtomicInteger();
+        private final List<List<Datagram>> parcels;
+        private final Runnable whenSent;
 
-    private final class Parcel implements Runnable, Comparable<Parcel> {
-        private final Burst burst;
-        private final List<Datagram> datagrams;
-
-        Parcel(Burst burst, List<Datagram> datagrams) {
-            this.burst = burst;
-            this.datagrams = datagrams;
+        Burst(List<Datagram> datagrams, Runnable whenSent) {
+            this.parcels = Lists.partition(datagrams, DATAGRAMS_PER_PARCEL);
+            this.whenSent = whenSent;
         }
 
         @Override
         public void run() {
+            int next = taken.getAndIncrement();
+            if (next >= parcels.size()) {
+                return;
+            }
             ByteBuffer buffer = scratch.get();
-            for (Datagram datagram : datagrams) {
+            for (Datagram datagram : parcels.get(next)) {
                 ((RealDatagramPort) datagram.from()).shared().send(datagram, buffer);
             }
-            if (burst.sent.addAndGet(datagrams.size()) == burst.size) {
-                burst.whenSent.run();
+            if (sent.incrementAndGet() == parcels.size()) {
+                whenSent.run();
+            } else if (taken.get() < parcels.size()) {
+                threads.execute(this); // behind any smaller burst
             }
         }
 
         @Override
-        public int compareTo(Parcel other) {
-            return burst.size != other.burst.size
-                    ? Integer.compare(burst.size, other.burst.size)
-                    : Long.compare(burst.order, other.burst.order);
+        public int compareTo(Burst other) {
+            return parcels.size() != other.parcels.size()
+                    ? Integer.compare(parcels.size(), other.parcels.size())
+                    : Long.compare(order, other.order);
         }
     }
 }
