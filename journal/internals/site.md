@@ -50,7 +50,7 @@ plans every earlier record again. Only their requests stand. `TableTrust` says h
 |---|---|
 | `WITNESSED`: the forwarder has run ever since, or its owner installed it | nothing later |
 | `UNCONFIRMED`: a link closed over later installs | those too, but no viewer was told of them, so they only keep admissions from being withdrawn |
-| `FOLLOWED` by a standby until the forwarder restarted | anything before the next record with a budget, unless the leader knows that it missed one, or over 1 s |
+| `FOLLOWED` by a standby until the forwarder restarted | anything planned by 500 ms after that and before the next record with a budget, unless the leader knows that it missed one, or over 1 s |
 | `DISK_ONLY`, after 400 ms of `AWAITING_STANDBY` | the same if the last owner's reports, heard or logged after that record, end at it, and otherwise any record that no answer took back |
 
 An unmeasured viewer gets the lower of its tiers at the two ends of that span, by the history kept for `why`, or the lowest in it if nothing vouches for the table. Others start from their tiers before the first cut in it.

@@ -111,6 +111,28 @@ class MendTest {
         assertThat(ratesOf(agent.ledger)).containsEntry(1L, 400);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000, true", "0, false"})
+    void aStandbysTableIsNotLoweredByWhatWasPlannedAfterItsForwarderHadGone(long goneBeforeMs, boolean stays) {
+        agent.installs = true;
+        declare(table.loadKbps());
+        cluster.run(600);
+        Ledger followed = new Ledger(agent.ledger);
+        agent.installs = false;
+        long goneMs = cluster.world.nowMs();
+        cluster.run(goneBeforeMs);
+        agent.priority = Priority.CRITICAL;
+        agent.request(21, 15);
+        cluster.await("the admission", () -> agent.ledger.contains(21));
+        agent.request(21, 0);
+        cluster.await("the departure", () -> !agent.ledger.contains(21));
+        takeOver();
+
+        answerTo(unwitnessed(followed).setFollowed(true).setFollowedAgoMs(cluster.world.nowMs() - goneMs));
+
+        assertThat(ratesOf(agent.ledger).equals(ratesOf(followed))).isEqualTo(stays);
+    }
+
     @Test
     void aFallbackFromAnOldDiskIsAnsweredWithTheLinksPresentReading() {
         Mend.Builder question = fallen(20_000).setWitnessed(false).setNewestLinkKbps(CUT_KBPS);

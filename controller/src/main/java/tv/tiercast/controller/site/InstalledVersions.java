@@ -17,6 +17,9 @@ final class InstalledVersions {
     /** A standby hears of ordinary installs late, but by far less than this. */
     private static final long LONGEST_LAG_MS = 1_000;
 
+    /** A standby dials a forwarder that has come back within this time. */
+    private static final long LONGEST_REDIAL_MS = 500;
+
     /** The site stopped at one of the first, so later ones are of no use. */
     private static final int MOST_UPLINKS_KEPT = 4;
 
@@ -88,7 +91,7 @@ final class InstalledVersions {
      * @param moves those after the question's table
      * @param grantedVersion no earlier than the asker's grant, which it cannot have installed without witnessing it
      */
-    Span spanOf(Mend question, List<ViewerHistory.Move> moves, long grantedVersion) {
+    Span spanOf(Mend question, List<ViewerHistory.Move> moves, long grantedVersion, long wallMs) {
         long table = question.getTableVersion();
         if (question.getWitnessed()) {
             return new Span(table, table, table, Evidence.WITNESSED, takenBack);
@@ -96,6 +99,14 @@ final class InstalledVersions {
         long sent = question.getUnconfirmedVersion();
         long least = Math.max(table, Math.max(formerVersion, loggedVersion));
         long most = Math.max(least, grantedVersion);
+        if (least == table && question.getFollowedAgoMs() > 0) {
+            // What was planned well after the forwarder had gone is no part of its last moments.
+            long goneMs = wallMs - question.getFollowedAgoMs() + LONGEST_REDIAL_MS;
+            most = moves.stream()
+                    .filter(move -> move.wallMs() > goneMs)
+                    .mapToLong(move -> move.version() - 1)
+                    .reduce(most, Math::min);
+        }
         long beforeBudget = moves.stream()
                 .filter(move -> move.withBudget() && move.version() > least)
                 .mapToLong(move -> move.version() - 1)

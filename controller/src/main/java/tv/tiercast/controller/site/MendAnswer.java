@@ -36,7 +36,11 @@ final class MendAnswer {
         moves.addAll(inFlight.moves());
         Ledger newest = inFlight.ledger();
         installed = site.installedVersions;
-        span = installed.spanOf(question, moves, site.session.firstVersion);
+        span = installed.spanOf(
+                question,
+                moves,
+                site.session.firstVersion,
+                site.host.node().clock().likeliestMs());
         table = question.hasTable() ? Ledger.fromSnapshot(site.id(), question.getTable()) : null;
         tableCounts = !isOutdated() || site.log.history().reachesBackTo(question.getTableVersion());
         budget = withReading(wanted);

@@ -24,7 +24,7 @@ class InstalledVersionsTest {
 
         Mend question = Mend.newBuilder().setTableVersion(1).build();
 
-        assertThat(installed.spanOf(question, List.of(cut), 4).most()).isEqualTo(mostVersion);
+        assertThat(installed.spanOf(question, List.of(cut), 4, 0).most()).isEqualTo(mostVersion);
     }
 
     private void apply(long installedVersion) {

@@ -10,6 +10,10 @@ import java.util.List;
 final class RealTimeGovernor {
     private static final double MOST_OF_ONE_CORE = 0.75;
     private static final double MOST_OF_ALL_CORES = 0.5;
+
+    /** An ordinary thread that is this seldom asleep is behind, however little of a core it gets. */
+    private static final double MOST_AWAKE = 0.92;
+
     private static final int CALM_REVIEWS = 4;
 
     /** A thread. */
@@ -18,16 +22,27 @@ final class RealTimeGovernor {
         boolean setRealTime(boolean on);
 
         long cpuNanos();
+
+        /** The time for which it has run or waited for a core; 0 if the system does not tell. */
+        long awakeNanos();
     }
 
     private static final class Account {
         final Subject thread;
         long cpuNanos;
+        long awakeNanos;
         boolean realTime;
 
         Account(Subject thread) {
             this.thread = thread;
             cpuNanos = thread.cpuNanos();
+            awakeNanos = thread.awakeNanos();
+        }
+
+        long takeAwakeNanos() {
+            long beforeNanos = awakeNanos;
+            awakeNanos = thread.awakeNanos();
+            return awakeNanos - beforeNanos;
         }
     }
 
@@ -47,19 +62,22 @@ final class RealTimeGovernor {
     void review(long elapsedNanos) {
         long busiestNanos = 0;
         long totalNanos = 0;
+        boolean behind = false;
         for (Account account : accounts) {
             long beforeNanos = account.cpuNanos;
             account.cpuNanos = account.thread.cpuNanos();
             busiestNanos = Math.max(busiestNanos, account.cpuNanos - beforeNanos);
             totalNanos += account.cpuNanos - beforeNanos;
+            behind |= !account.realTime && account.takeAwakeNanos() > MOST_AWAKE * elapsedNanos;
         }
         boolean busy =
                 busiestNanos > MOST_OF_ONE_CORE * elapsedNanos || totalNanos > MOST_OF_ALL_CORES * cores * elapsedNanos;
-        calmReviews = busy ? 0 : Math.min(CALM_REVIEWS, calmReviews + 1);
+        calmReviews = busy || behind ? 0 : Math.min(CALM_REVIEWS, calmReviews + 1);
         boolean realTime = calmReviews == CALM_REVIEWS;
         for (Account account : accounts) {
             if (account.realTime != realTime && account.thread.setRealTime(realTime)) {
                 account.realTime = realTime;
+                account.takeAwakeNanos();
             }
         }
     }

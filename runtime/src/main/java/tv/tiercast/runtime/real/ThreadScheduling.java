@@ -1,5 +1,8 @@
 package tv.tiercast.runtime.real;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 
 /** Linux's scheduling of one thread of this process. */
@@ -41,6 +44,17 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
         // Without the flag, the threads that this one starts would be out of the governor's sight.
         int policy = (on ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK;
         return Libc.sched_setscheduler(thread, policy, new int[] {on ? priority : 0}) == 0;
+    }
+
+    @Override
+    public long awakeNanos() {
+        try {
+            String[] ranThenWaited = Files.readString(Path.of("/proc/self/task/" + thread + "/schedstat"))
+                    .split(" ", -1);
+            return Long.parseLong(ranThenWaited[0]) + Long.parseLong(ranThenWaited[1]);
+        } catch (IOException e) {
+            return 0; // a kernel without these counts, or a thread that has ended
+        }
     }
 
     @Override

@@ -13,6 +13,12 @@ class RealTimeGovernorTest {
     private static final class FakeThread implements RealTimeGovernor.Subject {
         boolean realTime;
         long cpuNanos;
+        long waitedNanos;
+
+        @Override
+        public long awakeNanos() {
+            return cpuNanos + waitedNanos;
+        }
 
         @Override
         public boolean setRealTime(boolean on) {
@@ -53,7 +59,20 @@ class RealTimeGovernorTest {
     }
 
     @Test
-    void soDoThreadsThatTogetherTakeMostOfTheMachine() {
+    void aThreadThatIsBehindIsNotCalmJustBecauseItGetsLittleOfACore() {
+        spend(4, 0, 0, 0);
+        spend(1, 100, 0, 0);
+        for (int review = 0; review < 20; review++) {
+            threads.get(0).waitedNanos += 60;
+            spend(1, 40, 0, 0);
+            assertThat(threads).noneMatch(thread -> thread.realTime);
+        }
+        spend(4, 40, 0, 0);
+        assertThat(threads).allMatch(thread -> thread.realTime);
+    }
+
+    @Test
+    void threadsThatTogetherTakeMostOfTheMachineEndItToo() {
         spend(4, 0, 0, 0);
         spend(1, 40, 40, 40);
         assertThat(threads).noneMatch(thread -> thread.realTime);
