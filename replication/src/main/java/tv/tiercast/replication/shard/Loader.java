@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import tv.tiercast.replication.ShardMachine;
-import tv.tiercast.runtime.Loop;
 
 /**
  * Brings a machine up to its log. Votes and acknowledgements need only the log, so from a start or a snapshot until the
@@ -14,19 +14,23 @@ import tv.tiercast.runtime.Loop;
 final class Loader {
     private static final int TURN_ENTRIES = 16;
     private static final int TURN_BYTES = 32 << 10;
-    /** Beyond this many entries a turn takes as long as it must, which holds back a leader that is too quick. */
-    private static final int MAX_WAITING = 100_000;
+    /** A turn also applies as many entries as have come since the last, or a busy shard would never be caught up with. */
+    private static final int MAX_EXTRA_ENTRIES = 32;
+    /** Beyond this a turn takes as long as it must, which holds back a leader that is too quick. */
+    private static final long MAX_WAITING_BYTES = 64 << 20;
 
-    private final Loop loop;
+    private final Executor loop;
     private final Runnable onIdle;
     private final Queue<Runnable> restoring = new ArrayDeque<>();
     private final Queue<Committed> committed = new ArrayDeque<>();
+    private long waitingBytes;
+    private int newEntries;
     private boolean loading = true;
     private boolean turnDue;
 
     private record Committed(long index, ByteString entry) {}
 
-    Loader(Loop loop, Runnable onIdle) {
+    Loader(Executor loop, Runnable onIdle) {
         this.loop = loop;
         this.onIdle = onIdle;
     }
@@ -49,6 +53,8 @@ final class Loader {
 
     void add(long index, ByteString entry) {
         committed.add(new Committed(index, entry));
+        waitingBytes += entry.size();
+        newEntries = Math.min(MAX_EXTRA_ENTRIES, newEntries + 1);
     }
 
     void onServed() {
@@ -58,6 +64,7 @@ final class Loader {
     void clear() {
         restoring.clear();
         committed.clear();
+        waitingBytes = 0;
     }
 
     /** Applies what is committed, or while loading sets about it. */
@@ -94,9 +101,10 @@ final class Loader {
     }
 
     private void applySome(ShardMachine machine) {
-        while (committed.size() > MAX_WAITING) {
+        for (; (newEntries > 0 && !committed.isEmpty()) || waitingBytes > MAX_WAITING_BYTES; newEntries--) {
             applyOldest(machine);
         }
+        newEntries = 0;
         for (int count = 0, bytes = 0; count < TURN_ENTRIES && bytes < TURN_BYTES && !committed.isEmpty(); count++) {
             bytes += applyOldest(machine);
         }
@@ -104,6 +112,7 @@ final class Loader {
 
     private int applyOldest(ShardMachine machine) {
         Committed oldest = committed.remove();
+        waitingBytes -= oldest.entry.size();
         machine.apply(oldest.index, oldest.entry);
         return oldest.entry.size();
     }
