@@ -7,6 +7,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import com.google.common.collect.Sets;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,23 @@ class ShadowSiteTest {
         }
 
         assertThat(announced).isEmpty();
+    }
+
+    @Test
+    void itLeavesNoThreadBehind() throws InterruptedException {
+        Credentials credentials = credentials();
+        ShadowSite.play(credentials, 1, () -> false);
+        Set<Thread> before = Thread.getAllStackTraces().keySet();
+
+        ShadowSite.play(credentials, 1, () -> false);
+
+        for (Thread thread : Sets.difference(Thread.getAllStackTraces().keySet(), before)) {
+            // An idle thread for looking up names ends by itself, after a minute.
+            if (!thread.getName().startsWith("lookup")) {
+                thread.join(10_000);
+                assertThat(thread.isAlive()).as(thread.getName()).isFalse();
+            }
+        }
     }
 
     @Test
