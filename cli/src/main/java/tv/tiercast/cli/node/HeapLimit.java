@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
+import tv.tiercast.cli.HeapHeadroom;
 
 /**
  * Keeps the heap in proportion to what the node holds, so that one set of options suits one site and hundreds. Left to
@@ -26,7 +27,7 @@ final class HeapLimit {
 
     private HeapLimit() {}
 
-    /** Leaves alone a heap whose size an operator has given, and a collector that would stop the node to collect it. */
+    /** A heap that an operator has sized, or whose collector would stop the node, gets no limit, only {@link HeapHeadroom}. */
     static HeapLimit keep() {
         HeapLimit limit = new HeapLimit();
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
@@ -36,6 +37,8 @@ final class HeapLimit {
             Thread thread = new Thread(limit::watch, "heap");
             thread.setDaemon(true);
             thread.start();
+        } else {
+            HeapHeadroom.keep();
         }
         return limit;
     }
