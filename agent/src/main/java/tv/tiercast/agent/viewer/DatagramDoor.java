@@ -62,6 +62,9 @@ public final class DatagramDoor implements ViewerLane.Door {
     }
 
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
+        if (!open) {
+            return; // the constructor may still be binding, on another thread
+        }
         if (port.readInARow() % SLEEP_CHECK_EVERY == 1) {
             sleptUntilMs = lane.sleptUntilMs();
         }
@@ -89,7 +92,7 @@ public final class DatagramDoor implements ViewerLane.Door {
     }
 
     private void take(InetSocketAddress from, byte[] data, int length, int backlog) {
-        if (!open || !Datagrams.framed(length) || data[0] == Datagrams.TO_VIEWER) {
+        if (!Datagrams.framed(length) || data[0] == Datagrams.TO_VIEWER) {
             return;
         }
         long nowMs = lane.siteTimeUs() / 1_000;
