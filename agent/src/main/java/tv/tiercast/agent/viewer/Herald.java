@@ -139,7 +139,7 @@ final class Herald {
             Session session = all.get(next);
             Endpoint to = session.endpoint();
             if (to != null && needsNotice(session)) {
-                if (!(session.away || owner != null ? calls.mayCall(nowMs) : notices.draw(1, nowMs))) {
+                if (!((session.away || owner != null) ? calls.mayCall(nowMs) : notices.draw(1, nowMs))) {
                     return;
                 }
                 notify(session, to, nowMs);
