@@ -2,6 +2,7 @@ package tv.tiercast.controller.node;
 
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -20,12 +21,13 @@ public final class ClusterClock {
     private record Reading(long wallMs, long atMs) {}
 
     /** The range of the other clocks, less the monotonic one, and until when two of them are known. */
-    private record Others(long leastMs, long mostMs, long untilMs) {}
+    private record Others(long leastMs, OptionalLong mostMs, long untilMs) {}
 
     private final LongSupplier wallMs;
     private final LongSupplier monotonicMs;
     private final Map<Integer, Reading> readings = new TreeMap<>();
-    private volatile Others others = new Others(0, 0, Long.MIN_VALUE);
+    private volatile Others others = new Others(0, OptionalLong.empty(), Long.MIN_VALUE);
+    private long aheadSinceMs = Long.MAX_VALUE;
 
     public ClusterClock(LongSupplier wallMs, LongSupplier monotonicMs) {
         this.wallMs = wallMs;
@@ -39,8 +41,15 @@ public final class ClusterClock {
         LongSummaryStatistics offsets = readings.values().stream()
                 .mapToLong(reading -> reading.wallMs - reading.atMs)
                 .summaryStatistics();
+        // Readings that have waited on a link make the others look slow, so only a lasting lead counts.
+        boolean ahead = wallMs.getAsLong() - nowMs > offsets.getMax() + SLACK_MS;
+        aheadSinceMs = ahead ? Math.min(aheadSinceMs, nowMs) : Long.MAX_VALUE;
         others = new Others(
-                offsets.getMin(), offsets.getMax(), offsets.getCount() < 2 ? Long.MIN_VALUE : nowMs + FORGET_MS);
+                offsets.getMin(),
+                ahead && nowMs - aheadSinceMs >= 2 * EXCHANGE_MS
+                        ? OptionalLong.of(offsets.getMax())
+                        : OptionalLong.empty(),
+                offsets.getCount() < 2 ? Long.MIN_VALUE : nowMs + FORGET_MS);
     }
 
     /** This controller's time, unless two others say that it is wrong. It takes no lock. */
@@ -48,7 +57,7 @@ public final class ClusterClock {
         long ownMs = wallMs.getAsLong();
         long nowMs = monotonicMs.getAsLong();
         Others known = others;
-        long nearestMs = Math.max(nowMs + known.leastMs, Math.min(nowMs + known.mostMs, ownMs));
+        long nearestMs = Math.max(nowMs + known.leastMs, Math.min(nowMs + known.mostMs.orElse(ownMs - nowMs), ownMs));
         return nowMs <= known.untilMs && Math.abs(nearestMs - ownMs) > SLACK_MS ? nearestMs : ownMs;
     }
 

@@ -1,0 +1,35 @@
+package tv.tiercast.controller.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ClusterClockTest {
+    private long nowMs = 100_000;
+    private final ClusterClock clock = new ClusterClock(() -> nowMs, () -> nowMs);
+
+    @Test
+    void readingsThatWaitedOnTheirLinksSetNoClockBack() {
+        hearBoth(-4_000);
+        assertThat(clock.likeliestMs()).isEqualTo(nowMs);
+        nowMs += 1_000;
+        hearBoth(0);
+        nowMs += 1_000;
+        hearBoth(-4_000);
+        assertThat(clock.likeliestMs()).isEqualTo(nowMs);
+    }
+
+    @Test
+    void twoClocksThatStayBehindAreBelieved() {
+        for (int second = 0; second < 3; second++) {
+            nowMs += 1_000;
+            hearBoth(-4_000);
+        }
+        assertThat(clock.likeliestMs()).isEqualTo(nowMs - 4_000);
+    }
+
+    private void hearBoth(long offsetMs) {
+        clock.heard(1, nowMs + offsetMs);
+        clock.heard(2, nowMs + offsetMs);
+    }
+}
