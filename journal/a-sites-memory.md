@@ -9,11 +9,15 @@ All figures are proportional set sizes, in MB, for a site of 667 viewers in the 
 |---|---|---|
 | Shenandoah, both compilers, a first `HeapLimit` | 198 + 202; 196 + 177 | |
 | The same, the quick compiler alone | 162 + 148; 161 + 148 | Half the CPU at the start, and [a cut as fast](rehearsing-a-cut.md) |
-| **Also a limit from the first second, a smaller archive and a cheaper rehearsal (kept)** | **116 + 106; 117 + 108** | Pauses of 0.2 ms, and 0.6 at most |
+| Also a limit from the first second, a smaller archive and a cheaper rehearsal | 116 + 106; 117 + 108 | |
 | The same without rehearsals | 96 + 80 | The first cut takes 36 ms |
 | The serial collector, `-Xms64m -Xmn8m` | 84 + 78 | A third less CPU, but pauses of 1.5 ms, and 30 to 50 for a full collection |
 
-On 4-core site machines the kept options gave 108 for the forwarder and 116 to 139 for an agent, with one sample of 157. The serial collector reaches the floor of 160, but the rehearsals' garbage
+On 4-core site machines the third row gave 108 for the forwarder and 116 to 157 for an agent, because a slow collection let the rehearsal grow the heap for good. With a rehearsal that rests, and
+spikes given back, **the kept options gave 93 to 100 and 95 to 102, so 190 to 202 for the pair** (three runs on two machines, one of 340 s). The collector's pauses were 0.2 ms, and 0.6 at most.
+Three processes shared the archive's pages there; two alone would each count about 4 MB more.
+
+The serial collector reaches the floor of 160, but the rehearsals' garbage
 would bring it a full collection now and then, and the goal rules that out. An operator who prefers the memory can name it in `TIERCAST_JAVA_OPTS`.
 Oracle's builds have no Shenandoah, so the launcher gives them ZGC, under which an idle forwarder took 182 MB against 108.
 
@@ -37,3 +41,6 @@ For 15 minutes every agent ran under Shenandoah. With 60 sites a process it was 
 | ZGC | 10.2, 13.3 | 0.95, 0.97 | 0.47, 0.48 |
 
 The launcher must choose before it knows a node's sites. The manual has always told large nodes to set `-Xms`, so that selects `large-site.options`, and those who followed it keep ZGC and both compilers.
+A large node without it works too: one agent with 120 sites and 80,000 viewers started in 18 s, grew to 600 MB, and told its first storm in 12 ms. But that one run also had 110 takeovers of a site, which we did not trace.
+
+A large node collects every 30 s, where 0.3.0 did every 15. That follows from the cost of one collection, and was not timed by itself.

@@ -35,7 +35,7 @@ One site of 667 viewers on an 8-core VM, with its controller, standby and viewer
 The drills took 0.7 ms off the plan, which did not show in the total, and cost 0.15 of a core. They are deleted, and sites no longer run `WarmStart`. `MulticastDrill` stays, because a shadow site has no bridge.
 The controllers' drills were not measured here.
 
-On 4-core site machines the kept build gave 9, 14, 10 and 11 ms for first cuts, and 8, 7, 6 and 7 for the next.
+On 4-core site machines, ten first cuts took 6 to 14 ms (median 9.5), and the ten next ones 5 to 8. Two of the first came 320 s after the start, and took 9 and 11. Nothing longer was run.
 
 At 60 sites a process, with both compilers, 36 cuts left the first storm's plans at a median of 7.7 ms, and 300 at 1.9 to 2.1. The sites were told after 21 ms against 11 to 13.
 
@@ -63,7 +63,12 @@ the first cut; the real monitor sends the same frame five times a second. The re
 
 ## One process for a site
 
-Built in `fdeb91df` and taken back in `58669d47`. The agent reached its forwarder through memory, without TLS.
+Built in `fdeb91df` and taken back in `58669d47`. The agent reached its forwarder through memory, without TLS. Both builds had the quick compiler and 300 cuts, and the earlier heap options.
 
-It loses on a promise. An agent that crashes or is paused would take the forwarder with it, and with that the place where the standby learns of the failure and makes its fallback.
+| | All told, first / second, ms | Uplink fits | Memory, MB |
+|---|---|---|---|
+| Two processes (one run) | 8.6 / 6.0 | 6.7 / 4.0 | 300 |
+| One process (two runs) | 7.4 / 5.6; 6.9 / 5.0 | 5.7 / 3.7; 5.1 / 3.3 | 175; 174 |
+
+It gains about a millisecond and a JVM's memory, and loses on a promise. An agent that crashes or is paused would take the forwarder with it, and with that the place where the standby learns of the failure and makes its fallback.
 Two processes now meet the goal for memory too.

@@ -20,6 +20,13 @@ Halving the limits again took the compiler from 4.4 s to 3.5 and changed nothing
 
 With 125 sites on each 4-core machine, less inlining gave 28 s between runs of 24 and 42 without it, while up to 29% of those machines' time was stolen. That proves nothing.
 
+**The goal of 15 s is not met on 4-core site machines.** On those same busy hosts, 0.3.0 took 48 s, this design 51, and 43 with a rehearsal of 36 cuts. In the first two runs one machine's agent, standby and
+forwarder spent 33 and 18 s in the optimising compiler, but the rehearsal took back some 5 s in each process. We keep the 300 cuts, since they halve the first storm's time. The lab's viewers compile for
+another 14 s on the same cores, and the viewers that have joined soon take half the machine.
+
+On the 8-core VM, less inlining and a rehearsal of 40 cuts gave 10 and 13 s. A later build took 20 and 16 s, with the controllers' compilers and their API's warm-up using over a quarter of the machine as the viewers came.
+We did not separate that from the longer rehearsal.
+
 ## The class archive
 
 `tiercast --make-class-archive` plays `ClassTour`, which starts a controller and a shadow site, and has the JVM archive the classes that they loaded. A service does it by itself, in the background, for its next start.
