@@ -197,6 +197,28 @@ class RestartsTest {
         assertThat(viewer.answers).extracting(Answer::getReason).containsExactly(Reason.TOO_OLD);
     }
 
+    /** The viewer's clock had been ahead, and its last request was dated by a new reading. */
+    @Test
+    void aRequestWhoseIdWentBackIsToBeMadeAnewAfterARestart() {
+        Answer admitted = viewer.tune(6);
+        rig.agent.restart();
+        rig.run(4_500);
+        byte[] newest = viewer.sent.get(viewer.sent.size() - 1);
+        FromViewer.Builder waiting = FromViewer.newBuilder()
+                .setClockId(Datagrams.readFromViewer(newest, newest.length).getClockId());
+        waiting.getRequestBuilder()
+                .setMadeUnder(admitted.getMadeUnder() ^ 2)
+                .setId(admitted.getId() - 10_000)
+                .setChannel(7);
+        viewer.answers.clear();
+
+        viewer.sendSealed(waiting.build());
+        rig.run(100);
+
+        assertThat(viewer.answers).extracting(Answer::getOutcome).containsExactly(Answer.Outcome.PENDING);
+        assertThat(viewer.answers.get(0).getReason()).isEqualTo(Reason.AGENT_CHANGED);
+    }
+
     @Test
     void aViewerExpiresAfter260SecondsOfSilenceAndNotBefore() {
         viewer.reporting = false;

@@ -257,7 +257,8 @@ final class RequestQueue {
         // A later request may have wiped out the trace of this one. Its viewer is then not waiting for it any more.
         boolean movedOn = history.newestId != 0 || ViewerClock.isLaterRequest(lastKey, ask.madeUnder, ask.id);
         if (movedOn && history.judgedInheritedKey != ask.key()) {
-            return ask.pending().setReason(Reason.TOO_OLD);
+            // Or its ids went back when it set its clock. It then still waits, for a request that had no effect.
+            return ask.pending().setReason(history.newestId == 0 ? Reason.AGENT_CHANGED : Reason.TOO_OLD);
         }
         if (ask.isLeave() && history.inheritedKey == 0 && (site.departures().isFull() || hasLeftNoTrace(ask.session))) {
             return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been done, and forgotten
