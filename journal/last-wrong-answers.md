@@ -20,6 +20,7 @@ Each fix has a scripted test. A seed replays only at the commit that found it, s
 | A mend lowered a viewer after a takeover beside a dead forwarder | A regrouping that was planned 1.2 s after the forwarder's death counted as possibly installed | The standby says when it lost the forwarder |
 | A mend lowered an undelivered join | Many answers had pushed its request out of the history, and the oldest move left was a dip | It gets the higher of that move and the last |
 | A raise was late after a viewer had slept | One call for a Hello was lost, and the next came 16 s later | The gap grows only with Hellos that arrive |
+| A request stayed `PENDING` for good after a takeover | Its viewer's clock had been ahead, so its id was below that of the last admission, and it passed for a replay | The new agent has it made anew. A replayed one's viewer ignores that |
 | `max_groups` lowered viewers who could have moved up | A stalled link kept digests from the leader, which then planned unmeasured | [Digests go round by the followers](priority-under-load-and-loss.md#the-detour) |
 
 ## Choices
@@ -28,6 +29,7 @@ Each fix has a scripted test. A seed replays only at the commit that found it, s
 |---|---|---|
 | Gate a cut that starts a hold | Count a recovery only after a cut that moved someone (on paper) | Such a cut would still restart a hold that is running. The gate costs a round trip only at a site where someone waits for uplink. |
 | Correct the tie afterwards | Tie only after a round trip to the new agent (on paper) | That message can be late too. |
+| A leader's clock is ahead only if it has been so for 2 s | Believe the others at once | Built first. Their readings arrive late after a partition, and one of 10,000 `fallback` seeds dated records 4 s back. |
 | Put an unconfirmed fallback back under the lease | Always put it back | Built first (`Put an unconfirmed fallback back with a lost table`). One of 4,000 `fallback` seeds then had a site fall back 851 ms after it was cut off, for a cut that had lasted 7 ms. |
 | | Never put it back, as before | If it was delivered, its viewers rise unmeasured and its number is used twice. The agent cannot tell the two cases apart. |
 

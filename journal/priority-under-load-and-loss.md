@@ -1,7 +1,7 @@
 # Findings of `priority` under overload and loss
 
 Full-size runs of 0.3.0 had findings of `priority` that nobody had traced. We reproduced both kinds on 8-core machines, after the planner's changes and before the mend's.
-A throwaway build logged the link state behind each lowering, and each time that a leader gained or lost fresh measurements. **In every finding that we could explain, the planner lacked a measurement that the checker took it to have.** Neither kind is cured.
+A throwaway build logged the link state behind each lowering, and each time that a leader gained or lost fresh measurements. **In every finding that we could explain, the planner lacked a measurement that the checker took it to have.** [A detour](#the-detour) has since been built for the second kind. The first is not cured.
 
 ## Every site cut at once
 
@@ -30,4 +30,18 @@ In the two sites that we read in the last run, one such stall covered both waves
 
 Simulated stalls of at most 1.6 s gave no finding in 348 seeds of 1,000 viewers. `stalls` seed 8400034 showed the other face of the same thing: the leader's picture was 5.2 s old when a request made `max_groups` lower viewers, as it would unmeasured ones.
 
-A cure must carry digests and records by a way that one lost segment does not block. Longer grace would only narrow the promise, so we left the checker as it is.
+Longer grace would only narrow the promise, so we left the checker as it is.
+
+### The detour
+
+Every replica gets each digest, on a link of its own, and three links seldom stall together. So a lane keeps the leader's copies until the leader's echo covers them. If a follower has echoed one and the leader has not after 200 ms, the lane sends it through
+both followers as a relayed message. The controllers needed no change, and a calm site sends nothing more.
+
+| Measured on one build | Without | With |
+|---|---|---|
+| Plans for requests that had no fresh measurements, in 100 `stalls` seeds | 1,215 of 74,164 | 12 of 74,290 |
+| Joins at 30% loss, p50 / p99 in ms, two runs each | 168 / 2,447; 181 / 3,220 | 138 / 1,862; 122 / 1,434 |
+
+Those runs had 6,400 viewers on 3 cores, and none broke a promise, so they do not show a cure. We did not repeat the runs of 80,000. `stalls` had failed about 1 seed in 1,000 in this way, and now fails none of 6,000.
+
+We weighed two other ways on paper. Relaying every digest for as long as a link is lossy would triple the leader's digests under overload, which looks like loss. And the leader could ask its followers for their whole picture, at 8 KB a site each time.

@@ -41,7 +41,7 @@ asking anyone. A follower that holds a cut also [gives a silent leader less time
 1 s without confirmation. After 4 s without a leader it is `unknown`, and the call is safe to repeat.
 
 An expiry is judged by the middle one of the controllers' clocks, or by the more cautious of two, so one wrong clock cannot end a declaration early.
-Records bear the leader's time unless two others put it over a second out, since their dates carry a site's holds over a change of agent.
+Records bear the leader's time unless two others keep putting it over a second out, since their dates carry a site's holds over a change of agent.
 
 ## Routine work
 
