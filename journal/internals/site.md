@@ -120,7 +120,7 @@ site's whole table is appended again, 64 KiB at a time between other work, and t
 
 1. The agent runs the controllers' [planner](../../docs/planner.md) on the table that the forwarder delivers. It uses no measurement, so each viewer's ceiling is its present tier, and the plan is [a rule for each cohort](../rules-for-cohorts.md).
 2. The forwarder checks that the plan only lowers or parks. It saves the plan beside the committed table, delivers it and confirms.
-3. The agent tells the viewers. At table version v their assignments have the number v+1, and those of a second cut v+2.
+3. The agent tells the viewers, [in one burst](../telling-in-a-burst.md) that it sealed during step 2. At table version v their assignments have the number v+1, and those of a second cut v+2.
 4. New requests wait, and committed records are held back. After 20 ms, or at once if a request waits, the agent sends the leader a `Mend` with the reading and the table. The waiting requests go with it, and those under way are repeated.
 5. The leader commits empty records until its version has reached the fallback's number. Its answer then commits the reading and those tiers. It moves someone
    only to make room for a request that was admitted meanwhile, or because a link has changed. It withdraws an admission that a higher priority would pay for, and the repeat is judged behind it.
