@@ -1,7 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.Set;
@@ -18,6 +18,8 @@ import tv.tiercast.core.plan.solve.Preference;
  * equals and betters stay, and lower priorities fall as far as they can.
  */
 final class ChannelClaims {
+    static final int NO_STEP = Integer.MAX_VALUE;
+
     private static final int NO_SET = -1;
 
     /** Some viewers of a rank on a tier. Of the tiers that are {@code better}, some gain no more than a cheaper one. */
@@ -36,7 +38,7 @@ final class ChannelClaims {
     private final int[] heldTiers = new int[Priorities.COUNT];
 
     /** Each is one viewer's move: what it adds to {@link #stayKbps}, the rate that it opens, and its rank. */
-    private final LongSet steps = new LongArraySet(0);
+    private final LongArrayList steps = new LongArrayList();
 
     /** Each is the set of tiers that some viewer could fall to, shifted left over its rank. */
     private final IntArrayList falls = new IntArrayList();
@@ -120,12 +122,23 @@ final class ChannelClaims {
         return claimKbps(rank, roomKbps, heldTiers[lastStaying]);
     }
 
+    /** The least room in which {@link #claimKbps} finds a claim, or {@link #NO_STEP}. */
+    int leastStepKbps(int rank) {
+        int least = NO_STEP;
+        for (int i = 0; i < steps.size(); i++) {
+            long step = steps.getLong(i);
+            least = (step & 3) == rank ? Math.min(least, (int) (step >> 32)) : least;
+        }
+        return least;
+    }
+
     private int claimKbps(int rank, long roomKbps, int paidTiers) {
         int largest = -1;
         if ((wantingRanks >> rank & 1) == 0) {
             return largest;
         }
-        for (long step : steps) {
+        for (int i = 0; i < steps.size(); i++) {
+            long step = steps.getLong(i);
             if ((step & 3) == rank && step >> 32 <= roomKbps) {
                 int kbps = (int) step >> 2;
                 largest = Math.max(largest, paidTiers != 0 && (ladder.bitOf(kbps) & paidTiers) != 0 ? 0 : kbps);

@@ -42,12 +42,6 @@ public final class ChannelSurvey {
         return position.keptKbps(level);
     }
 
-    int[] keptKbpsByLevel() {
-        int[] kbps = new int[Levels.COUNT];
-        Arrays.setAll(kbps, this::keptKbps);
-        return kbps;
-    }
-
     /** Whether its groups as they are serve as well as this item. */
     boolean isAsGoodAs(int item) {
         return !crowded && position.matches(item);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -28,9 +29,13 @@ public final class SiteSurvey {
     final IntSet outdated = new IntLinkedOpenHashSet(0);
 
     final List<ChannelSurvey> channels = new ArrayList<>();
-    final RunningTotals stayKbps = new RunningTotals(Priorities.COUNT);
-    private final RunningTotals keptKbps = new RunningTotals(Levels.COUNT);
     private final IntArrayList numbers = new IntArrayList();
+    private final long[] keptKbps = new long[Levels.COUNT];
+    /** A bit for each level whose total has been asked for, and is kept up to date since. */
+    private int summedLevels;
+
+    private int unserved;
+    private @Nullable ClaimIndex claims;
 
     public void noteChange(Ledger ledger, long viewer) {
         int slot = ledger.slotOf(viewer);
@@ -41,17 +46,26 @@ public final class SiteSurvey {
 
     /** The least uplink that gives up nothing in the levels through this one. */
     long keptKbps(int level) {
-        return keptKbps.get(level, this, ChannelSurvey::keptKbpsByLevel);
+        if ((summedLevels >> level & 1) == 0) {
+            summedLevels |= 1 << level;
+            for (int c = 0; c < channels.size(); c++) {
+                keptKbps[level] += channels.get(c).keptKbps(level);
+            }
+        }
+        return keptKbps[level];
+    }
+
+    /** It holds until a channel's survey is next replaced. */
+    ClaimIndex claims(Function<ChannelSurvey, ChannelClaims> claimsOf) {
+        ClaimIndex index = claims == null ? new ClaimIndex(numbers) : claims;
+        claims = index;
+        index.update(this, claimsOf);
+        return index;
     }
 
     /** Whether every channel's groups give all that its viewers are entitled to. */
     boolean isServed() {
-        for (int c = 0; c < channels.size(); c++) {
-            if (!channels.get(c).served) {
-                return false;
-            }
-        }
-        return true;
+        return unserved == 0;
     }
 
     /**
@@ -108,23 +122,37 @@ public final class SiteSurvey {
 
     /** Replaces a channel's survey; null when nobody watches it. */
     public void put(int channel, @Nullable ChannelSurvey survey) {
-        stayKbps.noteChange(channel);
-        keptKbps.noteChange(channel);
         int index = indexOf(channel);
-        if (survey == null) {
+        if (index >= 0) {
+            count(channels.get(index), -1);
+        }
+        if (survey != null) {
+            count(survey, 1);
             if (index >= 0) {
-                numbers.removeInt(index);
-                channels.remove(index);
+                channels.set(index, survey);
+            } else {
+                numbers.add(-index - 1, channel);
+                channels.add(-index - 1, survey);
             }
         } else if (index >= 0) {
-            channels.set(index, survey);
-        } else {
-            numbers.add(-index - 1, channel);
-            channels.add(-index - 1, survey);
+            numbers.removeInt(index);
+            channels.remove(index);
+        }
+        if (claims != null) {
+            claims.onPut(channel, index, survey != null);
         }
     }
 
-    private int indexOf(int channel) {
+    private void count(ChannelSurvey channel, int sign) {
+        unserved += channel.served ? 0 : sign;
+        for (int rest = summedLevels; rest != 0; rest &= rest - 1) {
+            int level = Integer.numberOfTrailingZeros(rest);
+            keptKbps[level] += (long) sign * channel.keptKbps(level);
+        }
+    }
+
+    /** As {@link Arrays#binarySearch} gives it. */
+    int indexOf(int channel) {
         return Arrays.binarySearch(numbers.elements(), 0, numbers.size(), channel);
     }
 }

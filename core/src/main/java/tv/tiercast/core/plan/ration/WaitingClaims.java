@@ -1,6 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,16 +63,18 @@ final class WaitingClaims {
     /** For each rank above one, the uplink that is claimed by it and those above it. */
     long[] claimedKbps(int rank) {
         long[] stayKbps = stayKbps(rank);
-        return IntStream.range(0, rank)
-                .mapToLong(higher -> through(higher, stayKbps, false).keptKbps)
-                .toArray();
+        long[] claimedKbps = new long[rank];
+        for (int higher = 0; higher < rank; higher++) {
+            claimedKbps[higher] = through(higher, stayKbps, false).keptKbps;
+        }
+        return claimedKbps;
     }
 
     /** For each rank above one, the load if it and those above it stay where they are, and all others fall. */
     long[] stayKbps(int rank) {
         long[] stayKbps = new long[rank];
         for (int higher = 0; higher < rank; higher++) {
-            stayKbps[higher] = site.survey.stayKbps.get(higher, site.survey, channel -> of(channel).stayKbps);
+            stayKbps[higher] = index().stayKbps(higher);
         }
         return stayKbps;
     }
@@ -84,8 +87,16 @@ final class WaitingClaims {
         }
         boolean any = false;
         long keptKbps = 0;
-        for (ChannelSurvey channel : site.survey.channels) {
-            ChannelClaims claims = of(channel);
+        ClaimIndex index = index();
+        for (int c = 0; c < site.survey.channels.size(); c++) {
+            boolean mayClaim = index.hasParked(c);
+            for (int rank = 0; rank <= lastRank; rank++) {
+                mayClaim |= index.hasStep(c, rank, budgetKbps - stayKbps[rank]);
+            }
+            if (!mayClaim) {
+                continue;
+            }
+            ChannelClaims claims = of(site.survey.channels.get(c));
             int largest = -1;
             for (int rank = 0; rank <= lastRank; rank++) {
                 long roomKbps = budgetKbps - stayKbps[rank];
@@ -106,15 +117,20 @@ final class WaitingClaims {
 
     /** What is left of {@code capKbps} if a rank and those above it stay, and all others fall. */
     long roomKbps(int rank, long capKbps) {
-        return capKbps - stayKbps(rank + 1)[rank];
+        return capKbps - index().stayKbps(rank);
     }
 
     /** The channels in which a viewer of a rank has a picture, and could have a better one within {@code capKbps}. */
     List<ChannelSurvey> passedOver(int rank, long capKbps) {
         long roomKbps = Math.max(0, roomKbps(rank, capKbps)); // a move that costs nothing always fits
-        return site.survey.channels.stream()
-                .filter(channel -> of(channel).claimKbps(rank, roomKbps) >= 0)
-                .toList();
+        ClaimIndex index = index();
+        List<ChannelSurvey> channels = new ArrayList<>();
+        for (int c = 0; c < site.survey.channels.size(); c++) {
+            if (index.hasStep(c, rank, roomKbps)) {
+                channels.add(site.survey.channels.get(c));
+            }
+        }
+        return channels;
     }
 
     /** What refused requests keep from an asker of a rank: a group for each channel, if it could fit at all. */
@@ -138,6 +154,10 @@ final class WaitingClaims {
             }
         }
         return byChannel.values().intStream().asLongStream().sum();
+    }
+
+    private ClaimIndex index() {
+        return site.survey.claims(this::of);
     }
 
     /** In the present lineup, which may be newer than the refusal. Older releases saved no device. */
