@@ -29,6 +29,9 @@ public final class Inbox {
 
     private static final int TABLE_BYTES_PER_VIEWER = 30;
 
+    /** Nobody waits for a routine digest, so it is read when the loop next has other work, or with those of this many beats. */
+    private static final int DIGEST_BEATS = 4;
+
     /** Takes messages on the shard's loop. */
     @FunctionalInterface
     public interface Receiver {
@@ -36,7 +39,7 @@ public final class Inbox {
         void receive(AgentLink link, List<FromSite> messages, boolean withStates);
     }
 
-    private record Parcel(AgentLink link, List<FromSite> messages, boolean withStates, long weight) {}
+    private record Parcel(AgentLink link, List<FromSite> messages, boolean withStates, boolean asks, long weight) {}
 
     private final Loop loop;
     private final Receiver receiver;
@@ -45,6 +48,7 @@ public final class Inbox {
     private final AtomicLong backlog = new AtomicLong();
     private final AtomicBoolean dueNow = new AtomicBoolean();
     private final AtomicBoolean dueOnBeat = new AtomicBoolean();
+    private final AtomicBoolean dueAtLeisure = new AtomicBoolean();
     private volatile long nextBeatNanos = Long.MIN_VALUE;
 
     public Inbox(Loop loop, Receiver receiver, Counters counters) {
@@ -57,7 +61,7 @@ public final class Inbox {
         return backlog.get() >= SHED_STATES_WEIGHT;
     }
 
-    /** Any thread may call it. Messages that are not urgent wait for the next {@link Beat} if others came in this one. */
+    /** Any thread may call it. Requests wait for the next {@link Beat} if others came in this one. */
     public void offer(AgentLink link, List<FromSite> offered, boolean urgent) {
         long waiting = backlog.get();
         if (waiting >= SHED_ALL_WEIGHT) {
@@ -66,29 +70,31 @@ public final class Inbox {
         }
         boolean withStates = waiting < SHED_STATES_WEIGHT;
         List<FromSite> messages = withStates ? offered : thin(offered, waiting >= SHED_REQUESTS_WEIGHT);
-        Parcel parcel = new Parcel(link, messages, withStates, weigh(messages));
+        Parcel parcel = new Parcel(link, messages, withStates, hasRequests(messages), weigh(messages));
         backlog.addAndGet(parcel.weight);
         parcels.add(parcel);
-        long beatNanos = nextBeatNanos;
         long nowNanos = loop.nowNanos();
-        if (urgent || waiting >= TURN_WEIGHT || (nowNanos >= beatNanos && !dueOnBeat.get())) {
+        if (urgent || waiting >= TURN_WEIGHT || (parcel.asks && nowNanos >= nextBeatNanos && !dueOnBeat.get())) {
             deliverSoon();
-        } else if (dueOnBeat.compareAndSet(false, true)) {
-            loop.schedule(Math.max(0, beatNanos - nowNanos), NANOSECONDS, () -> {
-                dueOnBeat.set(false);
-                deliver();
-            });
+        } else if (parcel.asks) {
+            deliverAt(nextBeatNanos, dueOnBeat);
+        } else {
+            deliverAt(Beat.nextOfEvery(nowNanos, DIGEST_BEATS), dueAtLeisure);
         }
     }
 
     /** Hands the receiver one turn's worth of what waits. Call it on the shard's loop. */
     public void deliver() {
-        nextBeatNanos = Beat.after(loop.nowNanos(), 1);
         long weight = 0;
         while (weight < TURN_WEIGHT) {
             Parcel parcel = parcels.poll();
             if (parcel == null) {
                 return;
+            }
+            if (parcel.asks && !dueOnBeat.get()) {
+                // More are likely. Set from here, the timer spares their link's loop from waking this one to set it.
+                nextBeatNanos = Beat.after(loop.nowNanos(), 1);
+                deliverAt(nextBeatNanos, dueOnBeat);
             }
             weight += parcel.weight;
             backlog.addAndGet(-parcel.weight);
@@ -104,6 +110,25 @@ public final class Inbox {
                 deliver();
             });
         }
+    }
+
+    private void deliverAt(long atNanos, AtomicBoolean due) {
+        if (!due.get() && due.compareAndSet(false, true)) {
+            long nowNanos = loop.nowNanos();
+            loop.schedule(Math.max(atNanos, nowNanos) - nowNanos, NANOSECONDS, () -> {
+                due.set(false);
+                deliver();
+            });
+        }
+    }
+
+    private static boolean hasRequests(List<FromSite> messages) {
+        for (FromSite message : messages) {
+            if (message.getRequestsCount() > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<FromSite> thin(List<FromSite> messages, boolean shedRequests) {

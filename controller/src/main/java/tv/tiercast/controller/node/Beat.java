@@ -11,6 +11,11 @@ public final class Beat {
 
     private Beat() {}
 
+    /** When the next beat falls whose number is a multiple of this one. */
+    public static long nextOfEvery(long nanos, int beats) {
+        return (Math.floorDiv(nanos, beats * PERIOD_NANOS) + 1) * beats * PERIOD_NANOS;
+    }
+
     /** When the nth beat after this time falls. */
     public static long after(long nanos, int beats) {
         return (Math.floorDiv(nanos, PERIOD_NANOS) + beats) * PERIOD_NANOS;

@@ -53,6 +53,7 @@ final class Leadership {
     private List<Runnable> awaitingProof = new ArrayList<>();
     private long wallMs;
     private long routineAtNanos;
+    private long requestsAtNanos;
     private boolean upkeepLeft;
     private boolean turnQueued;
     private long wakeAtNanos = Long.MAX_VALUE;
@@ -65,6 +66,7 @@ final class Leadership {
         this.inbox = inbox;
         this.term = replica.term();
         this.routineAtNanos = Beat.after(replica.loop().nowNanos(), -UPKEEP_BEATS);
+        this.requestsAtNanos = routineAtNanos;
     }
 
     long term() {
@@ -160,7 +162,7 @@ final class Leadership {
             return Long.MAX_VALUE;
         }
         if (queue.has(Urgency.REQUESTS) || !awaitingProof.isEmpty()) {
-            return pace.isBehind() ? Long.MIN_VALUE : Beat.after(routineAtNanos, 1);
+            return pace.isBehind() ? Long.MIN_VALUE : Beat.after(requestsAtNanos, 1);
         }
         return queue.has(Urgency.UPKEEP) ? Beat.after(routineAtNanos, upkeepLeft ? 1 : UPKEEP_BEATS) : Long.MAX_VALUE;
     }
@@ -179,6 +181,9 @@ final class Leadership {
             batch.fill(Urgency.BUDGET);
             propose(batch);
         } else {
+            if (queue.has(Urgency.REQUESTS) || !awaitingProof.isEmpty()) {
+                requestsAtNanos = batch.startNanos;
+            }
             if (pace.upkeepGoesFirst(batch.startNanos) && batch.addNext(Urgency.UPKEEP)) {
                 pace.onUpkeepWentFirst(batch.startNanos, replica.loop().nowNanos());
             }

@@ -19,7 +19,7 @@ final class LoadSeries {
 
     void sample(long wallMs, Ledger ledger, long sentKbps) {
         rates = RowRing.pair(ledger.budgetKbps(), ledger.loadKbps());
-        viewers = RowRing.pair(ledger.size(), parked(ledger.groups()));
+        viewers = RowRing.pair(ledger.size(), ledger.parked());
         rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
     }
 
@@ -61,15 +61,5 @@ final class LoadSeries {
             kept.add(sample);
         }
         return kept;
-    }
-
-    private static int parked(Groups groups) {
-        int parked = 0;
-        for (int group = 0; group < groups.limit(); group++) {
-            if (groups.isOpen(group) && groups.kbps(group) == 0) {
-                parked += groups.members(group);
-            }
-        }
-        return parked;
     }
 }

@@ -192,6 +192,7 @@ final class SyntheticSite {
     private void sendDigest() {
         Digest.Builder digest = audience.digest(wantsFull, (int) (siteNowMs() / 1000))
                 .setSeq(++digestSeq)
+                .setTimesSilence(true)
                 .setSurveyedVersion(version)
                 .setOldestMeasurementMs(siteNowMs() - MEASUREMENT_AGE_MS);
         if (digest.getFull()) {
