@@ -13,6 +13,7 @@ public final class ChannelAudience {
     private final Draft draft;
     private int moves;
     private boolean anyBelowGoal;
+    private boolean anyGoalUnknown;
     private boolean strandedAny;
 
     /** Whoever has a picture on a tier that is no longer an option is given one that is. */
@@ -52,6 +53,11 @@ public final class ChannelAudience {
     /** Whether everyone came at its goal, and nobody has been moved since. */
     public boolean isAtRest() {
         return !anyBelowGoal && moves == 0;
+    }
+
+    /** Whether it is at rest, and nobody's goal may be higher than its measurement shows. */
+    public boolean isContent() {
+        return isAtRest() && !anyGoalUnknown;
     }
 
     /** -1 on the slate. */
@@ -125,6 +131,7 @@ public final class ChannelAudience {
                 draft.seatCheaply(seat, ladder);
             }
         }
+        anyGoalUnknown |= !seat.knowsGoal();
         census.add(seat.preference());
     }
 }

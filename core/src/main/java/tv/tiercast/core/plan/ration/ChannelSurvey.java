@@ -22,6 +22,12 @@ public final class ChannelSurvey {
     /** Its groups give all that its viewers are entitled to. */
     final boolean served;
 
+    /** Nobody in it can have a claim, which is then known without working the claims out. */
+    boolean content;
+
+    /** The site's survey has a newer one in its place, or none. */
+    boolean replaced;
+
     /** Worked out when first needed. */
     @Nullable
     ChannelClaims claims;

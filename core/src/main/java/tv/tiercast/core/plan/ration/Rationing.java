@@ -244,10 +244,9 @@ public final class Rationing {
     private List<ChannelSurvey> wanting(List<ChannelSurvey> channels, int rank) {
         List<ChannelSurvey> wanting = new ArrayList<>();
         for (ChannelSurvey earlier : channels) {
-            int number = earlier.ladder.number();
-            ChannelSurvey channel = site.surveyOf(number);
-            if ((claims.of(channel).wantingRanks >> rank & 1) != 0) {
-                if (holds.mayRaise(number, rank) && !bar.bars(rank)) {
+            ChannelSurvey channel = earlier.replaced ? site.surveyOf(earlier.ladder.number()) : earlier;
+            if (!channel.content && (claims.of(channel).wantingRanks >> rank & 1) != 0) {
+                if (holds.mayRaise(channel.ladder.number(), rank) && !bar.bars(rank)) {
                     wanting.add(channel);
                 } else {
                     denied = true;

@@ -125,6 +125,7 @@ public final class SiteSurvey {
         int index = indexOf(channel);
         if (index >= 0) {
             count(channels.get(index), -1);
+            channels.get(index).replaced = true;
         }
         if (survey != null) {
             count(survey, 1);

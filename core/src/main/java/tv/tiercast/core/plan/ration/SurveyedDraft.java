@@ -89,8 +89,9 @@ final class SurveyedDraft {
 
     private void put(ChannelAudience audience, Menu menu) {
         Ladder ladder = audience.ladder;
-        survey.put(
-                ladder.number(),
-                new ChannelSurvey(ladder, menu, audience.census, draft.openTiers(ladder), draft.lineup.maxGroups()));
+        ChannelSurvey channel =
+                new ChannelSurvey(ladder, menu, audience.census, draft.openTiers(ladder), draft.lineup.maxGroups());
+        channel.content = audience.isContent();
+        survey.put(ladder.number(), channel);
     }
 }
