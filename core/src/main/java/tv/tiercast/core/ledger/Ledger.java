@@ -75,7 +75,7 @@ public final class Ledger {
         ledger.owner = snapshot.getOwner();
         ledger.throughSeq = snapshot.getThroughSeq();
         ledger.configVersion = snapshot.getConfigVersion();
-        ledger.deviceNames.addAll(snapshot.getDeviceNamesList());
+        snapshot.getDeviceNamesList().forEach(name -> ledger.deviceNames.add(name.intern()));
         ledger.holds = new SavedHolds(snapshot.getHolds());
         ledger.departures = new Departures(snapshot.getDeparturesList());
         IntSet rationed = new IntOpenHashSet(snapshot.getRationedList());
@@ -433,7 +433,7 @@ public final class Ledger {
         int index = deviceIndexOf(device);
         if (index < 0) {
             index = deviceNames.size();
-            deviceNames.add(device);
+            deviceNames.add(device.intern()); // one copy for all sites stays in the cache
         }
         return index;
     }
