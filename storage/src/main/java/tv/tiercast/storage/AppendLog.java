@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -38,6 +39,7 @@ public final class AppendLog {
     private long end;
     private long durable;
     private boolean writing;
+    private boolean releasing;
     private boolean abandoned;
     private volatile long syncNanos;
 
@@ -106,14 +108,17 @@ public final class AppendLog {
     }
 
     /** Writes and deletes nothing more. From now on {@link #afterSync} does not wait, nor do the tasks that it holds. */
-    public synchronized void abandon() {
-        if (!abandoned) {
+    public void abandon() {
+        synchronized (this) {
+            if (abandoned) {
+                return;
+            }
             abandoned = true;
             unwritten.clear();
             segments.stop();
             writer.execute(segments::close);
-            release(end);
         }
+        releaseWaiters();
     }
 
     /** Renames the files of a log that is not open to {@code *.damaged}, so that the next one starts empty. */
@@ -126,24 +131,30 @@ public final class AppendLog {
     }
 
     /** Queues a record, which the caller must not change afterwards. */
-    public synchronized void append(byte[] record) {
-        if (end - durable > MAX_BACKLOG_BYTES) {
-            onFailure.accept(new IOException("the disk has fallen " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind"));
-        }
-        if (abandoned) {
-            return;
-        }
-        unwritten.add(record);
-        end += Batch.span(record);
-        if (!writing) {
-            writing = true;
+    public void append(byte[] record) {
+        if (enqueue(record)) {
             writer.execute(this::write);
         }
     }
 
+    /** Returns whether the writer must be woken. No thread is woken under the lock, which it would at once wait for. */
+    private synchronized boolean enqueue(byte[] record) {
+        if (end - durable > MAX_BACKLOG_BYTES) {
+            onFailure.accept(new IOException("the disk has fallen " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind"));
+        }
+        if (abandoned) {
+            return false;
+        }
+        unwritten.add(record);
+        end += Batch.span(record);
+        boolean wasIdle = !writing;
+        writing = true;
+        return wasIdle;
+    }
+
     /** Gives the task to the loop once every record appended so far is durable. Tasks keep their order. */
     public synchronized void afterSync(Loop loop, Runnable task) {
-        if (durable == end || abandoned) {
+        if ((durable == end || abandoned) && !releasing && waiters.isEmpty()) {
             loop.execute(task);
         } else {
             waiters.add(new Waiter(end, loop, task));
@@ -200,9 +211,11 @@ public final class AppendLog {
         return new Batch(durable, records);
     }
 
-    private synchronized void onDurable(long position) {
-        durable = position;
-        release(durable);
+    private void onDurable(long position) {
+        synchronized (this) {
+            durable = position;
+        }
+        releaseWaiters();
         if (syncNanos < SLOW_SYNC_NANOS) {
             writeIfDue();
         } else {
@@ -217,10 +230,18 @@ public final class AppendLog {
         }
     }
 
-    private void release(long position) {
-        while (!waiters.isEmpty() && waiters.element().position() <= position) {
-            Waiter waiter = waiters.remove();
+    private void releaseWaiters() {
+        for (Waiter waiter = nextReleased(false); waiter != null; waiter = nextReleased(true)) {
             waiter.loop().execute(waiter.task());
         }
+    }
+
+    /** One thread at a time releases them, which keeps their order. */
+    private synchronized @Nullable Waiter nextReleased(boolean ownTurn) {
+        if (releasing && !ownTurn) {
+            return null;
+        }
+        releasing = !waiters.isEmpty() && (abandoned || waiters.element().position() <= durable);
+        return releasing ? waiters.remove() : null;
     }
 }
