@@ -2,6 +2,7 @@ package tv.tiercast.runtime.real;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -43,6 +44,8 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private static final byte[] PREFACE = {'T', 'C', 'S', 'T', 1};
     private static final long MAX_QUEUED_BYTES = 256L << 20;
     private static final long OPEN_TIMEOUT_S = 5;
+    private static final int LEAST_READ_BYTES = 4 << 10;
+    private static final int MOST_READ_BYTES = 64 << 10;
 
     private final Channel channel;
     private final SslHandler tls;
@@ -79,6 +82,10 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     void install() {
         // A close must not wait on a peer that has stopped reading.
         tls.setCloseNotifyFlushTimeoutMillis(50);
+        // Netty's own buffer shrinks to the usual frame, and a slightly longer one then takes a second read.
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES));
         channel.pipeline()
                 .addLast(tls, new LengthFieldBasedFrameDecoder(Network.MAX_FRAME_BYTES + 4, 0, 4, 0, 4), this);
     }
