@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.StandingFallback;
-import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 
 /** The budget and load that a site has applied over the last few minutes: a sample every two seconds, and at each new budget. */

@@ -42,4 +42,32 @@ class InboxTest {
         assertThat(received.stream().distinct()).containsExactly("true 1 9 5", "false 0 9 5", "false 0 0 5");
         assertThat(inbox.isShedding()).isFalse();
     }
+
+    @Test
+    void digestsWaitForCompanyAndARequestAfterThemDoesNot() {
+        World world = new World(1);
+        List<Integer> requests = new ArrayList<>();
+        Inbox inbox = new Inbox(
+                world.machine("controller").boot().newLoop("shard"),
+                (link, messages, withStates) -> requests.add(messages.get(0).getRequestsCount()),
+                new Counters());
+        List<FromSite> digest = List.of(MESSAGE.toBuilder().clearRequests().build());
+        inbox.offer(null, digest, false);
+        for (int ms = 0; ms < 21 && requests.isEmpty(); ms++) {
+            world.runFor(Duration.ofMillis(1));
+        }
+        assertThat(requests).containsExactly(0);
+
+        inbox.offer(null, List.of(MESSAGE), false);
+        world.runFor(Duration.ofMillis(1));
+        assertThat(requests).as("the digest has not used up this beat").containsExactly(0, 9);
+
+        world.runFor(Duration.ofMillis(5));
+        inbox.offer(null, digest, false);
+        world.runFor(Duration.ofMillis(6));
+        assertThat(requests).containsExactly(0, 9);
+        inbox.offer(null, digest, true);
+        world.runFor(Duration.ofMillis(1));
+        assertThat(requests).containsExactly(0, 9, 0, 0);
+    }
 }

@@ -1,10 +1,8 @@
 package tv.tiercast.core.plan.ration;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Census;
-import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Menu;
 import tv.tiercast.core.plan.solve.MenuPosition;
 

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.plan.solve.Knapsack;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Menu;
