@@ -6,6 +6,7 @@ import static tv.tiercast.controller.TestCluster.declaration;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -202,6 +203,22 @@ class DeclarationTest {
         }
         cluster.run(24);
         assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+    }
+
+    @Test
+    void aFollowerThatWasStillSyncingTheJoinsKnowsThatACutIsUrgent() {
+        TestAgent late = cluster.audience(1, 0);
+        cluster.run(100);
+        var slowDisk = cluster.controllers.get((late.leader() + 1) % 3).disk();
+        slowDisk.setSyncTime(Duration.ofMillis(3));
+        IntStream.rangeClosed(1, 40).forEach(viewer -> late.request(viewer, 1 + viewer % 10));
+        cluster.await("the joins", () -> late.ledger.size() == 40);
+        slowDisk.setSyncTime(Duration.ofNanos(200_000));
+        cluster.controllers.get(late.leader()).pause();
+        late.capacityKbps = CUT_KBPS;
+        late.beat();
+        cluster.run(24);
+        assertThat(late.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
     }
 
     @Test

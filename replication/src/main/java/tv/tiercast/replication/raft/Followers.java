@@ -60,6 +60,11 @@ public final class Followers {
         }
     }
 
+    boolean wasSentAll(int id) {
+        return find(id) != null
+                && sentThrough.getOrDefault(id, 0L) == log.last().getIndex();
+    }
+
     void onSent(int id, Append append) {
         sentThrough.put(id, append.getPrevious().getIndex() + append.getEntriesCount());
     }

@@ -151,6 +151,20 @@ public final class RaftCore {
         return !node.replicate(entry).isCompletedExceptionally();
     }
 
+    /** Tells a voter of the commit index, if it has been sent every entry. MicroRaft would first wait for its answer to those. */
+    public void tellCommit(int id) {
+        if (followers.wasSentAll(id) && state.isVotingMember(Model.endpoint(id))) {
+            Append.Builder notice = Append.newBuilder().setPrevious(last()).setCommit(commitIndex());
+            effects.send(
+                    id,
+                    PeerMessage.newBuilder()
+                            .setShard(shard)
+                            .setTerm(term())
+                            .setAppend(notice)
+                            .build());
+        }
+    }
+
     /** Does nothing while an earlier change is uncommitted. */
     public void changeMembers(MembersChange.Kind kind, int member) {
         node.changeMembership(

@@ -16,6 +16,7 @@ final class CommitNotices {
     private final Map<Integer, Long> told = new TreeMap<>();
     private final Set<Integer> owed = new TreeSet<>();
     private long urgentIndex;
+    private long announcedIndex;
 
     /** Followers hear of commits at once until they know of this one. */
     void hurry(long index) {
@@ -33,8 +34,21 @@ final class CommitNotices {
         return true;
     }
 
+    /** A follower that is still syncing an urgent entry must not hear of its commit later than the others. */
+    void sendUrgent(long commitIndex, IntConsumer tell) {
+        if (commitIndex >= urgentIndex && announcedIndex < urgentIndex) {
+            announcedIndex = urgentIndex;
+            List.copyOf(told.keySet()).stream()
+                    .filter(id -> told.getOrDefault(id, 0L) < urgentIndex)
+                    .forEach(tell::accept);
+        }
+    }
+
     void sendOwed(long commitIndex, IntConsumer update) {
-        hurry(commitIndex);
+        if (commitIndex > urgentIndex) {
+            urgentIndex = commitIndex;
+            announcedIndex = commitIndex;
+        }
         List.copyOf(owed).forEach(update::accept);
         owed.clear();
     }

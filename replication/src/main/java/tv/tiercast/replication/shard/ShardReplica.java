@@ -387,6 +387,7 @@ public final class ShardReplica implements Replica {
         if (!installing) {
             effects.release();
         }
+        effects.notices.sendUrgent(raft.commitIndex(), raft::tellCommit);
         effects.takeSnapshotRequests(id -> withFollower(id, Follower::wantSnapshot));
         if (startup.isDone() || shard.nowMs() >= ANSWERS_FIRST_MS) {
             loader.proceed(machine);
