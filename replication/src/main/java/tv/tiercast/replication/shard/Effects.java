@@ -13,7 +13,7 @@ import tv.tiercast.storage.AppendLog;
 /** Carries out what Raft asks for, or keeps it until Raft's call has returned. */
 final class Effects implements RaftEffects {
     final CommitNotices notices = new CommitNotices();
-    final Outgoing outgoing;
+    private final Host host;
     private final Loop loop;
     private final AppendLog log;
     private final Loader loader;
@@ -23,7 +23,7 @@ final class Effects implements RaftEffects {
     private boolean installed;
 
     Effects(Host host, Loop loop, AppendLog log, Loader loader) {
-        this.outgoing = new Outgoing(host, loop);
+        this.host = host;
         this.loop = loop;
         this.log = log;
         this.loader = loader;
@@ -38,13 +38,13 @@ final class Effects implements RaftEffects {
     @Override
     public void send(int to, PeerMessage message) {
         if (!message.hasAppend() || notices.shouldSend(to, message.getAppend())) {
-            outgoing.send(to, message);
+            host.send(to, message);
         }
     }
 
     @Override
     public void sendWhenDurable(int to, PeerMessage message) {
-        held.add(() -> outgoing.send(to, message));
+        held.add(() -> host.send(to, message));
     }
 
     @Override
@@ -54,7 +54,6 @@ final class Effects implements RaftEffects {
 
     @Override
     public void onCommitted(long index, ByteString entry) {
-        outgoing.onCommitted(index);
         loader.add(index, entry);
     }
 

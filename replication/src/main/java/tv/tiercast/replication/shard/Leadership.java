@@ -2,11 +2,9 @@ package tv.tiercast.replication.shard;
 
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.replication.wire.Beat;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -20,7 +18,7 @@ final class Leadership {
     private final Shard shard;
     private final int term;
     private final long firstIndex;
-    private final NavigableMap<Integer, Follower> followers = new TreeMap<>();
+    private final Map<Integer, Follower> followers = new TreeMap<>();
     private final Handover handover;
     private List<Integer> voters = List.of();
     private long readyIndex;
@@ -110,28 +108,6 @@ final class Leadership {
         if (handover.isUnderWay()) {
             readyIndex = shard.raft.last().getIndex();
         }
-    }
-
-    /**
-     * The follower that a commit can do without, or nobody. The other must be quick, and the one that would succeed this
-     * leader anyway, since its longer log will win it the election.
-     */
-    int spare() {
-        if (voters.size() != 3 || followers.size() != 2) {
-            return Replica.NOBODY;
-        }
-        int next = followers.firstKey();
-        int spare = followers.lastKey();
-        if (shard.rank(spare) < shard.rank(next)) {
-            next = spare;
-            spare = followers.firstKey();
-        }
-        Follower relied = followers.get(next);
-        boolean fit = relied.isServed()
-                && relied.writeMs() <= 4 * Outgoing.PATIENCE_MS
-                && relied.warmMs() > RESIGN_MS
-                && shard.slowness.isProven(next);
-        return fit ? spare : Replica.NOBODY;
     }
 
     void onProposed() {

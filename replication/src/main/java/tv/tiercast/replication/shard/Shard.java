@@ -20,14 +20,12 @@ final class Shard {
     final Loader loader;
     final Slowness slowness = new Slowness(this);
     private final BooleanSupplier warmingUp;
-    private final Outgoing outgoing;
     private long nowMs;
 
-    Shard(int number, Loop loop, Host host, Outgoing outgoing, RaftCore raft, Loader loader, BooleanSupplier warmingUp) {
+    Shard(int number, Loop loop, Host host, RaftCore raft, Loader loader, BooleanSupplier warmingUp) {
         this.number = number;
         this.loop = loop;
         this.host = host;
-        this.outgoing = outgoing;
         this.raft = raft;
         this.loader = loader;
         this.warmingUp = warmingUp;
@@ -101,6 +99,6 @@ final class Shard {
 
     /** Sends a message of this shard in the present term. */
     void send(int to, PeerMessage.Builder message) {
-        outgoing.send(to, message.setShard(number).setTerm(raft.term()).build());
+        host.send(to, message.setShard(number).setTerm(raft.term()).build());
     }
 }

@@ -1,7 +1,5 @@
 package tv.tiercast.replication.shard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +35,6 @@ public final class ShardReplica implements Replica {
     private static final long ANSWERS_FIRST_MS = 400;
     /** One that has not served by then may be waiting for a quorum. */
     private static final long SERVING_MS = 1_000;
-    /** How often followers are sent the entries and the news of commits that nobody waits for. */
-    private static final int CATCH_UP_MS = 2 * TICK_MS;
 
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
@@ -77,7 +73,7 @@ public final class ShardReplica implements Replica {
         loader = new Loader(loop, this::settle);
         effects = new Effects(host, loop, log, loader);
         raft = new RaftCore(number, host.self(), stored.checkpoint(), effects);
-        shard = new Shard(number, loop, host, effects.outgoing, raft, loader, this::isWarmingUp);
+        shard = new Shard(number, loop, host, raft, loader, this::isWarmingUp);
         exclusion = new Exclusion(shard, log, stored.checkpoint().getPledges(), random, this::store, this::floor);
         startup = new StartupRule(shard, exclusion, random.nextLong());
         succession = new Succession(shard, startup, log);
@@ -122,7 +118,7 @@ public final class ShardReplica implements Replica {
 
     @Override
     public boolean propose(ByteString entry) {
-        boolean taken = append(entry, NOBODY);
+        boolean taken = proposeQuietly(entry);
         if (taken) {
             effects.notices.hurry(raft.last().getIndex());
         }
@@ -131,28 +127,20 @@ public final class ShardReplica implements Replica {
 
     @Override
     public boolean proposeQuietly(ByteString entry) {
-        boolean quickDisk = log.lastSyncNanos() < MILLISECONDS.toNanos(Outgoing.PATIENCE_MS);
-        return append(entry, leadership != null && quickDisk && !Boolean.getBoolean("eager") ? leadership.spare() : NOBODY);
-    }
-
-    private boolean append(ByteString entry, int spare) {
         if (entry.size() > MAX_ENTRY_BYTES) {
             throw new IllegalArgumentException("an entry of " + entry.size() + " bytes is over the limit");
         }
         if (!ready()) {
             return false;
         }
-        effects.outgoing.startHolding(spare);
-        boolean taken = raft.propose(entry);
-        if (taken && leadership != null) {
-            leadership.onProposed();
-        }
-        effects.outgoing.stopHolding();
-        if (!taken) {
+        if (!raft.propose(entry)) {
             LOG.warn("Giving up shard {}: too many of its entries are uncommitted", shard.number);
             raft.dropLeader();
             role = new Role(role.term(), role.leader(), false, role.served());
             return false;
+        }
+        if (leadership != null) {
+            leadership.onProposed();
         }
         countOwnLogWhenDurable();
         return true;
@@ -207,10 +195,7 @@ public final class ShardReplica implements Replica {
         }
         if (leadership != null && !leadership.isOver()) {
             long lastIndex = raft.last().getIndex();
-            if (shard.nowMs() % CATCH_UP_MS == 0) {
-                effects.outgoing.release();
-                effects.notices.sendOwed(raft.commitIndex(), raft.followers()::update);
-            }
+            effects.notices.sendOwed(raft.commitIndex(), raft.followers()::update);
             leadership.tick(machine);
             if (raft.last().getIndex() != lastIndex) {
                 countOwnLogWhenDurable();
