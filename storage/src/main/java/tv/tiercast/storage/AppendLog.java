@@ -132,24 +132,36 @@ public final class AppendLog {
 
     /** Queues a record, which the caller must not change afterwards. */
     public void append(byte[] record) {
-        if (enqueue(record)) {
-            writer.execute(this::write);
-        }
+        enqueue(record);
+        startWriting();
     }
 
-    /** Returns whether the writer must be woken. No thread is woken under the lock, which it would at once wait for. */
-    private synchronized boolean enqueue(byte[] record) {
+    /** The same, but the write may wait for the loop's queued tasks, so that one sync takes their records too. */
+    public void append(byte[] record, Loop loop) {
+        enqueue(record);
+        loop.execute(this::startWriting);
+    }
+
+    /** No thread is woken under the lock, which it would at once wait for. */
+    private void startWriting() {
+        synchronized (this) {
+            if (writing || unwritten.isEmpty()) {
+                return;
+            }
+            writing = true;
+        }
+        writer.execute(this::write);
+    }
+
+    private synchronized void enqueue(byte[] record) {
         if (end - durable > MAX_BACKLOG_BYTES) {
             onFailure.accept(new IOException("the disk has fallen " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind"));
         }
         if (abandoned) {
-            return false;
+            return;
         }
         unwritten.add(record);
         end += Batch.span(record);
-        boolean wasIdle = !writing;
-        writing = true;
-        return wasIdle;
     }
 
     /** Gives the task to the loop once every record appended so far is durable. Tasks keep their order. */

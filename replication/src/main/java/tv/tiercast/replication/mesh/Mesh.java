@@ -29,6 +29,9 @@ public final class Mesh {
     static final int CONTROL_LANE = 1;
     static final int FIRST_SHARD_LANE = 2;
     private static final int MAX_SHARD_LANES = 4;
+    /** Of 3, 6 or 12 founders each leads every 3rd, 6th or 12th shard, so all its shards are of one family. */
+    private static final int FAMILIES = 3;
+
     private static final int PROTOCOL = 1;
     private static final byte[] PULSE = {};
 
@@ -36,6 +39,7 @@ public final class Mesh {
     private final MeshHandler handler;
     private final Map<Address, Address> routes;
     private final List<Loop> lanes = new ArrayList<>();
+    private final List<Loop> shardLoops = new ArrayList<>();
     private final Loop inboxLoop;
     private final Prober prober;
     private final Map<Integer, List<Outbound>> peers = new ConcurrentSkipListMap<>();
@@ -60,12 +64,23 @@ public final class Mesh {
         for (int lane = 0; lane < Integer.highestOneBit(Math.min(MAX_SHARD_LANES, platform.cores())); lane++) {
             lanes.add(platform.newLoop("shards-" + lane));
         }
+        for (int family = 0; family < FAMILIES; family++) {
+            Loop shared = lanes.get(shardLane(family));
+            Crowding crowding = new Crowding(shared.nowNanos());
+            for (Loop home : lanes.subList(FIRST_SHARD_LANE, lanes.size())) {
+                shardLoops.add(new MovingLoop(shared, home, crowding));
+            }
+        }
         lanes.get(PULSE_LANE).every(FailureDetector.TICK_MS, MILLISECONDS, this::pulse);
     }
 
     /** The loop of a shard; the control loop for a negative one. */
     public Loop loopOf(int shard) {
-        return lanes.get(laneOf(shard));
+        if (shard < 0) {
+            return lanes.get(CONTROL_LANE);
+        }
+        int homes = lanes.size() - FIRST_SHARD_LANE;
+        return shardLoops.get(shard % FAMILIES * homes + (shard + shard / 12) % homes);
     }
 
     /** Dials controllers of an unknown cluster, only to hear their notices, until {@link #join}. */
@@ -124,9 +139,8 @@ public final class Mesh {
         return links == null ? 0 : links.get(laneOf(shard)).queuedBytes();
     }
 
-    /** Of 3, 6 or 12 founders each leads every 3rd, 6th or 12th shard; this spreads those over the lanes. */
     private int laneOf(int shard) {
-        return shard < 0 ? CONTROL_LANE : shardLane(shard + shard / 12);
+        return shard < 0 ? CONTROL_LANE : shardLane(shard % FAMILIES);
     }
 
     private int shardLane(int number) {

@@ -31,7 +31,7 @@ final class Effects implements RaftEffects {
 
     @Override
     public void store(LogRecord record) {
-        log.append(record.toByteArray());
+        log.append(record.toByteArray(), loop);
         loggedBytes += record.getSerializedSize();
     }
 
