@@ -68,7 +68,8 @@ public final class Shard implements ShardMachine, HostedShard {
         this.inbox = new Inbox(replica.loop(), this::onAgentMessages, node.counters());
         this.putOff = new PutOffEntries(replica.loop(), this::applyAsFollower);
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
-        this.ticker = replica.loop().every(TICK_MS, MILLISECONDS, this::tick);
+        // A tick visits every site. With unequal periods, those of shards that share a thread seldom fall together.
+        this.ticker = replica.loop().every(TICK_MS - replica.shard() % 12, MILLISECONDS, this::tick);
     }
 
     @Override

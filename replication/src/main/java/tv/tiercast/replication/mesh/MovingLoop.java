@@ -56,13 +56,7 @@ final class MovingLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         Stay at = enter(threadAt(nowNanos()));
-        at.thread.execute(() -> {
-            if (at.begun) {
-                run(at, task);
-            } else {
-                at.early.add(() -> run(at, task));
-            }
-        });
+        at.thread.execute(() -> runOrKeep(at, task));
     }
 
     @Override
@@ -75,9 +69,8 @@ final class MovingLoop implements Loop {
         return new Alarm(task, unit.toNanos(period)).set(unit.toNanos(period));
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private synchronized Stay enter(Loop wanted) {
-        if (wanted != stay.thread && stay.begun) {
+        if (!wanted.equals(stay.thread) && stay.begun) {
             Stay next = new Stay(wanted);
             next.begun = stay.unfinished == 0;
             stay.next = next;
@@ -85,6 +78,14 @@ final class MovingLoop implements Loop {
         }
         stay.unfinished++;
         return stay;
+    }
+
+    private void runOrKeep(Stay at, Runnable task) {
+        if (at.begun) {
+            run(at, task);
+        } else {
+            at.early.add(task);
+        }
     }
 
     private void run(Stay at, Runnable task) {
@@ -96,7 +97,7 @@ final class MovingLoop implements Loop {
             next.thread.execute(() -> {
                 next.begun = true;
                 while (!next.early.isEmpty()) {
-                    next.early.remove().run();
+                    run(next, next.early.remove());
                 }
             });
         }
@@ -123,7 +124,15 @@ final class MovingLoop implements Loop {
         }
 
         Alarm set(long delayNanos) {
-            timer = threadAt(nowNanos()).schedule(delayNanos, TimeUnit.NANOSECONDS, () -> execute(this::ring));
+            Loop thread = threadAt(nowNanos());
+            timer = thread.schedule(delayNanos, TimeUnit.NANOSECONDS, () -> {
+                Stay at = enter(threadAt(nowNanos()));
+                if (at.thread.equals(thread)) {
+                    runOrKeep(at, this::ring);
+                } else {
+                    at.thread.execute(() -> runOrKeep(at, this::ring));
+                }
+            });
             return this;
         }
 

@@ -1,6 +1,7 @@
 package tv.tiercast.replication.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ final class ShardLoop {
     private final Set<Integer> erasing = new HashSet<>();
     private final CompletableFuture<Void> loaded = new CompletableFuture<>();
     private Directory directory;
+    private boolean ticking;
     private volatile List<ClusterStatus.Shard> status = List.of();
     private volatile long work;
     private volatile boolean warmingUp;
@@ -56,7 +58,6 @@ final class ShardLoop {
         this.machines = machines;
         directory = host.directory();
         shards.stream().filter(onDisk::containsKey).forEach(shard -> found.put(shard, onDisk.get(shard)));
-        loop.every(ShardReplica.TICK_MS, MILLISECONDS, this::tick);
     }
 
     List<ClusterStatus.Shard> status() {
@@ -100,6 +101,15 @@ final class ShardLoop {
         loop.execute(() -> replicas.values().forEach(event));
     }
 
+    /** Ticks fall on multiples of their period, so that loops which share a thread wake it once. */
+    private void tickWhileNeeded() {
+        if (!ticking && !replicas.isEmpty()) {
+            ticking = true;
+            long periodNanos = MILLISECONDS.toNanos(ShardReplica.TICK_MS);
+            loop.schedule(periodNanos - Math.floorMod(loop.nowNanos(), periodNanos), NANOSECONDS, this::tick);
+        }
+    }
+
     private void tick() {
         for (ShardReplica replica : List.copyOf(replicas.values())) {
             replica.tick();
@@ -111,6 +121,8 @@ final class ShardLoop {
         work = replicas.values().stream().mapToLong(ShardReplica::work).sum();
         warmingUp = replicas.values().stream().anyMatch(ShardReplica::isWarmingUp);
         noteLoaded();
+        ticking = false;
+        tickWhileNeeded();
     }
 
     private void noteLoaded() {
@@ -128,6 +140,7 @@ final class ShardLoop {
         } else if (!replicas.containsKey(shard) && !erasing.contains(shard)) {
             StoredShard start = stored == null ? StoredShard.EMPTY : stored;
             replicas.put(shard, new ShardReplica(shard, loop, host, store, start, random, machines));
+            tickWhileNeeded();
         }
     }
 
