@@ -46,7 +46,8 @@ Records bear the leader's time unless two others keep putting it over a second o
 ## Routine work
 
 A leader plans for about a millisecond at a time: budget work first, then requests, then upkeep (changed links, recovery, a new
-configuration). On a busy controller, requests and upkeep wait for the next 5 ms beat, which all its shards share.
+configuration). On a busy controller, requests and upkeep wait for the next 5 ms beat, and routine digests for up to 20 ms. A leader's shards
+[share a thread](../sharing-a-commit.md), and so a write and a sync, until work piles up there.
 
 While its budget binds, a site has a record for each request, and many in one entry. Until every controller has said that it reads such
 entries, each takes its own. A site usually has one entry in flight. When commits are slow, a record waits only for the sync under way and for its own:
