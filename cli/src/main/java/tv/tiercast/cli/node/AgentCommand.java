@@ -78,12 +78,14 @@ public final class AgentCommand implements Runnable {
                     + " 15 s to take new sites; take_over takes the sites from a healthy agent.")
     private StartingRole role = StartingRole.ANY;
 
-    // Lets browsers be viewers. It is off since it opens a port that a site with only UDP clients does not need. Turn it
+    // Lets browsers be viewers. It is off since it opens a port that a site with only UDP clients does not need. Turn
+    // it
     // on for web players. See journal/web-players-and-their-proxy.md.
     @Option(names = "--http", description = "Also serve web players, on the TCP port of the same number.")
     private boolean http;
 
-    // Hides tickets on the way, and lets HTTPS pages reach the agent. It is off since only the operator has a certificate
+    // Hides tickets on the way, and lets HTTPS pages reach the agent. It is off since only the operator has a
+    // certificate
     // that browsers trust. Turn it on unless a proxy ends TLS. See journal/web-players-and-their-proxy.md.
     @Option(names = "--tls-cert", paramLabel = "PEM", description = "Serve web players over TLS, with this chain.")
     private @Nullable Path tlsCertificate;
