@@ -68,7 +68,11 @@ final class LineDivision {
             long loadBeforeKbps = loadKbps;
             for (LineScreen screen : step.party) {
                 if (screen.isMeasured()) {
-                    move(screen, Math.max(screen.shareKbps, screen.kbpsUpTo(Math.min(step.kbps, screen.wantedKbps))));
+                    move(
+                            screen,
+                            staysBehind(screen, step)
+                                    ? screen.leastKbps
+                                    : Math.max(screen.shareKbps, reach(screen, step)));
                 }
             }
             if (loadKbps <= Math.max(loadBeforeKbps, raised || step.raise ? riseKbps : keepKbps)) {
@@ -86,9 +90,22 @@ final class LineDivision {
         return membersByGroup.get(group(screen, screen.shareKbps)) > 1;
     }
 
+    private static int reach(LineScreen screen, Step step) {
+        return screen.kbpsUpTo(Math.min(step.kbps, screen.wantedKbps));
+    }
+
+    /** A lower priority that a step leaves behind needs a group of its own, and gets that only in its own turn. */
+    private static boolean staysBehind(LineScreen screen, Step step) {
+        return !step.pastGoal
+                && screen.rank > step.rank
+                && step.party.stream()
+                        .noneMatch(mate -> mate.rank <= step.rank && reach(mate, step) == reach(screen, step));
+    }
+
     private void enter(List<LineScreen> party, boolean canBeLowered) {
         for (LineScreen screen : party) {
             screen.shareKbps = canBeLowered ? screen.kbpsUpTo(0) : screen.baseKbps;
+            screen.leastKbps = screen.shareKbps;
             count(screen, 1);
             for (int tier = 1; screen.isMeasured() && tier < screen.ladder.size(); tier++) {
                 int kbps = screen.ladder.kbps(tier);

@@ -19,6 +19,9 @@ public final class LineScreen {
     /** What it would take of an ample line. */
     int wantedKbps;
 
+    /** What it has before it takes any step. */
+    int leastKbps;
+
     int shareKbps;
 
     /**

@@ -60,6 +60,31 @@ class SharedLineTest {
         assertThat(tvs).allSatisfy(tv -> assertThat(tv.moves).isEmpty()).allMatch(tv -> tv.kbps == 4500);
     }
 
+    /** The basic screen's own link ends at 1,500, where it shares the critical one's group for now. */
+    @Test
+    void aLowerPriorityKeepsNoRoomFromAGroupThatItsBetterLeaves() {
+        Lineup lineup = threeLikeChannels();
+        LineScreen critical = holding1500(lineup, 1, 0, 2500);
+        LineScreen standard = holding1500(lineup, 2, 2, 2500);
+        LineScreen basic = holding1500(lineup, 1, 3, 1500);
+
+        new LineDivision(List.of(critical, standard, basic), true).divide(6_000, 6_000);
+
+        assertThat(List.of(critical.shareKbps, standard.shareKbps, basic.shareKbps))
+                .containsExactly(2500, 2500, 800);
+    }
+
+    private static LineScreen holding1500(Lineup lineup, int channel, int rank, int ceilingKbps) {
+        return new LineScreen(
+                new LinkFilter(),
+                lineup,
+                lineup.ladder(channel),
+                lineup.device("tv"),
+                rank,
+                1500,
+                LinkState.of(ceilingKbps, 0));
+    }
+
     /** Every screen loses packets, and a paced one cannot even say how fast the line is. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
