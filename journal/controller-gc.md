@@ -33,3 +33,40 @@ One run each of storms with no fault, on the same separate machines.
 
 I expected generations to win, since nearly all the garbage is young. The first column's differences are within the spread between runs, and the
 last decided.
+
+## Freezes while the heap grows
+
+Calm runs on virtual machines had hundreds of unprovoked changes of a site's leader. A real-time probe sampled the pulse's thread every 3 ms, with its kernel stack, and timed itself on each core.
+The host seldom stopped a core for over 25 ms. The thread was in `shmem_fallocate`, or at a safepoint that waited for another thread which was. ZGC commits memory on the thread that allocates, under one
+lock, 32 MiB at a time for objects over 256 KiB, and a page's first use costs these machines up to 10 ms a megabyte. Filling the heap with small arrays beforehand had not helped, probably because ZGC takes new memory
+before it regroups small pages. The heap grows towards its soft limit whatever the cluster's size, so this went on for minutes.
+
+Each row is one run of 75 s on three four-core machines: a cold start of 3,000 synthetic sites, and two restarts.
+
+| | Gaps over 28 ms from safepoints or `fallocate`, by controller | Longest, ms | Terms won, 13 of them at the start | The optimising compiler, bytes/s |
+|---|---|---|---|---|
+| ZGC | 50, 37, 25 | 1,097 | 123 | 41,000 |
+| G1, with huge pages | 70, 68, 69 | 260 | 100 | 23,000 |
+| Shenandoah, with huge pages | 2, 1, 0 | 68 | 36 | 21,000 |
+| Shenandoah | 0, 0, 0 | | 32 | |
+| ZGC, with memory supplied ahead (kept) | 5, 0, 0 | 95 | 60 | 41,000 |
+
+The last column is `-XX:+CITime` over 24 simulation seeds. **I first chose Shenandoah** (`db55d6d0`), and it did end the failovers: 0 against 930 in a calm run with two-core controllers. But a
+controller then compiled for twice as long, used 50% more CPU in that run, and took 40 s against 33 for the cold start. Joins after a restart were [three times slower](longest-join.md). Neither
+`-XX:-ShenandoahLoopOptsAfterExpansion` (21,000) nor the default trap limits (32,000) closed the gap.
+
+`HeapHeadroom` instead reads ahead in the file that backs ZGC's heap, which takes no lock. It stays a quarter ahead, at least 64 MiB, and goes at once to 0.7 MB for each site. With that the heap can
+start at 32 MiB. It cannot win when 2 million viewers arrive within seconds of a start on untouched memory, so such a cold start still has freezes. Holding the soft limit down to what has been supplied might cure that, and was not tried.
+The last row's run was longer, and had the changes below and other work too; a run before it, with real-time loops, still had 15, 2 and 6 gaps, up to 522 ms.
+
+Two smaller causes went with it. A peer's other frames now count when its pulse is late, and the pulse's threads have real-time priority where they may. A failed peer sends nothing, so the simulated gaps of
+`SuccessionTest` keep their limits; a loop that reads its frames late can delay the verdict by that lag. And `ShareTuner` judges nothing in a storm. No patience was added. These were not measured apart.
+
+| One run each | 0.3.0 | Now |
+|---|---|---|
+| 360 sites for 45 s, two-core controllers: unprovoked changes of a site's leader | 930 | 0 |
+| All 3,000 synthetic sites cut: terms won in the storm | 34 | 2 |
+| There, the cut's record at p99; joins at p99, s | 2.2; 4.3 | 3.8; 5.0 |
+| A controller of the demo on two cores, MB | 376, 378 | 354, 355, 449 |
+
+Ending the failovers did not make that storm quicker. Its records came later, which is not explained.

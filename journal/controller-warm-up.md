@@ -26,8 +26,8 @@ What is left of the gap may be in code that drills do not reach: the HTTP API, l
 With real viewers the first storm was still about twice as slow as later ones. One run of 200 sites with
 `-Xlog:class+load,jit+compilation=debug` showed why. In the middle of the storm the agent read `Declaration`, `Preview` and eight other
 classes from their jars, and both it and the forwarder threw away compiled `Ledger`, `Members` and `SiteRecord` code. `WarmStart` now loads
-each process's modules and takes a scratch ledger through 300 cuts, in the background. A controller also grows its heap there, 0.7 MB for each
-site, because the JVM's own pre-touch takes seconds of a restart.
+each process's modules and takes a scratch ledger through 300 cuts, in the background. A controller also grew its heap there, which
+[did not work](controller-gc.md#freezes-while-the-heap-grows).
 
 The gain is not proven. The only comparison was 2 million real viewers on one 32-core machine, which could not carry them (generator lag p99
 320 to 590 ms). The first storm's median went from 189 and 189 ms (`c8ef6e7`; a third run timed out) to 169, 161 and 154 ms (`2fabc42`), and its p99 from
