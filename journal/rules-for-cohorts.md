@@ -56,7 +56,7 @@ The lab for 0.3.0 gave its monitor no priority, dated datagrams by the batch, an
 |---|---|---|---|
 | `large-sites`: 5,000 by its link; 50,000 by the operator; 50,000 by its link | 105; 221; 588 | 18; 64; 88 | 3.8; 52 |
 | Ten sites of 5,000, cut in turn to 30% | 35-85 | 11-16; in two earlier runs 11-25, with one of 45 and one of 52 | 3.8 |
-| One site of 50,000, cut three times | 309, 398, 509 | 46, 58, 78; and 44, 72, 81 | 52 for most of the site |
+| One site of 50,000, cut three times | 309, 398, 509 | 50, 61, 88; earlier 46, 58, 78 and 44, 72, 81 | 52 for most of the site |
 
 An earlier run of `large-sites` gave 117, 111 and 141. There the confirmation overtook the turn that seals the datagrams, so the 5,000 were told one by one. The agent now seals them then too.
 
