@@ -28,7 +28,8 @@ A controller of 3,000 synthetic sites has about 200 MB on disk. These are restar
 | As kept, with covered records skipped | 2.3, 2.0 | 11.7, 8.9 |
 | The same, all three restarted together | 2.9, 3.3, 3.1 | 9.6, 11.6, 7.3 |
 
-In that whole restart the longest join took 14.7 s, so the goal of 10 s is missed too. The cold start of these sites took 20 to 37 s, against 20 to 26 for 0.3.0: no gain.
+In that whole restart the longest join took 14.7 s, so the goal of 10 s is missed too. Under 0.3.0 joins were still unanswered when the run ended, after 21 s.
+The cold start of these sites took 20 and 26 s, against 18, 20 and 26 for 0.3.0: no gain. Two runs in which a controller was launched late took 28 and 37.
 In a cold start a follower can go 20 s without serving. Letting a turn also apply the entries that came since the last did not end that, and the cause is not proven.
 
 With an empty log on three busy cores, voting took 2.4 to 2.8 s, then 2.0 to 2.3 with the new order of start-up, and 1.3 to 1.4 with an archive. One constant had made every node verify BouncyCastle's signed jars, for 0.15 s.
