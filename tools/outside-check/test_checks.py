@@ -42,6 +42,15 @@ def ended_cut(*rows, kbps=30_000):
     return *cut, change("back", version=11, budget=kbps, rows=rows, decisions=held)
 
 
+def overtaken_join(*later, version=11, refused_s=70.2):
+    """A join is committed as its site is cut off. These records follow it into one install, and it is refused."""
+    join = record(10, 30_000) | {"changes": [(LATECOMER, 3, 400, 1, 14, 4)]}
+    read = event("ledger", 60, sent=59.9, version=10, rows=[[LATECOMER, 10, 3, 400, "0e", 4]])
+    refused = change("refused while cut off", t=refused_s, reason=BUDGET)
+    return add(read), refused, change("back", version=version, decisions=[join, *later])
+
+
+TAKING_BACK = record(11, 30_000) | {"mend": True, "changes": [(LATECOMER, 0, 0, BUDGET, 0, 0)]}
 LAST_PERCENT = change("start", budget=6000), change("low joins", budget=6000), change("low lowered", budget=6000)
 LOW_STAYS = drop("handoff ends"), drop("low raised")
 DOCTORED = [
@@ -209,6 +218,25 @@ class ChecksTest(unittest.TestCase):
         left = add(event("request", 85, viewer=HIGH, key=15, channel=0))
         refused = [add(event("welcome", 90, viewer=HIGH, clock=2)), add(answer(92, HIGH, 11, REFUSED, AGENT_CHANGED))]
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, left, *refused))
+
+    def test_a_committed_join_may_be_refused_only_once_a_mend_has_taken_it_back_unseen(self):
+        check = never_dropped.refusals_have_a_reason_and_no_effect
+        self.assertFalse(complaints(check, *overtaken_join(TAKING_BACK)))
+        later = add(delivery(70.15, 11, 30_000, link="a2") | {"decisions": [TAKING_BACK]})
+        shown = change("back", rows=[row(LATECOMER, 10, 400)], whole=True)
+        told = add(event("assigned", 61, viewer=LATECOMER, place=(10, 3, 400)))
+        wrongs = {
+            "it stands": overtaken_join(record(11, 30_000) | {"mend": True}),
+            "no mend undid it": overtaken_join(TAKING_BACK | {"mend": False}),
+            "it was delivered first": (*overtaken_join(version=10), later),
+            "it was delivered, out of sight": (*overtaken_join(), shown),
+            "it was told": (*overtaken_join(TAKING_BACK), told),
+            "it was refused first": overtaken_join(TAKING_BACK, refused_s=59),
+            "only a record shows it": overtaken_join(version=10)[1:],
+        }
+        for name, doctors in wrongs.items():
+            with self.subTest(name):
+                self.assertTrue(complaints(check, *doctors))
 
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits

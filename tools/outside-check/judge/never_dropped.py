@@ -74,14 +74,40 @@ def admissions_are_delivered(e):
 
 
 def refusals_have_a_reason_and_no_effect(e):
-    carried_out = {(row[0], int(row[4], 16)) for ledger in e.all("ledger") for row in ledger["rows"]}
+    """A refused request may have been committed only if it was taken back, undelivered, before it was refused."""
+    committed = collections.defaultdict(list)  # (viewer, key): (its row's number, the version, when that was asked for)
+    for ledger in e.all("ledger"):
+        for viewer, number, _, _, key, *_ in ledger["rows"]:
+            committed[viewer, int(key, 16)].append((number, ledger["version"], ledger["sent"]))
+    for decision in (decision for state in e.every_state() for decision in state.decisions):
+        for viewer, *_, key, _ in decision.get("changes", ()):
+            committed[viewer, key].append((decision["version"], decision["version"], -math.inf))
     for key, request in e.requests.items():
         if request.outcome == REFUSED:
             reason = request.final["reason"]
+            standing = [
+                version
+                for number, version, asked in committed.get(key, ())
+                if asked >= request.settled or not _taken_back(e, request, number, version)
+            ]
             yield unless(
-                reason in network.REFUSAL_REASONS and key not in carried_out,
-                lambda: f"{request} and was refused for reason {reason}; in a ledger: {key in carried_out}",
+                reason in network.REFUSAL_REASONS and not standing,
+                lambda: f"{request} and was refused for reason {reason}; it stood in versions {standing[:3]}",
             )
+
+
+def _taken_back(e: Evidence, request: Request, number: int, version: int) -> bool:
+    """Whether one install took the site from before `number` to after `version`, and a mend put the viewer back."""
+    viewer = request.viewer
+    state = next((s for s in e.states[request.site] if s.current and s.version >= number), None)
+    told = any(a["place"][0] == number for a in e.heard[viewer]) and (viewer, number) not in e.fallen
+    if not state or state.version <= version or told:
+        return False
+    if not state.follows or any("rows" in d and d["version"] > version for d in state.decisions):  # records unseen
+        return not any(who == viewer and new and new.channel == request.channel for who, _, new in state.changes)
+    mends = (d for d in state.decisions if d.get("mend") and d["version"] > version)
+    changes = (change for mend in mends for change in mend["changes"])
+    return any(who == viewer and (not channel or key not in (0, request.key)) for who, channel, *_, key, _ in changes)
 
 
 def retries_get_the_same_answer(e):
