@@ -12,14 +12,22 @@ The pages in `internals/` are different: they describe the present workings of [
 - [entitlement-and-fit](entitlement-and-fit.md): What a viewer is entitled to is decided apart from who gets it, so no pass edits a finished plan.
 - [one-thing-per-record](one-thing-per-record.md): While the budget binds, a record does only one thing.
 - [refusals-in-a-shortage](refusals-in-a-shortage.md): Why so many requests are refused in a deep shortage, and in what order.
+- [judging-a-draft](judging-a-draft.md): A finished draft is checked against the claims and made again, in place of two guesses.
+- [the-age-of-a-claim](the-age-of-a-claim.md): Why the agent, and not the leader, times a silent viewer's claim.
+- [rare-claims](rare-claims.md): Three rare faults in claims, and a request that was never settled.
 - [site-fallback](site-fallback.md): A site refits a link cut by itself; the options that lost, and where its time goes.
 - [planning-a-fallback](planning-a-fallback.md): A fallback plans for cohorts, and costs about the moves of the central plan.
+- [rules-for-cohorts](rules-for-cohorts.md): A fallback is sent and saved as rules, and what each change gained at large sites.
 - [planner-speed](planner-speed.md): A cut was made cheaper without changing its decisions.
+- [cheaper-admissions](cheaper-admissions.md): An index of claims makes a request under a binding budget a third cheaper.
 - [promise-conflicts](promise-conflicts.md): How the planner settles promises that pull against each other.
 - [damping](damping.md): A viewer's link is damped with four reports and its past moves, since averages would break the 5 s rule.
 - [uplink-damping](uplink-damping.md): A site's hold grows when its uplink flaps.
 - [score-model](score-model.md): The score's formula was checked against ratings, and kept.
 - [what-the-site-holds](what-the-site-holds.md): When the ledger and the site disagree, the controllers plan from what the site holds.
+- [the-whole-table](the-whole-table.md): A mend starts from the site's whole table, and how far that table is trusted.
+- [priority-under-load-and-loss](priority-under-load-and-loss.md): Late raises were traced to missing measurements; digests now go round a stalled link.
+- [last-wrong-answers](last-wrong-answers.md): The causes of the last campaigns' findings, and two fixes that were wrong at first.
 
 ## Controllers and replication
 
@@ -28,20 +36,26 @@ The pages in `internals/` are different: they describe the present workings of [
 - [site-as-sequencer](site-as-sequencer.md): Letting each site order its own records was built, measured and dropped.
 - [held-declarations](held-declarations.md): Followers hold all that the leader holds, so a new leader asks for nothing.
 - [record-pipeline](record-pipeline.md): How a controller batches and orders its planning.
+- [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.
 - [replication-bugs](replication-bugs.md): No replica trusts its disk at a start, and what random faults found in that rule.
 - [absent-replica](absent-replica.md): Two replicas pledge to ignore an absent third, so that either can restart.
+- [two-lost-disks](two-lost-disks.md): Empty replicas vote only on the operator's word, and what a recovery loses.
+- [voting-while-loading](voting-while-loading.md): A restarted controller votes before it has its state.
+- [longest-join](longest-join.md): Why joins took seconds after a failure, and why real-time loops lost under overload.
 - [model-and-moves](model-and-moves.md): How stuck moves are ended, and what the model of replication covers.
 - [slow-commits](slow-commits.md): Cuts and requests are planned on top of uncommitted records when disks are slow.
 - [slow-controllers](slow-controllers.md): A slow link and a slow machine are detected apart, and both lose shards.
-- [controller-gc](controller-gc.md): The controllers' garbage collector was chosen by its pauses.
+- [controller-gc](controller-gc.md): The controllers' garbage collector was chosen by its pauses, and its freezes were removed.
 - [controller-warm-up](controller-warm-up.md): Controllers rehearse cuts, so that the first storm runs on compiled code.
 - [receive-window](receive-window.md): Links ask for a large receive buffer, because a small window stalled storms.
+- [an-agent-at-each-site](an-agent-at-each-site.md): Why controllers collapsed under 3,000 links, and what carries them now.
 - [limits-that-grow](limits-that-grow.md): Epochs and versions are bounded by the clock, so that nobody can use them up.
 
 ## The site
 
 - [link-monitor](link-monitor.md): The monitor reads the link anew at each kernel event, and repeats its reading in every beat.
+- [reading-shapers](reading-shapers.md): Only the shapers on TV's own way count, and how a switch's rows are followed.
 - [freshness-gate](freshness-gate.md): The agent holds back a record whose measurements have expired, and asks for a mend.
 - [noticing-a-cut-off](noticing-a-cut-off.md): A site holds requests back early, and refuses them later.
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
@@ -49,26 +63,42 @@ The pages in `internals/` are different: they describe the present workings of [
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
 - [takeover-calls](takeover-calls.md): A new owner calls waiting viewers first, and a standby fits an operator's cut.
+- [overload-is-no-failure](overload-is-no-failure.md): Why busy agents lost their sites, and what patience with them costs.
 - [old-claims](old-claims.md): Why an agent of 0.1.0 cannot be refused at its claim, and what it may no longer take.
-- [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells.
+- [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells, even if they are not in step.
 - [linux-bridge](linux-bridge.md): Steering a Linux bridge, and why its timer does not end a handoff.
+- [real-network](real-network.md): A bridge is right by default: the router port, other multicast, IGMPv2 and firewalls.
 - [lease](lease.md): Echoes of the agent's own time, by link and by UDP, let a site fall back under loss.
 - [showing-a-fallback](showing-a-fallback.md): While a fallback stands, `why` claims no tier, and counts come from the site.
 - [two-findings-that-were-the-labs](two-findings-that-were-the-labs.md): A dying process passed for a restarted one, and a simulated cut-off was wider than its record.
+- [forwarder](forwarder.md): The forwarder saves before it delivers, in one log for all sites.
+- [full-forwarder-disk](full-forwarder-disk.md): A forwarder with a full disk goes on from memory.
+
+## The site's speed
+
 - [agent-speed](agent-speed.md): What made reports and moves cheap in the agent.
 - [agent-overload](agent-overload.md): An agent measures its backlog in datagrams, and sheds reports before requests.
 - [bursts](bursts.md): What limited mass channel changes and very large sites.
-- [forwarder](forwarder.md): The forwarder saves before it delivers, in one log for all sites.
-- [full-forwarder-disk](full-forwarder-disk.md): A forwarder with a full disk goes on from memory.
+- [forwarder-threads](forwarder-threads.md): One lane and syncing on the lane both lost, and the forwarder's CPU did not fall.
+- [waiting-for-a-core](waiting-for-a-core.md): A cut mostly waited for a core, so its threads run in real time.
+- [telling-in-a-burst](telling-in-a-burst.md): Datagrams are sealed during the sync and sent from several threads.
+- [rehearsing-a-cut](rehearsing-a-cut.md): A shadow site keeps a cut's code warm, and why a site stays two processes.
+- [reading-at-the-tick](reading-at-the-tick.md): Reports wait for the tick in a second socket on the same port.
+- [viewers-in-rows](viewers-in-rows.md): A site's viewers lie in one array, which a report reaches without making an object.
+- [a-sites-memory](a-sites-memory.md): Small and large nodes have different JVM options.
+- [starting-a-node](starting-a-node.md): Compiler options, the class archive, and what is left of the cold start.
 
 ## Viewers
 
 - [splicing](splicing.md): The receiver re-multiplexes whole frames, so that a player sees one stream.
+- [real-streams](real-streams.md): How the receiver takes broadcast streams apart, and what lost.
+- [one-codec](one-codec.md): A viewer keeps to its lowest tier's codec, and stored networks keep their meaning.
 - [shared-lines](shared-lines.md): The agent divides a line by lowering its screens' ceilings.
 - [lost-picture](lost-picture.md): Quicker link filters lost less picture, but moved viewers too often.
 - [ceilings-across-ladders](ceilings-across-ladders.md): A link state carries its spare room, so that it outlives a change of ladder.
 - [tickets-and-replay](tickets-and-replay.md): Tickets carry their own proof, and site time stops replays.
 - [viewer-clocks](viewer-clocks.md): The agent notices a slewed or sleeping clock, and makes the viewer learn the time again.
+- [unheard-viewers](unheard-viewers.md): Viewers that lost their agent or their answer, and a retry of 2 s against one of 8.
 - [web-players-and-their-proxy](web-players-and-their-proxy.md): Each standard player gets its own CMCD set-up, and a proxy gives them one address.
 
 ## Operating
@@ -76,6 +106,11 @@ The pages in `internals/` are different: they describe the present workings of [
 - [api](api.md): Every message is defined once, in protobuf, for the API, its client and the commands.
 - [true-status](true-status.md): Status, explanations and the audit trail are worked out from the thing that they describe.
 - [what-a-viewer-holds](what-a-viewer-holds.md): An operator is shown what a viewer holds, not what is committed.
+- [keeping-a-viewers-move](keeping-a-viewers-move.md): Each viewer has a row for the move that gave it its tier, beside the ring of events.
+- [false-blame](false-blame.md): Alarms for a dead monitor, shared loss and a stream over its rate, and whom `why` blames.
+- [real-video](real-video.md): Byte counters are told from real video, and invented addresses from real ones.
+- [stepping-in-for-a-source](stepping-in-for-a-source.md): A withdrawal borrows its number, and previews estimate a cut-off site's need.
+- [restoring-the-catalog](restoring-the-catalog.md): A restore gets back the channels that changed after the backup.
 - [audit-through-floods-and-restores](audit-through-floods-and-restores.md): Each kind of audit entry has its own room, and gaps are marked.
 - [priority-overrides](priority-overrides.md): An override changes one viewer's priority, above its tickets.
 - [revocation](revocation.md): Revocations are signed by the authority, and agents carry them to forwarders.
@@ -86,6 +121,7 @@ The pages in `internals/` are different: they describe the present workings of [
 
 - [runtime](runtime.md): Nodes reach the world through one interface, which is real or simulated.
 - [simulator](simulator.md): The real nodes run under one seed.
+- [rare-faults-made-frequent](rare-faults-made-frequent.md): The mixes `unheard` and `stalls`, and the versions that found nothing.
 - [testing-upgrades](testing-upgrades.md): Earlier releases write the fixtures, and a script follows the changelog under load.
 - [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
 - [passed-over](passed-over.md): Priority is judged for every record, viewer and better tier.
@@ -94,7 +130,9 @@ The pages in `internals/` are different: they describe the present workings of [
 - [independent-check](independent-check.md): A second check was written from the manual alone.
 - [outside-check-fallbacks](outside-check-fallbacks.md): That check plays fallbacks, overrides and restores too, and measures starvation.
 - [outside-check-of-failovers](outside-check-of-failovers.md): That check was extended to standbys, double faults and raises.
+- [taking-back-excuses](taking-back-excuses.md): The checkers' false alarms, and which allowances went.
 - [measuring](measuring.md): A run's summary is a function of its history.
+- [measuring-truly](measuring-truly.md): The lab's own lateness is kept out of the figures.
 - [generator](generator.md): How the lab plays two million viewers on a few cores.
 - [link-models](link-models.md): Simulated links are read from a shared tape.
 - [lab-faults](lab-faults.md): Network faults are made with proxies, which need no root.
@@ -111,7 +149,5 @@ The pages in `internals/` are different: they describe the present workings of [
 - [runs-of-0.3.0](runs-of-0.3.0.md): Release 0.3.0 with two million viewers, in turn with 0.2.0.
 - [runs-of-0.3.0-one-machine](runs-of-0.3.0-one-machine.md): Storms, slow controllers and large sites on one machine, against 0.2.0 and the first working version.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
-- [the-age-of-a-claim](the-age-of-a-claim.md): Why the ledger keeps how long a claimant has been silent.
-- [rare-claims](rare-claims.md): Three rare faults in claims, and a request that was never settled.
 - [review](review.md): A newcomer's run and a design review.
-- [open-findings](open-findings.md): What the checkers have found and nobody has yet explained.
+- [open-findings](open-findings.md): The wrong answers that are known and not yet cured.

@@ -1,56 +1,65 @@
 # Findings that are still open
 
-Each is a fault of the product or a mistake of a check. A seed replays its finding only at the commit that is named, since any change to timing gives it another history.
+These are the wrong answers that we know of in 0.4.0. [The manual](../docs/performance.md#the-promises) has the size of the last campaigns, and the goals of speed that are missed.
+No seed is named, since any change to timing gives a seed another history.
 
-## The simulation and the fuzzer
+## The simulation
 
-The last campaign ran at `8f33de83`, and [the manual](../docs/performance.md#the-promises) has its size. The one before it, at `e5cd96fe`, had 4 findings in 40,000 default seeds, 1 in 8,000 `tight`,
-3 in 5,000 `fallback`, none in 2,000 `restore` and 200 `long`, and 2 in 52 million fuzzed records. Seven of those ten were traced and fixed.
-
-| Seed | Finding | What is known |
-|---|---|---|
-| Default 44100034 and 44500822, at `8f33de83` | A waiting viewer's room went to lower priorities. | Not read. |
-| Default 40801063, at `8f33de83` | A viewer was lowered by a cut that had ended. | Not read. |
-| Fuzzer 40806550 and 44506813, at `8f33de83` | A request was refused with room to spare, and kept room was taken. | Not read. |
-| `tight` 24000330, at `e5cd96fe` | A viewer was parked by a cut that had ended. | Not read. |
-| Fuzzer 24509199 and 23805041, at `e5cd96fe` | A lower priority rose first, and kept room was taken. | Not read. |
-| Fuzzer 22001621, 22002068 and 22007983, at `7e2722e2` | A viewer that falls silent at its goal, just at a change of leader, gets no claim. | The oracle seems to ask for more than the promise does. It is unchanged, so about one seed in 2,700 fails. The last campaign's other 21 findings came at that rate, and those that we saw are of silent viewers, but none was traced. See [rare claims](rare-claims.md). |
-| `fallback` 4300103, at `005b1c65` | A mend lowers a viewer that has room. | The site had lost its table and its agent together. |
-| `fallback` 5900250, at `8290eaa0` | A request is unsettled 20 s after the faults. | At 5% loss, three Hellos or Welcomes in a row were lost, 8 s apart. |
+| Finding | What is known |
+|---|---|
+| A mend leaves a viewer low until it is measured, which breaks `priority`. | The site had lost its forwarder and its owner together, so it could not know whether it had installed a lowering that was on its way. [The mend obeys `fresh`](last-wrong-answers.md#what-is-left). It was seen in one `fallback` seed. |
 
 ## Real processes
 
-| Run | Finding | What is known |
-|---|---|---|
-| Random faults, seed 93002, at `e5cd96fe` | No site was served for 90 s, which gave 2,743 findings of `priority`, 16 of `budget` and 8 of `durable`. Those shown are all of lateness. | A controller with an empty disk took 16 s to start, and a second lost its disk meanwhile. That is beyond the stated limit. We do not know why service took so long to return once all three ran. |
-| [Full peak](runs-of-0.3.0.md#the-findings-of-priority) | Up to 3 of `priority` in a cold start, and more on overloaded machines. | Two were read. |
-| Full peak with 30% loss to the controllers | 27 of `priority`. | Not read. One is a late raise. |
-| All 3,000 sites cut at once | Fallbacks took over 5 s to reach the ledger. Sites changed controller and agent with no cause. | The machines were overloaded. |
-| 80,000 viewers on 2 slow cores | 6 of `priority` and 1 of `cut_off`. Most viewers still had a request unsettled at the end. | Not read. The lab's viewers ran 29 s late. |
-| Rolling back to 0.2.0 | 3 of `priority`, in plans of the old controllers. | Not read. They look like its known fault with the last 1%. |
-
-## The independent check
-
-All four parts passed at `8f33de83`, once each. No later fix is known to explain the findings below, so they may recur. About one short run in fifteen has one on a slow machine.
+All of these runs came before the last fixes.
 
 | Run | Finding | What is known |
 |---|---|---|
-| Short, at `7e2722e2` | A viewer was left on its lowest tier by a cut that had ended. | The forwarder had come back with an old disk during the cut-off. The mend did not give the tier back. |
-| Short, at `8f33de83` | A site was given a cut whose end had been committed 6 s before. | A follower that lagged may have sent it. That is a guess. |
-| Short, at `8f33de83` | A mend put an unmeasured viewer back on the tier that it had lost just before. | Later records of the same install lowered it again, so the tier was never delivered. |
-| `controllers`, at `7e2722e2` | A request was refused, though it would have fitted. | Not read. |
-| `fallbacks`, at `7e2722e2` | A lower priority's channel change took a waiting viewer's room. | Not read. |
-| `fallbacks`, at `7e2722e2`; short, at `8f33de83` | A site that had long been cut off answered `PENDING` where it should have refused. | Not read. The short run shared 4 cores with another. |
-| Short, on 2 slow cores, at `e5cd96fe` | A request for the viewer's own channel raised it 6.5 s after its last report. | It may count as the guess that a channel change is allowed. |
+| Every site cut at once, on overloaded machines | Up to 16 of `priority` in a run, in 7 runs of 9. | [The planner lacked measurements](priority-under-load-and-loss.md#every-site-cut-at-once), probably because late reports had put viewers' clocks in doubt. No fix is aimed at it. |
+| The same, [in later runs](overload-is-no-failure.md#measured) | One run in three had 188 needless takeovers and 122 of `priority`. | The takeovers came in its cold start, from silent pulses. The five findings that we read date from then too. |
+| An agent fails, and its standby's host is overloaded | Needless takeovers, and 6 of `priority`. | Not traced. |
+| 80,000 viewers, with 30% loss to the controllers | 1,029, 17 and 22 late raises in three runs. | TCP's stalls left the leader without measurements. Digests now [go round by the followers](priority-under-load-and-loss.md#the-detour), but these runs were not repeated. A few viewers that missed their wave are unexplained. |
+| 80,000 viewers changing channel on 2 cores | About 40,000 requests were unsettled at the end in 7 runs of 8, and 5 broke `durable`. | The lab's own viewers ran 17 to 42 s late. |
+| One agent with 120 sites and no `-Xms` | 110 takeovers in its one run. | Not traced. The manual asks for `-Xms` at that size. |
+| A cold start of 3,000 sites | A follower may not serve a shard for 20 s. | [The cause is not proven](voting-while-loading.md#from-launch-to-voting). |
+
+## On a real network
+
+No hardware switch was tried. That a bridge needs Linux 5.10 is from our knowledge of the kernel, and an offloaded bridge is not detected.
+
+**[The bridge](real-network.md)**
+
+- A forwarder that has not yet seen two tiers together guesses that they are 110 ms apart, and a restart forgets what it has learnt. A larger skew misses one key frame, and aligned tiers lose two more pictures.
+- Moves are timed to key frames only if the stream has the random access indicator, and whole TS packets in each datagram.
+- After a boot behind an IGMPv2 switch, a join with a source takes 1 to 2 s until the first query, which may be 125 s away.
+- A port with a new name is unguarded for up to 1 s. A query that is heard then, or just before the first start, floods joined groups to all lines for its response interval. An alarm says so.
+- Groups named by `--pass` always go to every line, outside the budget.
+
+**[The receiver](real-streams.md)**
+
+- Between open-GOP H.264 tiers of one size whose encoders began apart, a move loses up to 16 pictures, and ffmpeg shows up to 4 wrongly.
+- A channel in another codec comes on new PIDs, which the player must select. A track that a tier lacks falls silent.
+- `tiercast plan` lets every device switch codec, so it can differ from a live site.
+
+**What the operator sees and does**
+
+- One tier without an address costs a site that steers video the whole channel. Viewers that are on an invented address when the forwarder first gets `--bridge` keep it, under `no_address`.
+- At a `simulated` site, `sent_kbps` and `site_sent_kbps` still give what the groups would cost.
+- A standby does not inherit spells of [shared loss](false-blame.md), and a site with under three viewers has none. `why` may then blame a viewer's own line.
+- If every agent has restarted too or runs 0.3.0, a [restore](restoring-the-catalog.md) parks the viewers of newer channels until the network is applied again. Sites added since the backup are not recovered.
+- `budget ID MBPS --source NAME` is numbered by the clock, so it supersedes the later declarations of a source that counts 1, 2, 3. A withdrawal does not.
+- A controller that restarts while a site is cut off overestimates that site's need, by 16% in one test.
 
 ## Wrong answers that the checker allows
 
-- A site that loses its forwarder's disk while all its agents are down may raise fallen viewers unmeasured, or lower viewers with no need. That occurred in 13 of 500 `fallback` seeds.
+- A site that loses its forwarder's disk while all its agents are down forgets a fallback that no controller has heard of. It may raise those viewers unmeasured, and lower recently raised ones until they are measured.
 - A request may join an open group that could have been closed to meet a higher priority's claim.
-- A leave that was carried out can be refused when it is retried after 260 s.
+- At an unmeasured site, a request whose link is below every open group forces a regrouping, which can only lower others.
+- During a steady uplink's hold, a raise may take the load above the budget from before the rise. It never exceeds the real budget.
+- A takeover prolongs a silent viewer's claim by up to 5 s, and the restart of a lone agent by up to 15 s.
 
 ## Seen in the code only
 
-- A link state that is set aside because its ceiling is below the viewer's new tier gives an unlimited claim until the next digest. That could refuse a request wrongly for half a second.
-- A lower priority's raise may take room that a regrouping frees, before the next review.
-- A change of a viewer's priority drops the room that is kept for its refused request.
+- A fallback that was saved but never confirmed is forgotten if the disk is then lost while the site is cut off. No viewer was told of it.
+- A viewer whose clock is set back by more than its last 8 requests span may get `PENDING` with `TOO_OLD` for as long as it has the same agent.
+- [A recovery](two-lost-disks.md#limits) from a survivor that was an isolated leader can leave two different ledgers under one version.
