@@ -67,6 +67,18 @@ These are the summary's figures for 250 sites on two such hosts, in eight storms
 The sites use 13 to 32% more CPU. We believe that a thread that waits for a core gathers larger batches, but did not count them. The lab's viewers pay too, and their lag is part of the joins' p99.
 With all 125 sites of one 8-core machine cut to half, the p99 was 170 ms against 774 and 988 without real time. Joins took 4.0 s at p99 against 2.8 and 2.9, with the lab's lag at 3.9 s against 2.
 
+## Compiling the planner sooner
+
+The plan took 0.7 ms under the old drills, and 1.3 to 1.9 after [a rehearsal](rehearsing-a-cut.md) replaced them. `large-site.options` now scales the compiler's thresholds by 0.03 for the planner and the ledger. These are the same whole runs, in the order played:
+
+| ms | Before | Before | After | Before | After |
+|---|---|---|---|---|---|
+| The plan's median on each host | 1.5, 1.8 | 1.3, 1.6 | 0.9, 1.5 | 1.3, 1.9 | 0.9, 1.4 |
+| Link cuts, p50 / p99 | 10.9 / 19.8 | 10.4 / 18.6 | 7.5 / 16.0 | 9.5 / 15.7 | 7.9 / 19.0 |
+| The uplink | 7.8 / 16.6 | 8.2 / 13.6 | 6.1 / 16.0 | 7.7 / 13.1 | 5.7 / 15.2 |
+
+The median gained, and the p99 did not. With 12 sites on 8 cores the plan gained 0.2 ms, which the whole cut did not show.
+
 ## What did not gain
 
 - **Shorter turns of the loop's task queue,** 0.1 ms in place of 0.5: the reading still took 0.6 ms to reach the plan.
@@ -81,6 +93,8 @@ With the product unchanged and equal stage times, that took the summary's median
 `910ee438` dates each datagram by its own stamp, where a batch had taken its last one's. It was not timed alone.
 
 ## What is left
+
+The goals at peak, 15 ms at p99 and 9 for the uplink, are missed on these machines, and so is 5 ms for a site alone. This profile is from before the planner was compiled sooner.
 
 | Median ms after the first storm | Floor | At peak, two hosts | p90 | 12 sites on 8 cores |
 |---|---|---|---|---|
