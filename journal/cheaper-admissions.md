@@ -20,7 +20,7 @@ on three cores of a busy machine. The builds ran one after the other; these are 
 | The same burst, the two builds side by side, with the index alone | 178 | 92 |
 
 Later runs of the new build gave 77 to 131 for the first row, so a third is the most that can be claimed. Every record of those runs
-was the same in both builds, byte for byte. The fuzzer judged 700,000 more records without a finding.
+was the same in both builds, byte for byte. `tiercast compare` at half of need gave the same figures, and the fuzzer judged 700,000 more records without a finding.
 
 **What lost.** Keeping the last four menus of each busy channel should have spared repeated searches, which are a sixth of the time. It gave
 92-103 against 92-100 in one pair and 72-81 against 85-96 in the next, and was not kept.

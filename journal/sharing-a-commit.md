@@ -45,7 +45,12 @@ These runs alternated, with 1,000 sites and the full peak's 11,000 channel chang
 | All sites cut to half: p99 in the first 5 s; in the next 5 | 2,754, 3,688; 1,182, 1,242 | 1,586, 1,721; 816, 260 |
 
 Two earlier pairs, before ticks fell together, saved 20% and 6% of the shards' CPU. The burst's p99 was worse in both pairs above, and better in both earlier ones.
-The price is that a long plan now holds up three other shards' joins once, before they move away. Shards whose leaders have been rebalanced share less.
+One pair at 3,000 sites gave 4.0 cores against 4.3, and a p99 in calm of 52 ms against 65. Its burst of 84,000 a second saturated the machines, and
+sharing was worse there: 177 / 1,177 against 121 / 826, and 4,493 against 3,821 with all sites cut. Its slowest machine also lost more time to its host.
+A likely cause, not confirmed, is that shards which have moved away still send through the shared thread, behind its own shard's turns.
+It was kept for the calm, which is nearly all of the time. If a quiet fleet confirms the loss, move the links to threads of their own.
+
+The price is also that a long plan now holds up three other shards' joins once, before they move away. Shards whose leaders have been rebalanced share less.
 
 ## Smaller changes
 
