@@ -91,7 +91,7 @@ final class LineDivision {
     }
 
     private static int reach(LineScreen screen, Step step) {
-        return screen.kbpsUpTo(Math.min(step.kbps, screen.wantedKbps));
+        return screen.isMeasured() ? screen.kbpsUpTo(Math.min(step.kbps, screen.wantedKbps)) : screen.shareKbps;
     }
 
     /** A lower priority that a step leaves behind needs a group of its own, and gets that only in its own turn. */

@@ -74,6 +74,19 @@ class SharedLineTest {
                 .containsExactly(2500, 2500, 800);
     }
 
+    /** A screen with a request under way counts as of the highest priority, and has no device. */
+    @Test
+    void aScreenThatIsChangingChannelTakesNoStepWithItsGroup() {
+        Lineup lineup = threeLikeChannels();
+        LineScreen asker = new LineScreen(new LinkFilter(), lineup, lineup.ladder(1), -1, 0, 1500, LinkState.NONE);
+        LineScreen premium = holding1500(lineup, 1, 1, 2500);
+        LineScreen basic = holding1500(lineup, 1, 3, 1500);
+
+        new LineDivision(List.of(asker, premium, basic), true).divide(4_000, 4_000);
+
+        assertThat(List.of(asker.shareKbps, premium.shareKbps, basic.shareKbps)).containsExactly(1500, 2500, 1500);
+    }
+
     private static LineScreen holding1500(Lineup lineup, int channel, int rank, int ceilingKbps) {
         return new LineScreen(
                 new LinkFilter(),
