@@ -238,6 +238,18 @@ class ChecksTest(unittest.TestCase):
             with self.subTest(name):
                 self.assertTrue(complaints(check, *doctors))
 
+    def test_a_viewer_whose_change_is_taken_back_is_judged_as_moved_from_what_it_held(self):
+        asks = add(event("request", 49.9, viewer=LOW, key=15, channel=3))
+        changed = record(10, 30_000) | {"changes": [(LOW, 3, 400, 1, 15, 4)]}
+        lowered = priority.nobody_is_lowered_past_a_tier_that_fits
+        risen = fresh.nobody_passes_its_installed_tier_unmeasured
+        checks = priority.nobody_is_admitted_to_the_slate, lowered, risen
+        for kbps, room, broken in ((1000, 30_000, []), (0, 400, []), (0, 30_000, [lowered]), (5000, 30_000, [risen])):
+            with self.subTest(kbps=kbps, room=room):
+                back = record(11, room) | {"mend": True, "changes": [(LOW, 2, kbps, BUDGET, 12, 4)]}
+                mended = change("back", version=11, rows=[row(LOW, 11, kbps)], decisions=[changed, back])
+                self.assertEqual(broken, [check for check in checks if complaints(check, asks, mended)])
+
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits
         self.assertFalse(complaints(check, change("low lowered", budget=6000)))

@@ -168,9 +168,14 @@ def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: i
     old, request = ledger.seats.get(viewer), e.requests.get((viewer, key))
     new = Seat(channel, kbps, priority or (old.priority if old else 0)) if channel else None
     ledger.put(viewer, new)
-    reranks = request and old and new and old.priority != new.priority and old.channel == channel
-    requested = bool(request and not (reranks and e.repeats(request, decision["version"], state)))
-    present_kbps, held = old.kbps if old else 0, mended.table.get(viewer) if mended else None
+    repeats = request and e.repeats(request, decision["version"], state)
+    held = mended.table.get(viewer) if mended else None
+    reranks = old and new and old.priority != new.priority and old.channel == channel
+    takes_back = repeats and old and held and held.channel == channel != old.channel
+    if takes_back:  # an admission that was never delivered: the viewer has been on this channel all along
+        old = Seat(channel, held.kbps, held.priority)
+    requested = bool(request and not (repeats and (reranks or takes_back)))
+    present_kbps = old.kbps if old else 0
     had_kbps = present_kbps
     if held and held.channel == channel:
         present_kbps, had_kbps = sorted((present_kbps, held.kbps))
