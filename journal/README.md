@@ -83,6 +83,7 @@ The pages in `internals/` are different: they describe the present workings of [
 - [waiting-for-a-core](waiting-for-a-core.md): A cut mostly waited for a core, so its threads run in real time.
 - [telling-in-a-burst](telling-in-a-burst.md): Datagrams are sealed during the sync and sent from several threads.
 - [rehearsing-a-cut](rehearsing-a-cut.md): A shadow site keeps a cut's code warm, and why a site stays two processes.
+- [sites-in-calm](sites-in-calm.md): The sites' CPU against its floor, each step's gain, and the profile of what is left.
 - [reading-at-the-tick](reading-at-the-tick.md): Reports wait for the tick in a second socket on the same port.
 - [viewers-in-rows](viewers-in-rows.md): A site's viewers lie in one array, which a report reaches without making an object.
 - [a-sites-memory](a-sites-memory.md): Small and large nodes have different JVM options.

@@ -20,6 +20,7 @@ All of these runs came before the last fixes.
 | An agent fails, and its standby's host is overloaded | Needless takeovers, and 6 of `priority`. | Not traced. |
 | 80,000 viewers, with 30% loss to the controllers | 1,029, 17 and 22 late raises in three runs. | TCP's stalls left the leader without measurements. Digests now [go round by the followers](priority-under-load-and-loss.md#the-detour), but these runs were not repeated. A few viewers that missed their wave are unexplained. |
 | 80,000 viewers changing channel on 2 cores | About 40,000 requests were unsettled at the end in 7 runs of 8, and 5 broke `durable`. | The lab's own viewers ran 17 to 42 s late. |
+| `tools/rolling-upgrade.sh` | 2 of `priority` in one run, as an agent restarted. | Not traced. The checker is not told of the script's restarts, so the script allows late raises just after one. |
 | One agent with 120 sites and no `-Xms` | 110 takeovers in its one run. | Not traced. The manual asks for `-Xms` at that size. |
 | A cold start of 3,000 sites | A follower may not serve a shard for 20 s. | [The cause is not proven](voting-while-loading.md#from-launch-to-voting). |
 
