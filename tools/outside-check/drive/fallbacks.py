@@ -101,7 +101,7 @@ class Fallbacks:
 
     def _leave_to_standby(self, killed: bool) -> None:
         site, kbps = self.choose()
-        paused = partial(self._faults.paused, self._owner, "pause", f"owner-{self._half}")
+        paused: Fault = partial(self._faults.paused, self._owner, "pause", f"owner-{self._half}")
         with self.cut_with(self._owner_killed if killed else paused, site, kbps):
             time.sleep(2)
 
