@@ -172,7 +172,7 @@ def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: i
     held = mended.table.get(viewer) if mended else None
     reranks = old and new and old.priority != new.priority and old.channel == channel
     takes_back = repeats and old and held and held.channel == channel != old.channel
-    if takes_back:  # an admission that was never delivered: the viewer has been on this channel all along
+    if held and takes_back:  # an admission that was never delivered: the viewer has been on this channel all along
         old = Seat(channel, held.kbps, held.priority)
     requested = bool(request and not (repeats and (reranks or takes_back)))
     present_kbps = old.kbps if old else 0
