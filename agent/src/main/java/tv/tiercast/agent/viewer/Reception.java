@@ -277,7 +277,9 @@ public final class Reception {
 
     private void onSignOfLife(Session session, long heldNumber, Endpoint from, long nowMs) {
         sessions.heard(session);
-        if (heldNumber < session.number() && nowMs - session.toldMs > CROSSING_MS) {
+        if (heldNumber < session.number()
+                && nowMs - session.toldMs > CROSSING_MS
+                && announcer.hasTimeFor(session, nowMs)) {
             announcer.send(session, from, ToViewer.newBuilder(), nowMs);
         }
     }
