@@ -45,13 +45,11 @@ final class Announcer {
     private final PriorityQueue<Reminder> reminders = new PriorityQueue<>();
     private final Runnable wake;
     private final Allowance repeats;
-    private final Allowance renumberings;
     private long lastOrder;
     private @Nullable Redirect summons;
     private long behindMs = Long.MIN_VALUE;
 
-    Announcer(Runnable wake, Allowance repeats, Allowance renumberings) {
-        this.renumberings = renumberings;
+    Announcer(Runnable wake, Allowance repeats) {
         this.repeats = repeats;
         this.wake = wake;
     }
@@ -63,19 +61,12 @@ final class Announcer {
 
     /** The viewer must hear of its present assignment. {@link #tell} sends it, unless a reply carries it first. */
     void owe(Session session) {
-        session.onlyRenumbered = false;
         owe(session, 0);
     }
 
-    /** The same for a new number in the same place, which can wait until the viewer reports and the lane has time. */
+    /** The same for news that can wait until the viewer has had time to report. */
     void oweLater(Session session, long nowMs) {
-        session.onlyRenumbered = true;
         owe(session, nowMs + UNHURRIED_MS);
-    }
-
-    /** Whether what the viewer is owed may go now. If so, it is counted. */
-    boolean hasTimeFor(Session session, long nowMs) {
-        return !session.onlyRenumbered || renumberings.draw(1, nowMs);
     }
 
     /** As a new owner: the same for a move that we may have told already, as a standby. */
@@ -132,11 +123,6 @@ final class Announcer {
             Endpoint to = session.endpoint();
             boolean owed = session.reminderOrder == reminder.order && isOwed(session);
             boolean due = owed && nowMs >= dueMs(session);
-            if (due && !hasTimeFor(session, nowMs)) {
-                looks++;
-                reminders.add(new Reminder(nowMs + UNHURRIED_MS, reminder.order, session));
-                continue;
-            }
             if (due && session.tellings > 0 && !repeats.draw(1, nowMs)) {
                 reminders.add(reminder);
                 return;

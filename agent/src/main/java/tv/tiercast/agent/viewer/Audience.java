@@ -24,7 +24,7 @@ public final class Audience {
     private final AddressGuard addresses;
 
     public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
-        announcer = new Announcer(site::wake, lane.repeats(), lane.renumberings());
+        announcer = new Announcer(site::wake, lane.repeats());
         sessions = new Sessions(announcer);
         fallback = new FallbackTelling(sessions, announcer, lane.bursts());
         loss = new LossWatch(sessions.table);

@@ -277,9 +277,7 @@ public final class Reception {
 
     private void onSignOfLife(Session session, long heldNumber, Endpoint from, long nowMs) {
         sessions.heard(session);
-        if (heldNumber < session.number()
-                && nowMs - session.toldMs > CROSSING_MS
-                && announcer.hasTimeFor(session, nowMs)) {
+        if (heldNumber < session.number() && nowMs - session.toldMs > CROSSING_MS) {
             announcer.send(session, from, ToViewer.newBuilder(), nowMs);
         }
     }

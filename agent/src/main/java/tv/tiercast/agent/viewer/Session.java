@@ -40,9 +40,6 @@ public final class Session extends SessionRow {
 
     long toldMs;
     int tellings;
-    /** It has confirmed its place, and is owed only a newer number for it. */
-    boolean onlyRenumbered;
-
     long reminderOrder;
 
     // For the division of a shared line. The port is its ticket's, if that names one.

@@ -11,7 +11,6 @@ import tv.tiercast.runtime.BurstSender;
  * @param notices viewers that may be told, unasked, who the standby is
  * @param briefs viewers that may be described to the standbys
  * @param repeats viewers that may be told of a move again
- * @param renumberings viewers that may be told of a new number in the same place
  */
 public record ViewerLane(
         Ladders ladders,
@@ -21,8 +20,7 @@ public record ViewerLane(
         CallPace calls,
         Allowance notices,
         Allowance briefs,
-        Allowance repeats,
-        Allowance renumberings) {
+        Allowance repeats) {
     private static final long NOTICES_PER_S = 20_000;
     private static final long BRIEFS_PER_S = 50_000;
     /** When a whole crowd has not confirmed, the path is slow rather than lossy, and repeats would slow it more. */
@@ -46,7 +44,6 @@ public record ViewerLane(
                 calls,
                 new Allowance(NOTICES_PER_S, BURST_MS),
                 new Allowance(BRIEFS_PER_S, BURST_MS),
-                new Allowance(REPEATS_PER_S, REPEATS_BURST_MS),
                 new Allowance(REPEATS_PER_S, REPEATS_BURST_MS));
     }
 }

@@ -21,7 +21,7 @@ class AnnouncerTest {
     private final List<Long> called = new ArrayList<>();
     private boolean woken;
     private final Allowance repeats = new Allowance(10_000, 500);
-    private final Announcer announcer = new Announcer(() -> woken = true, repeats, new Allowance(1_000, 100));
+    private final Announcer announcer = new Announcer(() -> woken = true, repeats);
     private final List<Session> sessions =
             LongStream.range(0, VIEWERS).mapToObj(this::watching).toList();
 
@@ -60,21 +60,6 @@ class AnnouncerTest {
         announcer.tell(2110);
         finish(2110);
         assertThat(told).hasSizeBetween(100, 103);
-    }
-
-    @Test
-    void newNumbersInTheSamePlaceAreToldAtLeisureAndHoldUpNoMove() {
-        for (Session session : sessions) {
-            session.setNumber(session.number() + 1);
-            announcer.oweLater(session, 1000);
-        }
-        announcer.tell(2500);
-        finish(2500);
-        assertThat(told).hasSizeBetween(100, 101);
-
-        move(sessions.get(VIEWERS - 1));
-        announcer.tell(2500);
-        assertThat(told).endsWith(VIEWERS - 1L);
     }
 
     @Test

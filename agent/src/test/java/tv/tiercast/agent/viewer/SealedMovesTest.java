@@ -18,7 +18,7 @@ import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.runtime.BurstSender.Datagram;
 
 class SealedMovesTest {
-    private final Sessions sessions = new Sessions(new Announcer(() -> {}, new Allowance(1, 0), new Allowance(1, 0)));
+    private final Sessions sessions = new Sessions(new Announcer(() -> {}, new Allowance(1, 0)));
     private int sealed;
 
     @ParameterizedTest
