@@ -19,7 +19,7 @@ and its reports are dated ever earlier until it says Hello. A lane that is behin
 | 10,000 a second | 0 of 5 | 9,438, 3,185 and 18,424; 110,099 and 141,952 | 7,021, 21 and 97; 635 and 573 |
 
 The second row looks like a cure, and we nearly kept it. But no fewer viewers were unmeasured, and on one machine many more were, with slower joins. The findings may have gone only because more datagrams were dropped, which excuses them.
-That build also logged more. Commit `4e36ddd5` has it, with a test. An agent that does not fall behind is the surer remedy.
+That build also logged more. Commit `4e36ddd5` has it, with a test. An agent that does not fall behind is the surer remedy; see [later runs](overload-is-no-failure.md).
 
 ## 30% loss between sites and controllers
 
