@@ -22,7 +22,7 @@ Two waits went as well, which scripted tests show and these runs are too coarse 
 
 ## Measured
 
-Times are at p99, in ms, and takeovers include the cold start. Other work landed between the rows, and the first and last four ran under ZGC, the others under Shenandoah.
+Times are at p99, in ms, and takeovers include the cold start. Other work landed between the rows, and the second and third ran under Shenandoah, the others under ZGC.
 
 | Build | Takeovers | Link cuts | Operator's | Joins | The lab's lag | Slowest to the ledger | Broken promises |
 |---|---|---|---|---|---|---|---|
@@ -64,7 +64,11 @@ Requests and an operator's cut wait for the grant. A link's cut does not, for up
 In the first row, no request of the second after a failure took over 610 ms. The slow ones came when the failed agent returned, and viewers checked in with it or were sent on by it. In the second, the standby's host carries
 twice its sites, and their datagrams cross a tunnel that takes half a core. It stays overloaded, and the run had 6 findings of `priority`, untraced.
 
-CALLS
+**A window of calls lost.** We let a lane have only 128 calls open, so that a slow machine would be sent fewer viewers (`0e97240d`, reverted). With 101 sites on a host, a kill and a pause, joins took
+12,919 ms at p99 with it and 12,550 without, with 51 and 101 needless takeovers. A second run without it lost a process of the lab. The window also slows a former owner's redirects, which some clients depend on.
+Every run above with larger or growing heaps had it. In the three runs with 101 sites, no request of the second after the kill took over 740 ms, so the next thing to profile is the failed agent's return.
+
+An operator's cut of 7 of the 375 sites, with no failure, took 18 ms at the median and 42 at p99 over eight storms, of which the first was the worst.
 
 ## Wrong guesses
 

@@ -89,7 +89,7 @@ refuses their requests as `CUT_OFF`, until it or the owner is in touch again.
 | Requests in flight | It looks each up in the ledger. One that took effect is `ADMITTED`; any other is `AGENT_CHANGED`, and the client asks anew. |
 
 It has no measurements. Viewers count as unmeasured, and are moved only for budget, until they report to it. It tells moved viewers
-at once, and calls the others over with 128 calls open in each lane. A viewer whose request goes unanswered finds it sooner.
+at once, and calls the others over at 5,000 a second for each lane. A viewer whose request goes unanswered finds it sooner.
 
 ## Handoffs
 

@@ -18,7 +18,6 @@ import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.LaneServices;
 import tv.tiercast.agent.site.Site;
 import tv.tiercast.agent.viewer.Allowance;
-import tv.tiercast.agent.viewer.CallPace;
 import tv.tiercast.agent.viewer.DatagramDoor;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Ladders;
@@ -45,7 +44,6 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
     private final ForwarderLink forwarder;
     private final Ladders ladders = new Ladders();
     private final Int2ObjectLinkedOpenHashMap<Site> sites = new Int2ObjectLinkedOpenHashMap<>();
-    private final CallPace calls = new CallPace();
     private final DatagramDoor door;
     private final long id;
     private final Pulse pulse;
@@ -101,7 +99,6 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
 
     /** Completes when the lane may stop. */
     CompletableFuture<Void> handOver() {
-        loop.execute(calls::hurry);
         return Handover.begin(loop, clock, pulse, sites.values());
     }
 
@@ -146,7 +143,7 @@ final class Lane implements Entrance, Controllers.Listener, ForwarderLink.Listen
                 clock,
                 controllers,
                 forwarder,
-                new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs, calls),
+                new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs),
                 id,
                 advertised.toString(),
                 agent.role(),

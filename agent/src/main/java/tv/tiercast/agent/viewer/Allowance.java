@@ -12,19 +12,11 @@ public final class Allowance {
     }
 
     public boolean draw(long amount, long nowMs) {
-        if (!hasRoom(nowMs)) {
+        long nowUs = nowMs * 1_000;
+        if (spentUntilUs > nowUs + burstUs) {
             return false;
         }
-        spentUntilUs = Math.max(spentUntilUs, nowMs * 1_000) + amount * 1_000_000 / perSecond;
+        spentUntilUs = Math.max(spentUntilUs, nowUs) + amount * 1_000_000 / perSecond;
         return true;
-    }
-
-    boolean hasRoom(long nowMs) {
-        return spentUntilUs <= nowMs * 1_000 + burstUs;
-    }
-
-    /** Undoes a draw. It saves nothing up. */
-    void giveBack(long amount) {
-        spentUntilUs -= amount * 1_000_000 / perSecond;
     }
 }

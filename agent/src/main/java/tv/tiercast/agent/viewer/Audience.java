@@ -30,7 +30,7 @@ public final class Audience {
         loss = new LossWatch(sessions.table);
         addresses = new AddressGuard(lane.ladders());
         queue = new RequestQueue(announcer, site, addresses);
-        herald = new Herald(sessions, announcer, site.whereabouts(), lane.calls(), lane.notices());
+        herald = new Herald(sessions, announcer, site.whereabouts(), lane.notices());
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring.members);
         sessions.onExpiry(silence::onExpiry);

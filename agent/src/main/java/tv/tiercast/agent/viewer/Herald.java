@@ -17,6 +17,9 @@ final class Herald {
     /** A notice is not confirmed, so it is sent twice. */
     private static final int STANDBY_NOTICES = 2;
 
+    /** A viewer that changes agent says Hello, confirms and checks in, so calling it counts as this many notices. */
+    private static final int NOTICES_IN_A_CALL = 4;
+
     private static final int ROUNDS = 6;
     private static final long FIRST_PAUSE_MS = 1_000;
     /** A storm's moves go first. */
@@ -40,7 +43,6 @@ final class Herald {
     private final Sessions sessions;
     private final Announcer announcer;
     private final Whereabouts agents;
-    private final CallPace calls;
     private final Allowance notices;
     private @Nullable Standby standby;
     private @Nullable Redirect owner;
@@ -51,11 +53,10 @@ final class Herald {
     private int round;
     private int next;
 
-    Herald(Sessions sessions, Announcer announcer, Whereabouts agents, CallPace calls, Allowance notices) {
+    Herald(Sessions sessions, Announcer announcer, Whereabouts agents, Allowance notices) {
         this.sessions = sessions;
         this.announcer = announcer;
         this.agents = agents;
-        this.calls = calls;
         this.notices = notices;
         sessions.onMove(this::onMove);
     }
@@ -83,9 +84,6 @@ final class Herald {
     void onHello(Session session, ToViewer.Builder reply) {
         Redirect toUs = agents.toUs();
         reply.getWelcomeBuilder().setEpoch(toUs == null ? 0 : toUs.getEpoch());
-        if (session.away) {
-            calls.onArrival();
-        }
         session.away = false;
         session.checkInClockId = 0;
         session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);
@@ -96,7 +94,7 @@ final class Herald {
 
     /** Whether one more viewer, which waits for nothing, may be sent elsewhere now. */
     boolean mayNotify(long nowMs) {
-        return calls.mayCall(nowMs);
+        return notices.draw(NOTICES_IN_A_CALL, nowMs);
     }
 
     /** @param clockId that of the viewer's agent; 0 if it names none */
@@ -139,7 +137,7 @@ final class Herald {
             Session session = all.get(next);
             Endpoint to = session.endpoint();
             if (to != null && needsNotice(session)) {
-                if (!((session.away || owner != null) ? calls.mayCall(nowMs) : notices.draw(1, nowMs))) {
+                if (!notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
                     return;
                 }
                 notify(session, to, nowMs);

@@ -8,7 +8,7 @@ import tv.tiercast.runtime.BurstSender;
  * What the audiences of one lane share.
  *
  * @param sleptUntilMs as {@link Entrance#sleptUntilMs}
- * @param notices viewers that may be told, unasked, who the standby is
+ * @param notices viewers that may be told, unasked, where an agent is
  * @param briefs viewers that may be described to the standbys
  * @param repeats viewers that may be told of a move again
  */
@@ -17,7 +17,6 @@ public record ViewerLane(
         Door door,
         BurstSender bursts,
         LongSupplier sleptUntilMs,
-        CallPace calls,
         Allowance notices,
         Allowance briefs,
         Allowance repeats) {
@@ -35,13 +34,12 @@ public record ViewerLane(
         Endpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket);
     }
 
-    public ViewerLane(Ladders ladders, Door door, BurstSender bursts, LongSupplier sleptUntilMs, CallPace calls) {
+    public ViewerLane(Ladders ladders, Door door, BurstSender bursts, LongSupplier sleptUntilMs) {
         this(
                 ladders,
                 door,
                 bursts,
                 sleptUntilMs,
-                calls,
                 new Allowance(NOTICES_PER_S, BURST_MS),
                 new Allowance(BRIEFS_PER_S, BURST_MS),
                 new Allowance(REPEATS_PER_S, REPEATS_BURST_MS));
