@@ -65,8 +65,9 @@ In the first row, no request of the second after a failure took over 610 ms. The
 twice its sites, and their datagrams cross a tunnel that takes half a core. It stays overloaded, and the run had 6 findings of `priority`, untraced.
 
 **A window of calls lost.** We let a lane have only 128 calls open, so that a slow machine would be sent fewer viewers (`0e97240d`, reverted). With 101 sites on a host, a kill and a pause, joins took
-12,919 ms at p99 with it and 12,550 without, with 51 and 101 needless takeovers. A second run without it lost a process of the lab. The window also slows a former owner's redirects, which some clients depend on.
-Every run above with larger or growing heaps had it. In the three runs with 101 sites, no request of the second after the kill took over 740 ms, so the next thing to profile is the failed agent's return.
+12,919 and 22,086 ms at p99 with it, and 12,550 without; a second run without it lost a process of the lab. They had 51, 51 and 101 needless takeovers, and 0, 122 and 1 findings of `priority`.
+Both runs with 122 findings had the window, which leaves viewers unmeasured for longer and slows a former owner's redirects.
+Every run above with larger or growing heaps had it. In the three of these runs that we read, no request of the second after the kill took over 740 ms, so the next thing to profile is the failed agent's return.
 
 An operator's cut of 7 of the 375 sites, with no failure, took 18 ms at the median and 42 at p99 over eight storms, of which the first was the worst.
 
