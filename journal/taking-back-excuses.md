@@ -21,6 +21,7 @@ the real fault. Each allowance was removed outright first, and narrowed only if 
 | A mend lowers a viewer | A standby had put back an older table, with a tier that `fresh` forbade | The viewer has no right to more than was last installed |
 | A waiting viewer's room was taken | Its leave had been refused as too old, and it had long stopped reporting | A viewer that has asked to leave is unmeasured |
 | A forwarder lost a saved fallback | Its disk had been emptied while full, so what the agent put back was never saved | The loss of a disk counts until that disk can be written again |
+| A leader had lost a write | It had just been deposed, and passed on its successor's records before it announced the new term | Its next presence must still show the old term |
 | In the outside check, a mend gives room to basic viewers | It took back a lowering that was never delivered | Only more than a viewer held is a gain |
 
 A second reader found three of these changes wider than their cases. A fallback's own answer had the excuse of an overtaken mend whenever any record followed it. A hidden guess excused even a parking.

@@ -20,6 +20,9 @@ final class RecordWatch implements SimNetwork.Tap {
 
     private record Seat(Machine controller, int number) {}
 
+    private record Suspicion(int term, String problem) {}
+
+    private final Map<Seat, Suspicion> suspicions = new HashMap<>();
     private final SimFleet fleet;
     private final int shards;
     private final List<String> problems;
@@ -40,7 +43,13 @@ final class RecordWatch implements SimNetwork.Tap {
             try {
                 ControllerFrame frame = ControllerFrame.parseFrom(bytes);
                 for (ShardPresence shard : frame.getPresence().getShardsList()) {
-                    termByShard.merge(new Seat(from, shard.getShard()), (int) shard.getTerm(), Math::max);
+                    Seat seat = new Seat(from, shard.getShard());
+                    termByShard.merge(seat, (int) shard.getTerm(), Math::max);
+                    // One that has just been deposed may send its successor's records before it says so.
+                    Suspicion suspicion = suspicions.remove(seat);
+                    if (suspicion != null && suspicion.term == shard.getTerm()) {
+                        problems.add(suspicion.problem);
+                    }
                 }
                 frame.getMessagesList().forEach(message -> check(from, message));
             } catch (InvalidProtocolBufferException e) {
@@ -61,8 +70,9 @@ final class RecordWatch implements SimNetwork.Tap {
             }
             // A deposed leader may find a site ahead of it, but can then commit nothing in that term.
             if (first == null && termWhenBehindSite.getOrDefault(new Seat(from, site), -1) == term) {
-                problems.add(
-                        "lost write: " + from + " leads, but had to learn site " + site + "'s ledger from the site");
+                String problem =
+                        "lost write: " + from + " leads, but had to learn site " + site + "'s ledger from the site";
+                suspicions.put(new Seat(from, site % shards), new Suspicion(term, problem));
             }
         }
         if (message.getWantSnapshot()) {
