@@ -22,6 +22,7 @@ Each fix has a scripted test. A seed replays only at the commit that found it, s
 | A raise was late after a viewer had slept | One call for a Hello was lost, and the next came 16 s later | The gap grows only with Hellos that arrive |
 | A request stayed `PENDING` for good after a takeover | Its viewer's clock had been ahead, so its id was below that of the last admission, and it passed for a replay | The new agent has it made anew. A replayed one's viewer ignores that |
 | On a shared line, a screen was lowered while a lower priority kept its tier | Screens in one group take their steps together, and the lower one kept what it had reached when the higher one went on alone | It starts again in its own turn |
+| An ended cut lowered a viewer whose tier had been withdrawn meanwhile | The mend then fell back on the ledger's tier, which was the cut's | It starts from the best tier that is left below its own |
 | `max_groups` lowered viewers who could have moved up | A stalled link kept digests from the leader, which then planned unmeasured | [Digests go round by the followers](priority-under-load-and-loss.md#the-detour) |
 
 ## Choices

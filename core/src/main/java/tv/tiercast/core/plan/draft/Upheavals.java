@@ -46,6 +46,13 @@ public final class Upheavals {
         boolean loweredForLink = committedKbps < dueKbps
                 && (ledger.reason(slot) == Reason.OWN_LINK || ledger.reason(slot) == Reason.LOSS);
         seat.kbps = tierIsGone || (loweredForLink && !seat.isMeasured()) ? committedKbps : dueKbps;
+        if (tierIsGone && ladder != null && seat.device >= 0 && !loweredForLink) {
+            // The ledger's tier may be that of a cut which has ended, so it starts from the best that is left below its
+            // own.
+            int options = ladder.options(seat.device, dueKbps);
+            int leftKbps = options == 0 ? 0 : ladder.kbps(Integer.SIZE - 1 - Integer.numberOfLeadingZeros(options));
+            seat.kbps = leftKbps <= dueKbps ? Math.max(committedKbps, leftKbps) : committedKbps;
+        }
         seat.entitledKbps = seat.kbps;
         seat.ceilingKbps = seat.isMeasured() ? seat.ceilingKbps : Math.min(mostKbps, seat.kbps);
         seat.fallen = fallen;
