@@ -16,20 +16,20 @@
   </licenses>
 
   <modules>
-    <module>runtime</module>
-    <module>simulator</module>
-    <module>storage</module>
-    <module>protocol</module>
+    <module>common/runtime</module>
+    <module>common/storage</module>
+    <module>common/protocol</module>
     <module>core</module>
-    <module>replication</module>
-    <module>controller</module>
-    <module>forwarder</module>
+    <module>central/replication</module>
+    <module>central/config</module>
+    <module>central/controller</module>
+    <module>central/api</module>
+    <module>site/agent</module>
+    <module>site/forwarder</module>
     <module>client</module>
-    <module>agent</module>
-    <module>config</module>
-    <module>api</module>
-    <module>checker</module>
-    <module>lab</module>
+    <module>testing/simulator</module>
+    <module>testing/checker</module>
+    <module>testing/lab</module>
     <module>cli</module>
   </modules>
 

@@ -41,6 +41,6 @@ double the tables, and the whole heap was 269 MB. What remains in the profile is
 To repeat it, after `./mvnw -Dquick -DskipTests package`:
 
 ```sh
-java @cli/src/dist/conf/site.options -cp 'forwarder/target/test-classes:cli/target/tiercast/lib/*' \
+java @cli/src/dist/conf/site.options -cp 'site/forwarder/target/test-classes:cli/target/tiercast/lib/*' \
   tv.tiercast.forwarder.ForwarderBenchmark /tmp 3000 84000 20
 ```

@@ -14,7 +14,7 @@ handoff that paid for a different one.
 
 ## Netlink or a pipe
 
-`BridgeBenchmark` (`java -cp 'forwarder/target/test-classes:cli/target/tiercast/lib/*' tv.tiercast.forwarder.linux.BridgeBenchmark`), medians of 41
+`BridgeBenchmark` (`java -cp 'site/forwarder/target/test-classes:cli/target/tiercast/lib/*' tv.tiercast.forwarder.linux.BridgeBenchmark`), medians of 41
 rounds, three runs, on four cores of a busy machine:
 
 | | 667 moves | One move |

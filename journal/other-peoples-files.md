@@ -1,7 +1,7 @@
 # Other people's manifests, lists and addresses
 
 The first readers were written against our own examples. Files in the shapes that packagers and operators produce (now in
-`config/src/test/resources/inputs`) were accepted and misread: a sign-language inset or a fast-forward track became the lowest
+`central/config/src/test/resources/inputs`) were accepted and misread: a sign-language inset or a fast-forward track became the lowest
 tier, which is the one that everybody gets in a cut; an advert became the ladder; `tv-share` was ignored, which made a budget of
 400 Mbit/s one of 1,000. These decisions came from reading, and from those files. No alternative below was built or measured.
 

@@ -42,7 +42,7 @@ verdicts only on earlier epochs. Both failures went.
 One seed of the 3,000 then failed differently: a viewer's leave had been carried out by one agent and confirmed by the
 next, which had never known the viewer, and so sent no assignment to end the session. An agent now tells any viewer that
 claims to hold something, and is not in the ledger, that its session has ended (14f36cb). All 3,000 pass:
-`./mvnw -pl agent -am test -Dtest=FaultMixTest -Dagent.seeds=3000`.
+`./mvnw -pl :tiercast-agent -am test -Dtest=FaultMixTest -Dagent.seeds=3000`.
 
 The test had a fault of its own at first: it took request keys to be unique across viewers. They are unique for one viewer.
 

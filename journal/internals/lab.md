@@ -67,7 +67,7 @@ Where it differs from real viewers:
 ## The history
 
 `history/` in a run's folder holds what `tiercast check` and the summary are worked out from. The schema is
-[history.proto](../../checker/src/main/protobuf/tiercast/history.proto), and `History` reads it.
+[history.proto](../../testing/checker/src/main/protobuf/tiercast/history.proto), and `History` reads it.
 
 | File | Holds |
 |---|---|
@@ -102,7 +102,7 @@ CC BY 4.0), for plays without stalls. A play's score is the mean over its chunks
 | UHD TV | 341 | 0.78 | 0.78 | -0.61 | 0.76 |
 
 ```sh
-./mvnw -Dquick -pl config -am test -Dtest=WaterlooCheck -Dratings=FOLDER
+./mvnw -Dquick -pl :tiercast-config -am test -Dtest=WaterlooCheck -Dratings=FOLDER
 ```
 
 The ratings are not in this repository. FOLDER holds `waterloo_sqoe4_sessions.csv` (columns `test`, `device`, `codec`,

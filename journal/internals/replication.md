@@ -126,7 +126,7 @@ controllers would remain.
 
 A log file is a series of batches: magic, CRC-32C, length, position, then records behind their lengths. A snapshot file is
 magic, format, chunks behind their lengths, and a CRC-32C; it is written under another name and renamed. Records and
-messages are defined in [`replication/src/main/protobuf`](../../replication/src/main/protobuf/tiercast). A file or peer of an
+messages are defined in [`central/replication/src/main/protobuf`](../../central/replication/src/main/protobuf/tiercast). A file or peer of an
 unknown format is refused with both versions named.
 
 A shard is saved when its log has outgrown its last snapshot. Snapshots are encoded 64 KiB at a time between other work,
@@ -157,8 +157,8 @@ members. The rest is Tiercast's, and sets the library's internal state directly:
 
 | Ours | Where |
 |---|---|
-| What is synced before which message | `StoreAdapter`, `Effects`, `ShardReplica` |
-| Who may vote or stand. Votes are not stored; a replica that starts takes its term as voted in | `StartupRule`, `Succession`, `Exclusion` |
+| What is synced before which message | `StoreAdapter`, `RaftEffectRunner`, `ShardReplica` |
+| Who may vote or stand. Votes are not stored; a replica that starts takes its term as voted in | `StartupRule`, `Succession`, `AbsencePledges` |
 | Which copies count towards a commit: the leader's once synced, and three of four voters | `CommitCount` |
 | Each follower's match and next index, after a restart or a rejection, and to send entries ahead | `Followers` |
 | Roles, all timers, snapshots, the log and the links | `RaftCore`, and the packages around it |
@@ -175,7 +175,7 @@ It then shows that each of fourteen planted bugs is found. Each search has some 
 one pledge; `--long` widens that. The model is separate from the code, and leaves out timers and out-of-date directories.
 
 ```sh
-./mvnw -Dquick -pl replication -am test -Dtest=RandomFaultsTest -Dseeds=1000
+./mvnw -Dquick -pl :tiercast-replication -am test -Dtest=RandomFaultsTest -Dseeds=1000
 ```
 
 Each seed plays overlapping faults on the real code in simulated time: crashes, power loss of one or all, pauses, partitions in
@@ -184,8 +184,8 @@ around a controller that comes and goes. It fails if an entry that any replica a
 does not settle afterwards. `-Dseed=N -Dseeds=1` replays one.
 
 ```sh
-./tiercast --version && ./mvnw -q -Dquick -pl replication -am test-compile
-java -cp 'cli/target/tiercast/lib/*:replication/target/test-classes' \
+./tiercast --version && ./mvnw -q -Dquick -pl :tiercast-replication -am test-compile
+java -cp 'cli/target/tiercast/lib/*:central/replication/target/test-classes' \
   tv.tiercast.replication.bench.ReplicationBenchmark 3
 ```
 

@@ -1,8 +1,8 @@
 # The site protocol
 
 How site agents and controllers talk. The messages are in
-[`site.proto`](../../protocol/src/main/protobuf/tiercast/site.proto) and
-[`ledger.proto`](../../protocol/src/main/protobuf/tiercast/ledger.proto).
+[`site.proto`](../../common/protocol/src/main/protobuf/tiercast/site.proto) and
+[`ledger.proto`](../../common/protocol/src/main/protobuf/tiercast/ledger.proto).
 
 An agent keeps one mutual-TLS link to each controller, and sends batches for many sites on it. Its certificate lists the sites
 that it may speak for. A site belongs to shard `site % shard count`, which has three replicas and one leader.

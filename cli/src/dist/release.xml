@@ -27,7 +27,7 @@
         <include>tools/**</include>
         <!-- Where the manual's links expect them. -->
         <include>journal/**</include>
-        <include>*/src/main/protobuf/**</include>
+        <include>*/*/src/main/protobuf/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -1,7 +1,12 @@
 package tv.tiercast.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.GeneratedFile;
+import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.ProtocolMessageEnum;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -36,6 +41,21 @@ class ArchitectureTest {
                         + "|java\\.util\\.concurrent\\.ThreadLocalRandom|java\\.nio\\.channels\\..*|io\\.netty\\..*"
                         + "|tv\\.tiercast\\.runtime\\.real\\..*")
                 .check(PRODUCT);
+    }
+
+    @Test
+    void noTwoHandWrittenClassesShareAName() {
+        assertThat(PRODUCT.stream()
+                        .filter(type -> type.isTopLevelClass() && !isGenerated(type))
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info")))
+                .doesNotHaveDuplicates();
+    }
+
+    private static boolean isGenerated(JavaClass type) {
+        return type.isAssignableTo(MessageOrBuilder.class)
+                || type.isAssignableTo(ProtocolMessageEnum.class)
+                || type.isAssignableTo(GeneratedFile.class);
     }
 
     @Test

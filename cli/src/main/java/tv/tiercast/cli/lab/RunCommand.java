@@ -12,9 +12,9 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tv.tiercast.lab.fleet.Sizing;
 import tv.tiercast.lab.run.Narrator;
-import tv.tiercast.lab.run.Outcome;
 import tv.tiercast.lab.run.Run;
 import tv.tiercast.lab.run.RunFolder;
+import tv.tiercast.lab.run.RunOutcome;
 import tv.tiercast.lab.run.RunPlan;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.video.OwnNetwork;
@@ -109,7 +109,7 @@ public final class RunCommand implements Callable<Integer> {
     }
 
     /** Prints the summary and the verdict, and returns whether the run passed. */
-    static boolean print(Outcome outcome, boolean json, CommandSpec spec) {
+    static boolean print(RunOutcome outcome, boolean json, CommandSpec spec) {
         PrintWriter out = spec.commandLine().getOut();
         out.println(json ? outcome.toJson() : "\n" + outcome.toTable());
         (json ? spec.commandLine().getErr() : out).println(outcome.verdict().toText());

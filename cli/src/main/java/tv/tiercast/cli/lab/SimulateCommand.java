@@ -12,8 +12,8 @@ import tv.tiercast.checker.Verdict;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.lab.simulation.Campaign;
 import tv.tiercast.lab.simulation.Mix;
-import tv.tiercast.lab.simulation.Outcome;
 import tv.tiercast.lab.simulation.Plotter;
+import tv.tiercast.lab.simulation.SeedOutcome;
 import tv.tiercast.lab.simulation.Simulation;
 import tv.tiercast.runtime.BadInputException;
 
@@ -70,7 +70,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private Campaign replay(long one) {
         HistoryStore store = out == null ? HistoryStore.inMemory() : HistoryStore.inRunFolder(out);
-        Outcome outcome = new Simulation(Plotter.draw(one, mix), store).run();
+        SeedOutcome outcome = new Simulation(Plotter.draw(one, mix), store).run();
         PrintWriter text =
                 json ? spec.commandLine().getErr() : spec.commandLine().getOut();
         text.println(outcome.plot());
@@ -86,7 +86,7 @@ public final class SimulateCommand implements Callable<Integer> {
         return Campaign.of(outcome);
     }
 
-    private void showProgress(Outcome outcome, long done) {
+    private void showProgress(SeedOutcome outcome, long done) {
         PrintWriter err = spec.commandLine().getErr();
         if (!outcome.passed()) {
             err.println("--seed " + outcome.plot().seed() + " failed: "

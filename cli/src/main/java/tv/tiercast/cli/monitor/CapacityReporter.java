@@ -83,7 +83,7 @@ final class CapacityReporter implements LinkHandler {
                             + event.getRejected().getDetail());
                 } else if (event.hasCapacity() && !event.getCapacity().equals(lowered)) {
                     lowered = event.getCapacity();
-                    LOG.info("the site's tv_share is lower; TV may use {}", Gauge.rate(lowered.getKbps()));
+                    LOG.info("the site's tv_share is lower; TV may use {}", CapacityGauge.rate(lowered.getKbps()));
                 }
             }
         } catch (InvalidProtocolBufferException e) {

@@ -11,7 +11,7 @@ import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** Follows an interface of this machine by the kernel's events, and reads the shapers on the way that TV takes. */
-final class InterfaceGauge implements Gauge {
+final class InterfaceGauge implements CapacityGauge {
     private static final int MAX_NAME_BYTES = 15;
     private static final Pattern SETTING = Pattern.compile("(?<name>[^/]*)(?:/(?<way>in|out))?"
             + "(?:/(?<unshaped>unshaped)|/(?<major>\\p{XDigit}{1,4}):(?<minor>\\p{XDigit}{1,4}))?");
@@ -92,11 +92,14 @@ final class InterfaceGauge implements Gauge {
             return new Reading(
                     shaped.mostKbps(),
                     (comesIn ? "what enters " : "what leaves ") + name + " is shaped to "
-                            + Gauge.rate(shaped.mostKbps()));
+                            + CapacityGauge.rate(shaped.mostKbps()));
         }
         return new Reading(
                 speedKbps,
-                name + (speedKbps == UNLIMITED ? " is up, and has no speed" : " runs at " + Gauge.rate(speedKbps)));
+                name
+                        + (speedKbps == UNLIMITED
+                                ? " is up, and has no speed"
+                                : " runs at " + CapacityGauge.rate(speedKbps)));
     }
 
     /** Until the counters show which way most traffic goes, the side that has a shaper counts, the incoming first. */

@@ -16,7 +16,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tv.tiercast.cli.monitor.Gauge.Reading;
+import tv.tiercast.cli.monitor.CapacityGauge.Reading;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -77,7 +77,7 @@ public final class MonitorCommand implements Runnable {
             description = "Takes the last reading back, and ends. Otherwise it outlasts the monitor.")
     private boolean withdraw;
 
-    private final Map<Gauge, Reading> readings = new LinkedHashMap<>();
+    private final Map<CapacityGauge, Reading> readings = new LinkedHashMap<>();
 
     @Override
     public void run() {
@@ -89,7 +89,7 @@ public final class MonitorCommand implements Runnable {
         }
         Credentials credentials = Credentials.load(keys);
         int number = siteOf(credentials.identity());
-        List<Gauge> gauges = new ArrayList<>();
+        List<CapacityGauge> gauges = new ArrayList<>();
         interfaces.forEach(name -> gauges.add(new InterfaceGauge(name)));
         snmpFiles.forEach(file -> gauges.add(new SnmpGauge(new SnmpFile(file))));
         gauges.forEach(gauge -> readings.put(gauge, gauge.first()));
@@ -129,7 +129,7 @@ public final class MonitorCommand implements Runnable {
         return number;
     }
 
-    private void follow(Gauge gauge, CapacityReporter reporter, RealPlatform platform) {
+    private void follow(CapacityGauge gauge, CapacityReporter reporter, RealPlatform platform) {
         Thread thread = new Thread(
                 () -> {
                     try {
@@ -145,7 +145,7 @@ public final class MonitorCommand implements Runnable {
         thread.start();
     }
 
-    private synchronized void take(Gauge gauge, Reading reading, CapacityReporter reporter) {
+    private synchronized void take(CapacityGauge gauge, Reading reading, CapacityReporter reporter) {
         if (!reading.equals(readings.put(gauge, reading))) {
             reporter.report(lowest());
             log(reading);
@@ -153,13 +153,13 @@ public final class MonitorCommand implements Runnable {
     }
 
     private LinkCapacity lowest() {
-        long kbps = readings.values().stream().mapToLong(Reading::kbps).min().orElse(Gauge.UNLIMITED);
+        long kbps = readings.values().stream().mapToLong(Reading::kbps).min().orElse(CapacityGauge.UNLIMITED);
         LinkCapacity.Builder lowest = LinkCapacity.newBuilder();
         readings.values().stream()
                 .filter(Reading::inDoubt)
                 .findFirst()
                 .ifPresent(old -> lowest.setDoubt(old.grounds()));
-        if (kbps != Gauge.UNLIMITED) {
+        if (kbps != CapacityGauge.UNLIMITED) {
             lowest.setUplinkKbps(kbps).setKbps(Math.round(kbps * tvShare));
         }
         return lowest.build();
@@ -170,6 +170,6 @@ public final class MonitorCommand implements Runnable {
         LOG.info(
                 "{}; TV {}",
                 reading.grounds(),
-                tv.hasKbps() ? "may use " + Gauge.rate(tv.getKbps()) : "has no known limit");
+                tv.hasKbps() ? "may use " + CapacityGauge.rate(tv.getKbps()) : "has no known limit");
     }
 }

@@ -13,7 +13,7 @@ import tv.tiercast.runtime.OperationFailedException;
  * Polls a switch's IF-MIB, and adds up the speeds of the named interfaces that are up. Doubt never lowers a reading:
  * the last one stands for a device that is silent, and for an interface of which it is unsure.
  */
-final class SnmpGauge implements Gauge {
+final class SnmpGauge implements CapacityGauge {
     /** Rows come, go and are renumbered, and an old one may linger. A walk is too dear for every poll. */
     private static final long WALK_EVERY_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -96,7 +96,7 @@ final class SnmpGauge implements Gauge {
         return new Reading(
                 totalKbps(),
                 settings.address + " has " + up + " of " + settings.interfaces.size() + " up, at "
-                        + Gauge.rate(totalKbps()) + remarks,
+                        + CapacityGauge.rate(totalKbps()) + remarks,
                 inDoubt);
     }
 

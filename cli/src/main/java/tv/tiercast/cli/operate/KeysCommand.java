@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.JsonWriter;
-import tv.tiercast.api.wire.Members;
+import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.cli.Screen;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.BadInputException;
@@ -54,7 +54,7 @@ public final class KeysCommand {
                                             + " for agents and the next for the API; or write HOST:PEERS,SITES,API.")
                     List<String> controllers) {
         List<Member> members = IntStream.range(0, controllers.size())
-                .mapToObj(id -> Members.parse(id, controllers.get(id)))
+                .mapToObj(id -> MemberAddresses.parse(id, controllers.get(id)))
                 .toList();
         ClusterKeys keys = ClusterKeys.create(folder, members);
         members.forEach(member -> say(keys.controllerKeys(member.id()) + "  copy to "

@@ -19,7 +19,7 @@ import tv.tiercast.api.model.DrainRequest;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.Endpoints;
-import tv.tiercast.api.wire.Members;
+import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.runtime.BadInputException;
@@ -79,11 +79,11 @@ abstract class MembershipCommand extends ClientCommand {
                         : cluster.file().toAbsolutePath().resolveSibling(""));
         List<Member> members = members(client.call(Endpoints.STATUS));
         Member member = members.stream()
-                .filter(listed -> listed.equals(Members.parse(listed.id(), newcomer.addresses)))
+                .filter(listed -> listed.equals(MemberAddresses.parse(listed.id(), newcomer.addresses)))
                 .findFirst()
-                .orElseGet(() -> Members.parse(unusedId(members, keys), newcomer.addresses));
+                .orElseGet(() -> MemberAddresses.parse(unusedId(members, keys), newcomer.addresses));
         if (!members.contains(member)) {
-            client.call(Endpoints.CONTROLLER_ADD, Members.toMessage(member));
+            client.call(Endpoints.CONTROLLER_ADD, MemberAddresses.toMessage(member));
         }
         Path folder = keys.controllerKeys(member.id());
         if (!Files.exists(folder)) {
@@ -178,7 +178,7 @@ abstract class MembershipCommand extends ClientCommand {
 
     private static List<Member> members(Status status) {
         return status.getControllersList().stream()
-                .map(controller -> Members.of(controller.getAddresses()))
+                .map(controller -> MemberAddresses.of(controller.getAddresses()))
                 .toList();
     }
 }

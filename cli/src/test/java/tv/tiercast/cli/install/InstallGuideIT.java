@@ -45,7 +45,7 @@ class InstallGuideIT {
         }
         assertThat(home.resolve("tiercast-0.4.0/systemd/tiercast-agent.service"))
                 .exists();
-        assertThat(home.resolve("tiercast-0.4.0/protocol/src/main/protobuf/tiercast/viewer.proto"))
+        assertThat(home.resolve("tiercast-0.4.0/common/protocol/src/main/protobuf/tiercast/viewer.proto"))
                 .exists();
     }
 }

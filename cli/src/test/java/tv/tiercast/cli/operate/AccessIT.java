@@ -22,7 +22,7 @@ class AccessIT {
         try (LocalCluster cluster = new LocalCluster(home)) {
             cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
             Distribution tiercast = cluster.tiercast;
-            try (Crowd crowd = new Crowd(cluster)) {
+            try (ViewerCrowd crowd = new ViewerCrowd(cluster)) {
                 crowd.gather();
                 tiercast.run("access", "grant", "billing", "--subscriber-system", "--profile", "billing.json");
                 tiercast.start("backup", "stolen.json", "--cluster", "billing.json")

@@ -21,7 +21,7 @@ class ClusterChangeIT {
     void viewersWatchThroughGrowthLossAndRestore(@TempDir Path home) throws Exception {
         try (LocalCluster cluster = new LocalCluster(home)) {
             cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
-            try (Crowd crowd = new Crowd(cluster)) {
+            try (ViewerCrowd crowd = new ViewerCrowd(cluster)) {
                 crowd.gather();
                 addOneAndRemoveAnother(cluster, crowd);
                 replaceOneThatIsLost(cluster, crowd);
@@ -34,7 +34,7 @@ class ClusterChangeIT {
     void twoLostDisksAreRecoveredFromAThirdThatLags(@TempDir Path home) throws Exception {
         try (LocalCluster cluster = new LocalCluster(home)) {
             cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
-            try (Crowd crowd = new Crowd(cluster)) {
+            try (ViewerCrowd crowd = new ViewerCrowd(cluster)) {
                 crowd.gather();
                 cluster.tiercast.run("cluster", "recover").says("nothing to recover");
                 cluster.tiercast.run("cluster", "safe-to-restart", "controller", 0, "--wait", "1m");
@@ -72,10 +72,11 @@ class ClusterChangeIT {
         asked.says("--accept-loss");
         cluster.tiercast.start("status").ends(1);
         cluster.tiercast.run("cluster", "recover", "--accept-loss");
-        cluster.awaitStatus(status -> status.getTotals().getViewers() == Crowd.SIZE && status.getAlarmsCount() == 0);
+        cluster.awaitStatus(
+                status -> status.getTotals().getViewers() == ViewerCrowd.SIZE && status.getAlarmsCount() == 0);
     }
 
-    private static void addOneAndRemoveAnother(LocalCluster cluster, Crowd crowd) throws Exception {
+    private static void addOneAndRemoveAnother(LocalCluster cluster, ViewerCrowd crowd) throws Exception {
         cluster.tiercast
                 .run("cluster", "add", cluster.freeAddresses(), "--keys", cluster.keys)
                 .says("Controller 3 is listed");
@@ -86,7 +87,7 @@ class ClusterChangeIT {
         crowd.assertPromisesKept();
     }
 
-    private static void replaceOneThatIsLost(LocalCluster cluster, Crowd crowd) throws Exception {
+    private static void replaceOneThatIsLost(LocalCluster cluster, ViewerCrowd crowd) throws Exception {
         cluster.tiercast
                 .run("cluster", "safe-to-restart", "controller", 2, "--wait", "1m")
                 .says("Safe to restart");
@@ -114,7 +115,7 @@ class ClusterChangeIT {
         crowd.assertPromisesKept();
     }
 
-    private static void loseEveryDiskAndRestore(LocalCluster cluster, Crowd crowd, Path backup) throws Exception {
+    private static void loseEveryDiskAndRestore(LocalCluster cluster, ViewerCrowd crowd, Path backup) throws Exception {
         cluster.tiercast.run("budget", "airport", 900);
         cluster.tiercast.run("backup", backup);
         crowd.tune(1, 1);
@@ -130,7 +131,8 @@ class ClusterChangeIT {
             restore.ends(0);
         }
         cluster.startControllers(2, 3, 4);
-        cluster.awaitStatus(status -> status.getTotals().getViewers() == Crowd.SIZE && status.getAlarmsCount() == 0);
+        cluster.awaitStatus(
+                status -> status.getTotals().getViewers() == ViewerCrowd.SIZE && status.getAlarmsCount() == 0);
         crowd.assertPromisesKept();
         assertThat(crowd.heard(1).getChannel()).isEqualTo(1);
         cluster.tiercast.run("site", "airport").says("Budget +900.0");

@@ -30,7 +30,7 @@ class ConsoleIT {
         try (LocalCluster cluster = new LocalCluster(home);
                 Browser browser = new Browser()) {
             cluster.start(network);
-            try (Crowd crowd = new Crowd(cluster)) {
+            try (ViewerCrowd crowd = new ViewerCrowd(cluster)) {
                 crowd.gather();
                 signIn(browser, cluster);
                 previewsComeFirst(browser, cluster);

@@ -22,7 +22,7 @@ import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.TicketRequest;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
-import tv.tiercast.api.wire.Members;
+import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.cli.Distribution;
 import tv.tiercast.lab.fleet.Ports;
 import tv.tiercast.replication.Member;
@@ -62,7 +62,7 @@ final class LocalCluster implements AutoCloseable {
         List<Object> create = new ArrayList<>(List.of("keys", "create", keys));
         for (int id = 0; id < 3; id++) {
             String addresses = freeAddresses();
-            founders.add(Members.parse(id, addresses));
+            founders.add(MemberAddresses.parse(id, addresses));
             create.add("--controller=" + addresses);
         }
         tiercast.run(create.toArray());

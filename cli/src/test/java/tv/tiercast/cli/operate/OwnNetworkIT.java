@@ -22,14 +22,14 @@ class OwnNetworkIT {
 
     private static LocalCluster cluster;
     private static Distribution tiercast;
-    private static Crowd crowd;
+    private static ViewerCrowd crowd;
 
     @BeforeAll
     static void start() throws Exception {
         cluster = new LocalCluster(home);
         tiercast = cluster.tiercast;
         cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
-        crowd = new Crowd(cluster);
+        crowd = new ViewerCrowd(cluster);
         crowd.gather();
     }
 
@@ -175,7 +175,7 @@ class OwnNetworkIT {
     /** Channel changes at every site, on and off the channel whose ladder is changing. They end where they began. */
     private static void zapDuring(Distribution.Command command) throws Exception {
         for (int round = 0; command.process().isAlive() || round % 3 != 0; round++) {
-            for (long viewer = 2; viewer <= Crowd.SIZE; viewer += 12) {
+            for (long viewer = 2; viewer <= ViewerCrowd.SIZE; viewer += 12) {
                 crowd.tune(viewer, 1 + (round + 2) % 3);
             }
             Thread.sleep(100);

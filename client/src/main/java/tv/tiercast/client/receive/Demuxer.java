@@ -45,7 +45,7 @@ final class Demuxer {
     /** Readings that came inside the lead's unfinished frame. Ahead of it, they would make it look late. */
     private final Deque<ClockReading> heldClocks = new ArrayDeque<>();
 
-    private @Nullable Program program;
+    private @Nullable TsProgram program;
     private boolean scrambled;
     private long heardMs;
 
@@ -81,7 +81,7 @@ final class Demuxer {
             return;
         }
         finder.onPacket(data, at, heardMs);
-        Program stated = finder.program();
+        TsProgram stated = finder.program();
         if (stated == null) {
             early.add(Arrays.copyOfRange(data, at, at + TsPackets.BYTES));
             return;
@@ -95,8 +95,8 @@ final class Demuxer {
         route(stated, data, at);
     }
 
-    private void changeTo(Program next) {
-        Program last = program;
+    private void changeTo(TsProgram next) {
+        TsProgram last = program;
         if (last != null) {
             for (ProgramTrack track : last.tracks()) {
                 ProgramTrack successor = next.trackOn(track.pid());
@@ -113,7 +113,7 @@ final class Demuxer {
         program = next;
     }
 
-    private void route(Program known, byte[] data, int at) {
+    private void route(TsProgram known, byte[] data, int at) {
         int pid = TsPackets.pid(data, at);
         FrameAssembler lead = framesByPid.get(known.lead().pid());
         if (pid == known.lead().pid() && TsPackets.hasContent(data, at)) {
@@ -142,7 +142,7 @@ final class Demuxer {
         }
     }
 
-    private void onTrackPacket(Program known, ProgramTrack track, byte[] data, int at) {
+    private void onTrackPacket(TsProgram known, ProgramTrack track, byte[] data, int at) {
         int pid = track.pid();
         if (framesByPid.containsKey(pid) || TsPackets.startsFrame(data, at) || track.isVideo() || track.isSound()) {
             if (framesByPid.containsKey(pid) || framesByPid.size() < MAX_FRAMED_TRACKS) {
@@ -161,11 +161,11 @@ final class Demuxer {
     }
 
     private void give(int pid, byte[] bytes, boolean marked) {
-        Program known = Objects.requireNonNull(program);
+        TsProgram known = Objects.requireNonNull(program);
         pieces.add(new MediaFrame(known, Objects.requireNonNull(known.trackOn(pid)), bytes, marked, heardMs));
     }
 
-    private void passOn(Program known, byte[] data, int at) {
+    private void passOn(TsProgram known, byte[] data, int at) {
         byte[] packet = Arrays.copyOfRange(data, at, at + TsPackets.BYTES);
         pieces.add(new Opaque(known, TsPackets.pid(data, at), packet, heardMs));
     }

@@ -20,11 +20,11 @@ final class MediaFrame implements StreamPiece {
     /** Whether a decoder can start here. */
     final boolean key;
 
-    private final Program program;
+    private final TsProgram program;
     private final long arrivedMs;
 
     /** @param marked whether it came with the random access indicator */
-    MediaFrame(Program program, ProgramTrack track, byte[] bytes, boolean marked, long arrivedMs) {
+    MediaFrame(TsProgram program, ProgramTrack track, byte[] bytes, boolean marked, long arrivedMs) {
         this.program = program;
         this.track = track;
         this.bytes = bytes;
@@ -35,7 +35,7 @@ final class MediaFrame implements StreamPiece {
     }
 
     @Override
-    public Program program() {
+    public TsProgram program() {
         return program;
     }
 

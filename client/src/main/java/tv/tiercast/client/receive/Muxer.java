@@ -36,8 +36,8 @@ final class Muxer {
     void describe(int streamId, int programNumber, byte[] mapBody) {
         ByteBuffer listing = ByteBuffer.allocate(4).putShort((short) programNumber);
         listing.putShort((short) (0xE000 | OutputPids.MAP_PID));
-        association.state(Program.ASSOCIATION_TABLE, streamId, listing.array());
-        map.state(Program.MAP_TABLE, programNumber, mapBody);
+        association.state(TsProgram.ASSOCIATION_TABLE, streamId, listing.array());
+        map.state(TsProgram.MAP_TABLE, programNumber, mapBody);
         repeatTables();
     }
 

@@ -51,7 +51,7 @@ final class OutputPids {
     private final Map<Integer, Meaning> meanings = new LinkedHashMap<>();
     private final Map<Integer, Integer> bySentPid = new HashMap<>();
 
-    void adopt(Program program, Change change) {
+    void adopt(TsProgram program, Change change) {
         if (meanings.size() > MOST_REMEMBERED) {
             meanings.keySet().retainAll(bySentPid.values());
         }

@@ -17,7 +17,7 @@ final class Playout {
     private final Muxer muxer;
     private final TimeLine time = new TimeLine();
     private final OutputPids pids = new OutputPids();
-    private @Nullable Program program;
+    private @Nullable TsProgram program;
     private Change nextChange = Change.CHANNEL;
     private int channel = -1;
     private int streamId;
@@ -60,7 +60,7 @@ final class Playout {
         }
     }
 
-    private void adopt(Program next) {
+    private void adopt(TsProgram next) {
         pids.adopt(next, nextChange);
         // Programme information names the service by these. To change them within a channel would restart a player.
         if (nextChange == Change.CHANNEL) {

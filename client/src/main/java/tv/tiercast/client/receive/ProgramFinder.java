@@ -26,7 +26,7 @@ final class ProgramFinder {
 
     private final NavigableMap<Integer, List<Listing>> listingsBySection = new TreeMap<>();
     private final Map<Integer, Sections> sectionsByPid = new HashMap<>(Map.of(0, new Sections()));
-    private final Map<Listing, Program> programs = new HashMap<>();
+    private final Map<Listing, TsProgram> programs = new HashMap<>();
     private final BitSet sentPids = new BitSet();
     private final BitSet framedPids = new BitSet();
     private final BitSet listedPids = new BitSet();
@@ -46,9 +46,9 @@ final class ProgramFinder {
         Sections sections = sectionsByPid.get(pid);
         if (sections != null && TsPackets.hasContent(data, at)) {
             for (byte[] section : sections.onPacket(data, at)) {
-                if (pid == 0 && Sections.isCurrent(section, Program.ASSOCIATION_TABLE)) {
+                if (pid == 0 && Sections.isCurrent(section, TsProgram.ASSOCIATION_TABLE)) {
                     onAssociation(section, nowMs);
-                } else if (Sections.isCurrent(section, Program.MAP_TABLE)) {
+                } else if (Sections.isCurrent(section, TsProgram.MAP_TABLE)) {
                     onMap(new Listing(Sections.subjectOf(section), pid), section);
                 }
             }
@@ -59,7 +59,7 @@ final class ProgramFinder {
     }
 
     @Nullable
-    Program program() {
+    TsProgram program() {
         return chosen == null ? null : programs.get(chosen);
     }
 
@@ -95,7 +95,7 @@ final class ProgramFinder {
     }
 
     private void onMap(Listing listing, byte[] section) {
-        Program stated = listings.contains(listing) ? Program.parse(streamId, section) : null;
+        TsProgram stated = listings.contains(listing) ? TsProgram.parse(streamId, section) : null;
         if (stated != null && !stated.equals(programs.get(listing))) {
             programs.put(listing, stated);
             listedPids.clear();
@@ -105,7 +105,7 @@ final class ProgramFinder {
 
     private void choose(long nowMs) {
         for (Listing listing : listings) {
-            Program program = programs.get(listing);
+            TsProgram program = programs.get(listing);
             if (program != null && sentPids.get(program.lead().pid())) {
                 chosen = listing;
                 return;

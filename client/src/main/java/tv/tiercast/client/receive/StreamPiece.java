@@ -5,17 +5,17 @@ import java.nio.ByteBuffer;
 /** What a group's stream is taken apart into. A splice falls between two pieces. */
 sealed interface StreamPiece permits MediaFrame, StreamPiece.ClockReading, StreamPiece.Cue, StreamPiece.Opaque {
     /** The program as it was when the piece came. */
-    Program program();
+    TsProgram program();
 
     /** When its last packet came. */
     long arrivedMs();
 
     /** The sender's clock, in ticks of 90 kHz. */
-    record ClockReading(Program program, long ticks, long arrivedMs) implements StreamPiece {}
+    record ClockReading(TsProgram program, long ticks, long arrivedMs) implements StreamPiece {}
 
     /** A whole SCTE 35 section. It names times, so it must move with the pictures. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Cue(Program program, int pid, byte[] section, long arrivedMs) implements StreamPiece {
+    record Cue(TsProgram program, int pid, byte[] section, long arrivedMs) implements StreamPiece {
         private static final int ADJUSTMENT_AT = 4;
 
         /** The section, with {@code ticks} added to its 33 bits of {@code pts_adjustment}. */
@@ -32,5 +32,5 @@ sealed interface StreamPiece permits MediaFrame, StreamPiece.ClockReading, Strea
 
     /** One packet of something that is not understood, such as programme information, and is passed on as it is. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Opaque(Program program, int pid, byte[] packet, long arrivedMs) implements StreamPiece {}
+    record Opaque(TsProgram program, int pid, byte[] packet, long arrivedMs) implements StreamPiece {}
 }

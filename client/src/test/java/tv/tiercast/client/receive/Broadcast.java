@@ -36,8 +36,9 @@ record Broadcast(List<Datagram> datagrams) {
 
     /** Eight seconds of pictures that are filled with one letter, with a key frame every second. */
     static Broadcast lettered(char letter, long firstPts) {
-        HeadEnd head = new HeadEnd();
-        return head.send(firstPts, i -> head.programStep(i, firstPts, 1, String.valueOf(letter), HeadEnd.VIDEO));
+        LoopbackHeadEnd head = new LoopbackHeadEnd();
+        return head.send(
+                firstPts, i -> head.programStep(i, firstPts, 1, String.valueOf(letter), LoopbackHeadEnd.VIDEO));
     }
 
     Broadcast later(long ms) {

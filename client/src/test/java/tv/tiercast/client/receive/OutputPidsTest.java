@@ -1,10 +1,10 @@
 package tv.tiercast.client.receive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tv.tiercast.client.receive.HeadEnd.VIDEO;
-import static tv.tiercast.client.receive.HeadEnd.lettersOn;
-import static tv.tiercast.client.receive.HeadEnd.sound;
-import static tv.tiercast.client.receive.HeadEnd.track;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.lettersOn;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.sound;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.track;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,15 +21,15 @@ class OutputPidsTest {
 
     @Test
     void aLanguageStaysOnItsPidThroughACut() {
-        HeadEnd high = new HeadEnd();
-        HeadEnd low = new HeadEnd();
+        LoopbackHeadEnd high = new LoopbackHeadEnd();
+        LoopbackHeadEnd low = new LoopbackHeadEnd();
 
         byte[] output = high.send(0, i -> high.programStep(i, 0, 1, "HEF", VIDEO, ENGLISH, FRENCH))
                 .splicedTo(low.send(0, i -> low.programStep(i, 0, 2, "Lf", VIDEO, sound(MP2, 0x101, "fra"))), 2500);
 
         assertThat(lettersOn(0x101, output)).matches("E{75,76}");
         assertThat(lettersOn(0x102, output)).matches("F+f+").hasSize(200);
-        assertThat(HeadEnd.piecesOf(output, MediaFrame.class))
+        assertThat(LoopbackHeadEnd.piecesOf(output, MediaFrame.class))
                 .allMatch(frame -> frame.program().number() == 1);
     }
 
@@ -78,7 +78,7 @@ class OutputPidsTest {
     }
 
     private List<Integer> adopt(Change change, ProgramTrack... tracks) {
-        pids.adopt(new Program(1, 1, 0, HeadEnd.hex(""), List.of(tracks), tracks[0]), change);
+        pids.adopt(new TsProgram(1, 1, 0, LoopbackHeadEnd.hex(""), List.of(tracks), tracks[0]), change);
         return Stream.of(tracks).map(track -> pids.of(track.pid())).toList();
     }
 }

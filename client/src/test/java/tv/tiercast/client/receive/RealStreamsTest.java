@@ -1,12 +1,12 @@
 package tv.tiercast.client.receive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tv.tiercast.client.receive.HeadEnd.FRAME_TICKS;
-import static tv.tiercast.client.receive.HeadEnd.VIDEO;
-import static tv.tiercast.client.receive.HeadEnd.hex;
-import static tv.tiercast.client.receive.HeadEnd.lettersOn;
-import static tv.tiercast.client.receive.HeadEnd.piecesOf;
-import static tv.tiercast.client.receive.HeadEnd.track;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.FRAME_TICKS;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.hex;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.lettersOn;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.piecesOf;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.track;
 
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
@@ -28,7 +28,7 @@ class RealStreamsTest {
     private static final ProgramTrack OTHER_VIDEO = track(0x1B, 0x200, "");
     private static final int INFORMATION_PID = 0x12;
 
-    private final HeadEnd head = new HeadEnd();
+    private final LoopbackHeadEnd head = new LoopbackHeadEnd();
 
     @ParameterizedTest
     @CsvSource({"1, 1, A", "2, 2, B", "1, 2, A", "2, 1, B", "9, 2, B", "3, 1, A"})
@@ -38,17 +38,17 @@ class RealStreamsTest {
                         head.list(first, second);
                         // Program 3 has only its map, and 9 has nothing. One packet holds all the maps.
                         byte[] maps = Bytes.concat(
-                                HeadEnd.mapOf(3, track(0x1B, 0x300, "")),
-                                HeadEnd.mapOf(2, OTHER_VIDEO),
-                                HeadEnd.mapOf(1, VIDEO));
-                        head.muxer.writeSection(HeadEnd.MAP_PID, maps);
+                                LoopbackHeadEnd.mapOf(3, track(0x1B, 0x300, "")),
+                                LoopbackHeadEnd.mapOf(2, OTHER_VIDEO),
+                                LoopbackHeadEnd.mapOf(1, VIDEO));
+                        head.muxer.writeSection(LoopbackHeadEnd.MAP_PID, maps);
                     }
                     head.frame(OTHER_VIDEO, i * FRAME_TICKS, 'B', i % 25 == 0, "");
                     head.frame(VIDEO, i * FRAME_TICKS, 'A', i % 25 == 0, "");
                 })
                 .played();
 
-        assertThat(HeadEnd.letters(piecesOf(output, MediaFrame.class))).isEqualTo(letter.repeat(200));
+        assertThat(LoopbackHeadEnd.letters(piecesOf(output, MediaFrame.class))).isEqualTo(letter.repeat(200));
         assertThat(pidsIn(output)).containsExactly(0, letter.equals("A") ? 0x100 : 0x200, OutputPids.MAP_PID);
     }
 
@@ -143,7 +143,7 @@ class RealStreamsTest {
         assertThat(passed.stream().flatMap(each -> sections.onPacket(each.packet(), 0).stream()))
                 .containsExactly(signalling, information);
         assertThat(passed.get(0).program())
-                .isEqualTo(new Program(77, 4711, 0x100, hex("0504 43554549"), List.of(VIDEO, application), VIDEO));
+                .isEqualTo(new TsProgram(77, 4711, 0x100, hex("0504 43554549"), List.of(VIDEO, application), VIDEO));
     }
 
     @Test

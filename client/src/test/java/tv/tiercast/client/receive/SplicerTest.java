@@ -1,8 +1,8 @@
 package tv.tiercast.client.receive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tv.tiercast.client.receive.HeadEnd.FRAME_TICKS;
-import static tv.tiercast.client.receive.HeadEnd.letters;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.FRAME_TICKS;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.letters;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,7 @@ class SplicerTest {
         List<Datagram> jumping = new ArrayList<>(low.between(0, 4000).datagrams());
         jumping.addAll(Broadcast.lettered('L', START + offset).later(4000).datagrams());
 
-        List<ClockReading> clock = HeadEnd.piecesOf(new Broadcast(jumping).played(), ClockReading.class);
+        List<ClockReading> clock = LoopbackHeadEnd.piecesOf(new Broadcast(jumping).played(), ClockReading.class);
 
         assertThat(clock.size()).isGreaterThan(215);
         for (int i = 1; i < clock.size(); i++) {
@@ -95,7 +95,7 @@ class SplicerTest {
     }
 
     private static List<MediaFrame> framesOf(byte[] stream) {
-        return HeadEnd.piecesOf(stream, MediaFrame.class);
+        return LoopbackHeadEnd.piecesOf(stream, MediaFrame.class);
     }
 
     private static List<Long> steps(List<MediaFrame> frames) {

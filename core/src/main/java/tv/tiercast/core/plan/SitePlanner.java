@@ -10,10 +10,10 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.draft.Decision;
 import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.DraftRepairs;
 import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.RecordWriter;
-import tv.tiercast.core.plan.draft.Upheavals;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.ration.AmplePlan;
 import tv.tiercast.core.plan.ration.OfferBar;
@@ -173,10 +173,10 @@ public final class SitePlanner {
             } else if (mend.hasBeforeFallback()) {
                 holds.forgetAllButFallback(mend.getBeforeFallback());
             }
-            Upheavals.mend(draft, mend);
+            DraftRepairs.mend(draft, mend);
         }
         if (draft.hasNewLineup()) {
-            Upheavals.followLineup(draft);
+            DraftRepairs.followLineup(draft);
         }
         Rationing rationing = rationing(now, draft, holds);
         // Solving afresh after a fallback would move its viewers a second time.

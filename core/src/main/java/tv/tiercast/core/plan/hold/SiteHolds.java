@@ -38,7 +38,7 @@ public final class SiteHolds {
     private long unsavedLeapMs;
 
     private final ReviewClock reviews;
-    private final SilentViewers silent = new SilentViewers();
+    private final SilentViewerClaims silent = new SilentViewerClaims();
     private final RaiseTimers[] timers =
             IntStream.range(0, Priorities.COUNT).mapToObj(RaiseTimers::new).toArray(RaiseTimers[]::new);
 
@@ -228,7 +228,7 @@ public final class SiteHolds {
         reviews.reviewed(ledger.version(), wasteLeft, nowMs);
         wave = false;
         boolean roomIsKept =
-                SilentViewers.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();
+                SilentViewerClaims.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();
         scarce = denied || roomIsKept;
         if (roomIsKept) {
             reviews.noteLinkChanges(); // room will come free by the mere passing of time

@@ -70,8 +70,8 @@ final class Admission {
         Obstacle obstacle;
         if (!entered.menu.parksNobody(entered.menu.last())) {
             // Its device shares no tier with the others', and the channel may have no more groups.
-            obstacle =
-                    new Obstacle(Screening.refusal(request, Reason.UNPLAYABLE).build(), 0);
+            obstacle = new Obstacle(
+                    RequestScreening.refusal(request, Reason.UNPLAYABLE).build(), 0);
         } else if (lackedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
         } else if (ofReservedKbps > 0 || (binds && entered.position.beats(entered.menu.last(), level))) {
@@ -122,7 +122,7 @@ final class Admission {
     private Refusal refusal(SiteRequest request, Seat seat, Reason reason, long lackedKbps) {
         Ladder ladder = site.surveyOf(seat.channel).ladder;
         int neededKbps = ladder.kbps(Integer.numberOfTrailingZeros(seat.wish().options()));
-        return Screening.refusal(request, reason)
+        return RequestScreening.refusal(request, reason)
                 .setPriority(request.getPriority())
                 .setDevice(request.getDevice())
                 .setNeededKbps(neededKbps)

@@ -54,7 +54,7 @@ public final class AmplePlan {
                 break;
             }
             Seat present = draft.seatOf(request.getViewer());
-            if (Screening.passes(draft, request, present)) {
+            if (RequestScreening.passes(draft, request, present)) {
                 Seat seat = draft.seatFor(request);
                 draft.replace(present, seat);
                 serve(draft, seat);

@@ -133,7 +133,7 @@ public final class Rationing {
         }
         SiteRequest request = requests.get(0);
         Seat present = draft.seatOf(request.getViewer());
-        if (!Screening.passes(draft, request, present)) {
+        if (!RequestScreening.passes(draft, request, present)) {
             return true;
         }
         Admission admission = new Admission(site, claims, holds);

@@ -8,7 +8,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
-import tv.tiercast.core.plan.hold.SilentViewers;
+import tv.tiercast.core.plan.hold.SilentViewerClaims;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Preference;
@@ -183,6 +183,6 @@ final class WaitingClaims {
 
     /** A viewer that was below its goal for budget, and is briefly unmeasured, may have a link for any tier. */
     private Preference claim(Seat seat, Ladder ladder) {
-        return SilentViewers.keepsClaim(draft, seat) ? draft.wishWithoutCeiling(seat, ladder) : seat.wish();
+        return SilentViewerClaims.keepsClaim(draft, seat) ? draft.wishWithoutCeiling(seat, ladder) : seat.wish();
     }
 }

@@ -1,0 +1,105 @@
+package tv.tiercast.api.server;
+
+import com.google.protobuf.ByteString;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.model.Access;
+import tv.tiercast.api.model.TokenHash;
+import tv.tiercast.api.service.ApiException;
+import tv.tiercast.api.wire.BearerTokens;
+import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.api.wire.JsonWriter;
+
+/** Decides who is calling, whether they may, and whether there is room for the call. */
+final class ApiAuthorizer {
+    private static final String BEARER = "Bearer ";
+
+    /** The name of the server's own warm-up calls. No token can have it. */
+    static final String WARM_UP = "(warm-up)";
+
+    private final Supplier<Access> access;
+    private final LongSupplier nowNanos;
+    private final String warmUpToken = BearerTokens.generate();
+    private final ByteString warmUpHash = BearerTokens.hash(warmUpToken);
+    private final Map<Endpoint.Kind, Semaphore> room = new EnumMap<>(Endpoint.Kind.class);
+    private final Map<Caller, Integer> callsThisSecond = new HashMap<>();
+    private long second;
+
+    private record Caller(String name, Endpoint.Kind kind) {}
+
+    ApiAuthorizer(Supplier<Access> access, LongSupplier nowNanos) {
+        this.access = access;
+        this.nowNanos = nowNanos;
+        for (Endpoint.Kind kind : Endpoint.Kind.values()) {
+            room.put(kind, new Semaphore(kind.callsAtOnce));
+        }
+    }
+
+    /** Known to this process alone, and good for dry-run declarations only. */
+    String warmUpToken() {
+        return warmUpToken;
+    }
+
+    /** Returns the name of the caller's token, or for an open call its address. */
+    String admit(Endpoint.Kind kind, @Nullable String authorization, String address) {
+        String name = kind == Endpoint.Kind.OPEN ? address : authorize(kind, authorization);
+        if (count(new Caller(name, kind)) > kind.callsPerSecond) {
+            throw new ApiException(429, "a caller may make " + kind.callsPerSecond + " such calls a second");
+        }
+        return name;
+    }
+
+    /** Runs an admitted call in one of its kind's places. The call must not wait for its caller. */
+    <T> T run(Endpoint.Kind kind, Supplier<T> call) {
+        Semaphore places = Objects.requireNonNull(room.get(kind));
+        if (!places.tryAcquire()) {
+            throw new ApiException(429, "a controller takes " + kind.callsAtOnce + " such calls at once");
+        }
+        try {
+            return call.get();
+        } finally {
+            places.release();
+        }
+    }
+
+    private String authorize(Endpoint.Kind kind, @Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            throw new ApiException(401, "this call needs the header 'Authorization: Bearer TOKEN'");
+        }
+        // Comparing hashes tells a timing attacker nothing about a token.
+        ByteString hash =
+                BearerTokens.hash(authorization.substring(BEARER.length()).strip());
+        for (TokenHash token : access.get().getTokensList()) {
+            if (token.getSha256().equals(hash)) {
+                if (!kind.roles.contains(token.getRole())) {
+                    throw new ApiException(
+                            403,
+                            "the token '" + token.getName() + "' is "
+                                    + JsonWriter.label(token.getRole()).replace('_', '-')
+                                    + "; this call needs the role " + kind.rolesInWords());
+                }
+                return token.getName();
+            }
+        }
+        if (kind == Endpoint.Kind.BUDGET && hash.equals(warmUpHash)) {
+            return WARM_UP;
+        }
+        throw new ApiException(401, "the token is not one of this cluster's, or was revoked");
+    }
+
+    private synchronized int count(Caller caller) {
+        long now = TimeUnit.NANOSECONDS.toSeconds(nowNanos.getAsLong());
+        if (now != second) {
+            second = now;
+            callsThisSecond.clear();
+        }
+        return callsThisSecond.merge(caller, 1, Integer::sum);
+    }
+}

@@ -1,0 +1,185 @@
+package tv.tiercast.api.server;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.javalin.Javalin;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
+import io.javalin.util.JavalinBindException;
+import io.javalin.util.JavalinLogger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.api.model.Problem;
+import tv.tiercast.api.service.ApiException;
+import tv.tiercast.api.service.AuditLog;
+import tv.tiercast.api.service.Backend;
+import tv.tiercast.api.service.FleetQueries;
+import tv.tiercast.api.service.Metrics;
+import tv.tiercast.api.service.RestoredCatalog;
+import tv.tiercast.api.service.RestoredTokens;
+import tv.tiercast.api.service.StatusCalls;
+import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.controller.ControllerNode;
+import tv.tiercast.controller.query.QueryWarmUp;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.keys.Credentials;
+
+/** A controller's HTTPS port: the API, metrics and the console. */
+public final class ApiServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+    private static final int SPARE_THREADS = 16;
+    private static final long CERTIFICATE_CHECK_S = 2;
+
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            3,
+            new ThreadFactoryBuilder()
+                    .setDaemon(true)
+                    .setNameFormat("api-timer-%d")
+                    .build());
+    private final Backend backend;
+    private final ApiAuthorizer gate;
+    private final BodyReader bodies = new BodyReader();
+    private final List<Route<?, ?>> routes;
+    private final HttpsListener listener;
+    private final Supplier<Metrics> metrics;
+    private final Javalin javalin;
+
+    private ApiServer(ControllerNode node, Credentials credentials, Address address) {
+        backend = new Backend(node);
+        gate = new ApiAuthorizer(backend::access, System::nanoTime);
+        FleetQueries fleet = new FleetQueries(backend);
+        StatusCalls status = new StatusCalls(backend, fleet, credentials);
+        routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer), credentials);
+        RestoredTokens.watch(backend, fleet, timer);
+        RestoredCatalog.watch(backend, timer);
+        metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
+        listener = new HttpsListener(credentials, address);
+        javalin = Javalin.create(this::configure);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // refresh() catches what it can throw
+    public static ApiServer start(ControllerNode node, Credentials credentials, Address address) {
+        JavalinLogger.startupInfo = false;
+        ApiServer server = new ApiServer(node, credentials, address);
+        try {
+            server.javalin.start();
+        } catch (JavalinBindException e) {
+            server.close();
+            throw new OperationFailedException(
+                    "the API cannot listen on " + address + ": it is taken, or not this machine's", e);
+        }
+        server.timer.scheduleWithFixedDelay(
+                server.listener::refresh, CERTIFICATE_CHECK_S, CERTIFICATE_CHECK_S, TimeUnit.SECONDS);
+        server.timer.execute(() -> new WarmUp(server.backend, server.gate.warmUpToken(), credentials)
+                .run(new Address(address.host(), server.port())));
+        server.timer.execute(QueryWarmUp::run);
+        LOG.info("API and console on https://{}", new Address(address.host(), server.port()));
+        return server;
+    }
+
+    public int port() {
+        return javalin.port();
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        javalin.stop();
+    }
+
+    private void configure(JavalinConfig config) {
+        config.startup.showJavalinBanner = false;
+        config.startup.showOldJavalinVersionWarning = false;
+        config.startup.startupWatcherEnabled = false;
+        config.http.prefer405over404 = true;
+        config.jetty.threadPool = threads();
+        config.jetty.addConnector(listener::connector);
+        config.routes.before(
+                http -> http.header("Cache-Control", "no-store").header("X-Content-Type-Options", "nosniff"));
+        for (Route<?, ?> route : routes) {
+            config.routes.addHttpHandler(
+                    HandlerType.findOrCreate(route.endpoint().method()),
+                    route.endpoint().path(),
+                    http -> route.serve(http, admit(http, route.endpoint().kind()), gate, bodies));
+        }
+        config.routes.get("/metrics", http -> {
+            admit(http, Endpoint.Kind.READ);
+            http.contentType(Metrics.CONTENT_TYPE)
+                    .result(gate.<String>run(
+                            Endpoint.Kind.READ, () -> metrics.get().scrape()));
+        });
+        Supplier<byte[]> openApi = Suppliers.memoize(() -> OpenApi.describe(
+                routes.stream().<Endpoint<?, ?>>map(Route::endpoint).toList()));
+        config.routes.get(
+                "/openapi.json", http -> http.contentType(Endpoint.JSON).result(openApi.get()));
+        config.routes.get("/", http -> Console.serve(http, "index.html"));
+        config.routes.get("/console/{file}", http -> Console.serve(http, http.pathParam("file")));
+        config.routes.exception(Exception.class, ApiServer::refuse);
+        config.routes.exception(HttpResponseException.class, ApiServer::refuse);
+    }
+
+    private String admit(Context http, Endpoint.Kind kind) {
+        String who = gate.admit(kind, http.header("Authorization"), http.req().getRemoteAddr());
+        if (kind != Endpoint.Kind.OPEN) {
+            listener.onToken(http, who);
+        }
+        return who;
+    }
+
+    /** Up to a thread for every connection, so that a declaration never queues behind callers who stall. */
+    private static QueuedThreadPool threads() {
+        int calls = Arrays.stream(Endpoint.Kind.values())
+                .mapToInt(kind -> kind.callsAtOnce)
+                .sum();
+        QueuedThreadPool threads =
+                new QueuedThreadPool(2 * HttpsListener.MAX_CONNECTIONS + calls + SPARE_THREADS, SPARE_THREADS / 2);
+        threads.setReservedThreads(SPARE_THREADS);
+        threads.setMaxEvictCount(HttpsListener.MAX_CONNECTIONS / 10);
+        threads.setName("api");
+        threads.setDaemon(true);
+        return threads;
+    }
+
+    private static void refuse(Exception error, Context http) {
+        int status = statusOf(error);
+        String cause = String.valueOf(error.getMessage());
+        if (status == 500) {
+            LOG.error("{} {} failed", http.method(), http.path(), error);
+            cause = "an internal error; the controller's log has the cause";
+        } else if (error instanceof HttpResponseException routing) {
+            cause = "there is no call " + http.method().name() + " " + http.path() + "; /openapi.json lists them";
+            if (status == 405) {
+                http.header("Allow", String.join(", ", routing.getDetails().values())); // Javalin lists them there
+            }
+        } else if (status == 401) {
+            http.header("WWW-Authenticate", "Bearer");
+        } else if (status == 429) {
+            http.header("Retry-After", "1");
+        }
+        Route.reply(http, status, Problem.newBuilder().setError(cause).build());
+    }
+
+    private static int statusOf(Exception error) {
+        if (error instanceof ApiException refusal) {
+            return refusal.status();
+        }
+        if (error instanceof HttpResponseException routing) {
+            return routing.getStatus();
+        }
+        if (error instanceof BadInputException) {
+            return 400;
+        }
+        return error instanceof OperationFailedException ? 503 : 500;
+    }
+}

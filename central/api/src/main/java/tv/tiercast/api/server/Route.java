@@ -1,0 +1,78 @@
+package tv.tiercast.api.server;
+
+import com.google.protobuf.Message;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import tv.tiercast.api.model.Health;
+import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.JsonReader;
+import tv.tiercast.api.wire.JsonWriter;
+import tv.tiercast.runtime.BadInputException;
+
+/** An endpoint with what answers it, given the request and the caller's name. */
+record Route<Q extends Message, A extends Message>(Endpoint<Q, A> endpoint, BiFunction<Q, String, A> handler) {
+    /** {@code who} has been admitted. */
+    void serve(Context http, String who, ApiAuthorizer gate, BodyReader bodies) {
+        Function<byte[], A> call = body -> gate.run(endpoint.kind(), () -> handler.apply(read(http, body), who));
+        A answer = endpoint.hasBody()
+                ? bodies.withBody(http, who, endpoint.kind().maxBodyBytes, call)
+                : call.apply(new byte[0]);
+        boolean unready = endpoint.equals(Endpoints.READY) && answer instanceof Health health && !health.getReady();
+        reply(http, unready ? 503 : 200, answer);
+    }
+
+    /** In protobuf for a client that asks for it, and otherwise in JSON. */
+    static void reply(Context http, int status, Message answer) {
+        boolean binary = Endpoint.PROTOBUF.equals(http.header("Accept"));
+        if (binary) {
+            http.disableCompression();
+        }
+        http.status(status)
+                .contentType(binary ? Endpoint.PROTOBUF : Endpoint.JSON)
+                .result(binary ? answer.toByteArray() : JsonWriter.compact(answer));
+    }
+
+    private Q read(Context http, byte[] body) {
+        Message.Builder request = endpoint.request().newBuilderForType();
+        Map<String, String> parameters = new LinkedHashMap<>();
+        if (endpoint.hasBody()) {
+            if (http.queryString() != null) {
+                throw new BadInputException("this call takes its fields in the body, not in the URL");
+            }
+            parse(http, body, request);
+        } else {
+            http.queryParamMap().forEach((name, values) -> parameters.put(name, String.join(",", values)));
+        }
+        parameters.putAll(http.pathParamMap());
+        Endpoint.bind(parameters, request);
+        return Endpoint.build(endpoint.request(), request);
+    }
+
+    private static void parse(Context http, byte[] body, Message.Builder into) {
+        try {
+            if (Endpoint.PROTOBUF.equals(http.contentType())) {
+                into.mergeFrom(body);
+            } else if (body.length > 0) {
+                JsonReader.read(
+                        "body",
+                        StandardCharsets.UTF_8
+                                .newDecoder()
+                                .decode(ByteBuffer.wrap(body))
+                                .toString(),
+                        into);
+            }
+        } catch (CharacterCodingException e) {
+            throw new BadInputException("the body is not UTF-8 text", e);
+        } catch (IOException e) {
+            throw new BadInputException("the body cannot be read: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package tv.tiercast.api.server;
+
+import java.util.List;
+import tv.tiercast.api.service.AuditLog;
+import tv.tiercast.api.service.Backend;
+import tv.tiercast.api.service.BudgetCalls;
+import tv.tiercast.api.service.ConfigCalls;
+import tv.tiercast.api.service.FleetQueries;
+import tv.tiercast.api.service.MembershipCalls;
+import tv.tiercast.api.service.PriorityCalls;
+import tv.tiercast.api.service.Replanner;
+import tv.tiercast.api.service.RestartSafety;
+import tv.tiercast.api.service.RevocationCalls;
+import tv.tiercast.api.service.SiteCalls;
+import tv.tiercast.api.service.StatusCalls;
+import tv.tiercast.api.service.TicketCalls;
+import tv.tiercast.api.service.TokenCalls;
+import tv.tiercast.api.service.ViewerCalls;
+import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.runtime.keys.Credentials;
+
+/** Which code answers which endpoint. */
+final class Routes {
+    private Routes() {}
+
+    static List<Route<?, ?>> of(
+            Backend backend, FleetQueries fleet, StatusCalls status, AuditLog audit, Credentials credentials) {
+        SiteCalls sites = new SiteCalls(backend);
+        ViewerCalls viewers = new ViewerCalls(backend);
+        BudgetCalls budgets = new BudgetCalls(backend);
+        TicketCalls tickets = new TicketCalls(backend, audit);
+        TokenCalls tokens = new TokenCalls(backend, audit);
+        PriorityCalls priorities = new PriorityCalls(backend, audit);
+        RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
+        MembershipCalls members = new MembershipCalls(backend, audit);
+        RestartSafety restarts = new RestartSafety(backend, fleet);
+        Replanner replanner = new Replanner(backend, fleet);
+        ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit);
+        return List.of(
+                new Route<>(Endpoints.READY, (none, who) -> status.health()),
+                new Route<>(Endpoints.LIVE, (none, who) -> status.health()),
+                new Route<>(Endpoints.STATUS, (none, who) -> status.status()),
+                new Route<>(Endpoints.LEADERS, (none, who) -> status.leaders()),
+                new Route<>(Endpoints.SAFE_TO_RESTART, (request, who) -> restarts.judge(request)),
+                new Route<>(Endpoints.SITES, (request, who) -> fleet.sites(request)),
+                new Route<>(Endpoints.SITE, (request, who) -> sites.site(request)),
+                new Route<>(Endpoints.LEDGER, (request, who) -> sites.ledger(request)),
+                new Route<>(Endpoints.VIEWER, (request, who) -> viewers.viewer(request)),
+                new Route<>(
+                        Endpoints.BUDGETS,
+                        (request, who) -> budgets.declare(
+                                who.equals(ApiAuthorizer.WARM_UP)
+                                        ? request.toBuilder().setDryRun(true).build()
+                                        : request,
+                                who)),
+                new Route<>(Endpoints.READINGS, (request, who) -> budgets.readings(request, who)),
+                new Route<>(Endpoints.WHAT_IF, (request, who) -> replanner.whatIf(request)),
+                new Route<>(Endpoints.CONFIG, (request, who) -> configs.config(request)),
+                new Route<>(Endpoints.CONFIG_HISTORY, (none, who) -> configs.history()),
+                new Route<>(Endpoints.CONFIG_PREVIEW, (change, who) -> configs.preview(change)),
+                new Route<>(Endpoints.CONFIG_APPLY, configs::apply),
+                new Route<>(Endpoints.TICKET, (request, who) -> tickets.issue(request)),
+                new Route<>(Endpoints.PRIORITIES, (request, who) -> priorities.list(request)),
+                new Route<>(Endpoints.PRIORITY_SET, priorities::set),
+                new Route<>(Endpoints.PRIORITY_CLEAR, priorities::clear),
+                new Route<>(Endpoints.TICKET_KEYS, (none, who) -> tickets.keys()),
+                new Route<>(Endpoints.TICKET_KEY_ADD, (none, who) -> tickets.addKey(who)),
+                new Route<>(Endpoints.TICKET_KEY_RETIRE, tickets::retireKey),
+                new Route<>(Endpoints.CALLER, (none, who) -> tokens.named(who)),
+                new Route<>(Endpoints.TOKENS, (none, who) -> tokens.tokens()),
+                new Route<>(Endpoints.TOKEN_ADD, tokens::add),
+                new Route<>(Endpoints.TOKEN_REVOKE, tokens::revoke),
+                new Route<>(Endpoints.REVOCATIONS, (none, who) -> revocations.list()),
+                new Route<>(Endpoints.REVOCATION_ADD, revocations::add),
+                new Route<>(Endpoints.AUDIT, (none, who) -> audit.trail()),
+                new Route<>(Endpoints.CONTROLLER_ADD, members::add),
+                new Route<>(Endpoints.CONTROLLER_DRAIN, members::drain),
+                new Route<>(Endpoints.CONTROLLER_GONE, members::gone),
+                new Route<>(Endpoints.RECOVER, (empty, who) -> members.recover(who)),
+                new Route<>(Endpoints.CONTROLLER_REMOVE, members::remove),
+                new Route<>(Endpoints.BACKUP, (none, who) -> members.backup(who)));
+    }
+}

@@ -1,0 +1,231 @@
+package tv.tiercast.api.service;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import tv.tiercast.api.model.Alarm;
+import tv.tiercast.api.model.ControllerStatus;
+import tv.tiercast.api.model.ShardStatus;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.model.SiteSummary.Condition;
+import tv.tiercast.api.model.Status;
+import tv.tiercast.controller.call.Vitals;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.SiteSet;
+
+/**
+ * What needs a person's attention, most urgent first. docs/on-call.md has a runbook under each name. An alarm about
+ * sites is one line of {@link #sites()}; a node raises one of its own by listing a {@link Concern} in its vitals.
+ */
+final class Alarms {
+    private static final long TAKEOVER_SHOWN_MS = 600_000;
+    /** The controllers take a fallback in within milliseconds, or within a failover. */
+    private static final long FALLBACK_OVERDUE_MS = 5_000;
+
+    private static final long FULL_DISK_BYTES = 16L << 20;
+    private static final long LOW_SITE_DISK_BYTES = 256L << 20;
+
+    private final List<Alarm> alarms = new ArrayList<>();
+    private final Status status;
+    private final FleetQueries.View view;
+
+    private Alarms(Status status, FleetQueries.View view) {
+        this.status = status;
+        this.view = view;
+    }
+
+    static List<Alarm> of(Status status, FleetQueries.View view, Map<Integer, NodeVitals> controllers) {
+        Alarms found = new Alarms(status, view);
+        found.shards();
+        found.sites();
+        status.getControllersList()
+                .forEach(controller -> found.controller(
+                        controller, controllers.getOrDefault(controller.getId(), NodeVitals.getDefaultInstance())));
+        found.siteNodes();
+        found.alarms.sort(Comparator.comparing(alarm -> !alarm.getCritical()));
+        return found.alarms;
+    }
+
+    private void sites() {
+        sites(
+                "budget_pending",
+                true,
+                Condition.BUDGET_PENDING,
+                "cut off, with a new budget not yet applied: if the link has really shrunk, viewers are losing packets");
+        sites(
+                "forwarder_down",
+                true,
+                Condition.FORWARDER_DOWN,
+                "without a forwarder: nobody can join or move, and pictures may stop");
+        sites(
+                "site_cut_off",
+                true,
+                Condition.CUT_OFF,
+                "cut off: joins and channel changes are refused, and nobody is moved, so viewers lose packets if the link has shrunk too");
+        sites(
+                "fallback_standing",
+                true,
+                "still on a fallback, as far as the controllers have heard: viewers stay lowered, and no request is settled",
+                SiteSet.of(view.sites().stream()
+                        .filter(site -> site.getFallback().getLastedMs() >= FALLBACK_OVERDUE_MS)
+                        .mapToInt(SiteSummary::getSite)));
+        parked(site -> site.getParked() - site.getWithoutTier(), "too short of budget to show every channel");
+        parked(SiteState::getWithoutTier, "left without a channel, or a tier for a device, by the configuration");
+        sites("site_short", false, Condition.SHORT, "short of budget, with viewers below their goal");
+        long wallMs = System.currentTimeMillis();
+        view.states().stream()
+                .filter(site ->
+                        site.hasReadingDueFirst() && site.getReadingDueFirst().getOverdueWallMs() < wallMs)
+                .collect(Collectors.groupingBy(
+                        site -> site.getReadingDueFirst().getSource(),
+                        TreeMap::new,
+                        Collectors.mapping(SiteState::getSite, Collectors.toSet())))
+                .forEach((source, late) -> sites(
+                        "reading_overdue",
+                        false,
+                        site -> late.contains(site.getSite()),
+                        "held to the last " + source + ", which has not been renewed"));
+        view.states().stream()
+                .filter(site -> !site.getOwner().getReplaced().isEmpty()
+                        && wallMs - site.getOwner().getSinceWallMs() < TAKEOVER_SHOWN_MS)
+                .collect(Collectors.groupingBy(
+                        site -> site.getOwner().getCertificate() + " from "
+                                + site.getOwner().getReplaced(),
+                        TreeMap::new,
+                        Collectors.mapping(SiteState::getSite, Collectors.toSet())))
+                .forEach((who, taken) -> sites(
+                        "agent_takeover", false, site -> taken.contains(site.getSite()), "newly taken over by " + who));
+        sites("no_agent", false, Condition.NO_AGENT, "never claimed by an agent");
+    }
+
+    private void parked(ToIntFunction<SiteState> count, String cause) {
+        List<SiteState> parking = view.states().stream()
+                .filter(site -> site.getConnected() && !site.getForwarderDown() && count.applyAsInt(site) > 0)
+                .toList();
+        sites(
+                "viewers_parked",
+                true,
+                cause + ": " + parking.stream().mapToInt(count).sum() + " viewers are parked",
+                SiteSet.of(parking.stream().mapToInt(SiteState::getSite)));
+    }
+
+    private void sites(String name, boolean critical, Condition condition, String what) {
+        sites(
+                name,
+                critical,
+                what,
+                SiteSet.of(view.sites().stream()
+                        .filter(site -> site.getCondition() == condition)
+                        .mapToInt(SiteSummary::getSite)));
+    }
+
+    private void sites(String name, boolean critical, Predicate<SiteState> affected, String what) {
+        sites(
+                name,
+                critical,
+                what,
+                SiteSet.of(view.states().stream().filter(affected).mapToInt(SiteState::getSite)));
+    }
+
+    private void sites(String name, boolean critical, String what, SiteSet found) {
+        if (found.size() > 0) {
+            add(
+                    name,
+                    critical,
+                    (found.size() == 1 ? "1 site is " : found.size() + " sites are ") + what,
+                    found.toString());
+        }
+    }
+
+    private void shards() {
+        Map<String, List<Integer>> stopped = status.getShardsList().stream()
+                .filter(shard -> !shard.getServed())
+                .collect(Collectors.groupingBy(
+                        ShardStatus::getWaitingFor,
+                        TreeMap::new,
+                        Collectors.mapping(ShardStatus::getShard, Collectors.toList())));
+        stopped.forEach((waitingFor, shards) -> add(
+                "no_quorum",
+                true,
+                shards.size() + " of " + status.getShardsCount() + " shards ("
+                        + SiteSet.of(shards.stream().mapToInt(shard -> shard))
+                        + ") have no leader that controller " + status.getController()
+                        + " can reach. Their sites keep their assignments, even if a link shrinks, and take no joins or budgets. They wait for "
+                        + waitingFor,
+                ""));
+    }
+
+    private void controller(ControllerStatus controller, NodeVitals vitals) {
+        String name = "controller " + controller.getId();
+        if (!controller.getReachable() && controller.getShardsHeld() > 0) {
+            add(
+                    "lost_redundancy",
+                    false,
+                    name + " is unreachable, so " + controller.getShardsHeld()
+                            + " shards lack a replica. Restart no other controller",
+                    "");
+        }
+        if (!controller.getGone()) {
+            // A full disk stops a controller, so its last words may be the cause.
+            String who = name + (controller.getReachable() ? ": " : ", when last heard: ");
+            concerns(vitals, Vitals.MIN_FREE_DISK_BYTES)
+                    .forEach(concern -> add(concern.getName(), concern.getCritical(), who + concern.getDetail(), ""));
+        }
+    }
+
+    /** One alarm for each kind of node and concern, however many sites share it. */
+    private void siteNodes() {
+        record Raised(int site, String role, Concern concern) {}
+        Map<String, List<Raised>> byKind = view.states().stream()
+                .flatMap(site -> site.getVitalsList().stream()
+                        .flatMap(node -> concerns(node, LOW_SITE_DISK_BYTES).stream()
+                                .map(concern -> new Raised(site.getSite(), node.getRole(), concern))))
+                .collect(Collectors.groupingBy(
+                        raised -> raised.concern.getName() + " " + raised.role + " " + raised.concern.getCritical()
+                                + " " + raised.concern.getAdvice(),
+                        TreeMap::new,
+                        Collectors.toList()));
+        for (List<Raised> alike : byKind.values()) {
+            Raised first = alike.get(0);
+            SiteSet sites = SiteSet.of(alike.stream().mapToInt(Raised::site));
+            alarms.add(Alarm.newBuilder()
+                    .setName(first.concern.getName())
+                    .setCritical(first.concern.getCritical())
+                    .setAdvice(first.concern.getAdvice())
+                    .setDetail("the " + first.role + " of site " + first.site + ": " + first.concern.getDetail()
+                            + (sites.size() == 1 ? "" : "; likewise at " + (sites.size() - 1) + " more"))
+                    .setSites(sites.toString())
+                    .build());
+        }
+    }
+
+    private static List<Concern> concerns(NodeVitals node, long lowDiskBytes) {
+        List<Concern> concerns = new ArrayList<>(node.getConcernsList());
+        if (node.hasDiskFreeBytes() && node.getDiskFreeBytes() < lowDiskBytes) {
+            boolean full = node.getDiskFreeBytes() < FULL_DISK_BYTES;
+            concerns.add(Concern.newBuilder()
+                    .setName("disk")
+                    .setCritical(full)
+                    .setDetail("its disk is " + (full ? "full" : "nearly full") + ", with "
+                            + (node.getDiskFreeBytes() >> 20) + " MiB free")
+                    .build());
+        }
+        return concerns;
+    }
+
+    private void add(String name, boolean critical, String detail, String where) {
+        alarms.add(Alarm.newBuilder()
+                .setName(name)
+                .setCritical(critical)
+                .setDetail(detail)
+                .setSites(where)
+                .build());
+    }
+}

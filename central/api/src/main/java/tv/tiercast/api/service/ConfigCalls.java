@@ -1,0 +1,206 @@
+package tv.tiercast.api.service;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import tv.tiercast.api.model.ConfigChange;
+import tv.tiercast.api.model.ConfigHistory;
+import tv.tiercast.api.model.ConfigPreview;
+import tv.tiercast.api.model.ConfigRequest;
+import tv.tiercast.api.model.ConfigVersion;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.config.network.AddressPlan;
+import tv.tiercast.config.network.NetworkCheck;
+import tv.tiercast.config.network.NetworkDiff;
+import tv.tiercast.config.network.TierAddresses;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.CodecRule;
+import tv.tiercast.core.lineup.InventedAddresses;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.SiteSet;
+
+/** The network's configuration: reading it, previewing a change, applying one and rolling back. */
+public final class ConfigCalls {
+    private static final int MAX_CONFIG_BYTES = 3 << 20;
+    private static final int MAX_SETTINGS_BYTES = 2 * MAX_CONFIG_BYTES;
+
+    private final Backend backend;
+    private final FleetQueries fleet;
+    private final Replanner replanner;
+    private final AuditLog audit;
+
+    public ConfigCalls(Backend backend, FleetQueries fleet, Replanner replanner, AuditLog audit) {
+        this.backend = backend;
+        this.fleet = fleet;
+        this.replanner = replanner;
+        this.audit = audit;
+    }
+
+    public NetworkConfig config(ConfigRequest request) {
+        Settings settings = backend.settings();
+        return request.getVersion() == 0 ? settings.getConfig() : kept(settings, request.getVersion());
+    }
+
+    public ConfigHistory history() {
+        Settings settings = backend.settings();
+        return ConfigHistory.newBuilder()
+                .addAllVersions(versions(settings)
+                        .map(config -> describe(config, settings))
+                        .toList())
+                .build();
+    }
+
+    public ConfigPreview preview(ConfigChange change) {
+        Settings settings = backend.settings();
+        SiteIndex present = new SiteIndex(settings.getConfig());
+        SiteIndex next = new SiteIndex(
+                SettingsEdits.withConfig(settings, target(change, settings)).getConfig());
+        boolean sameLineup = withoutSites(present.config()).equals(withoutSites(next.config()));
+        Set<Integer> affected = new HashSet<>();
+        for (SiteConfig site : present.all()) {
+            SiteConfig kept = next.find(site.getId());
+            if (kept != null
+                    && (!sameLineup
+                            || Budgets.baseKbps(kept) != Budgets.baseKbps(site)
+                            || kept.getUplinkKbps() != site.getUplinkKbps())) {
+                affected.add(site.getId());
+            }
+        }
+        Replanner.NextBudget budget = (site, now) -> Budgets.effectiveKbps(Budgets.withUplink(
+                Budgets.withBase(now, Budgets.baseKbps(next.site(site))),
+                next.site(site).getUplinkKbps()));
+        return ConfigPreview.newBuilder()
+                .setBaseVersion(present.config().getVersion())
+                .addAllChanges(NetworkDiff.between(present.config(), next.config()))
+                .setImpact(replanner.impact(
+                        present,
+                        affected,
+                        sameLineup ? present.lineup() : next.lineup(),
+                        budget,
+                        change.getEverySite()))
+                .build();
+    }
+
+    /** A change that alters nothing makes no version, so applying a file twice is harmless. */
+    public ConfigVersion apply(ConfigChange change, String who) {
+        Settings before = backend.settings();
+        NetworkConfig next = target(change, before);
+        List<String> changes = NetworkDiff.between(before.getConfig(), next);
+        if (changes.isEmpty()) {
+            return describe(before.getConfig(), before);
+        }
+        String action = change.hasRollBackTo() ? "config rollback to " + change.getRollBackTo() : "config apply";
+        String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
+        Settings after = audit.change(who, action, detail, settings -> {
+            requireVersion(before.getConfig().getVersion(), settings);
+            return trimmed(SettingsEdits.withConfig(settings, next));
+        });
+        return describe(after.getConfig(), after);
+    }
+
+    private NetworkConfig target(ConfigChange change, Settings settings) {
+        if (change.getBaseVersion() != 0) {
+            requireVersion(change.getBaseVersion(), settings);
+        }
+        NetworkConfig next = switch (change.getToCase()) {
+            case CONFIG -> {
+                AddressPlan.check(change.getConfig());
+                yield CodecRule.settle(TierAddresses.fill(change.getConfig(), settings.getConfig()));
+            }
+            case ROLL_BACK_TO -> kept(settings, change.getRollBackTo());
+            case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
+        };
+        if (next.getSerializedSize() > MAX_CONFIG_BYTES) {
+            throw new BadInputException(
+                    "a configuration takes at most " + (MAX_CONFIG_BYTES >> 20) + " MiB as protobuf");
+        }
+        NetworkCheck.check(next);
+        requireRealAddresses(next, settings.getConfig());
+        requireRemovedSitesEmpty(new SiteIndex(next));
+        return next;
+    }
+
+    /** A channel that lacks an address already is being refused at those sites, and holds up no other change. */
+    private void requireRealAddresses(NetworkConfig next, NetworkConfig running) {
+        Map<Integer, String> lacking = InventedAddresses.of(next).namesByChannel();
+        lacking.keySet()
+                .removeAll(InventedAddresses.of(running).namesByChannel().keySet());
+        if (lacking.isEmpty()) {
+            return;
+        }
+        SiteSet steering = SiteSet.of(
+                fleet.view().states().stream().filter(SiteState::getSteersVideo).mapToInt(SiteState::getSite));
+        if (steering.size() > 0) {
+            throw new BadInputException("these tiers have no address: " + Concerns.few(List.copyOf(lacking.values()))
+                    + ". None can be invented, since sites steer real video: " + steering);
+        }
+    }
+
+    private void requireRemovedSitesEmpty(SiteIndex next) {
+        if (backend.index().all().stream().allMatch(site -> next.find(site.getId()) != null)) {
+            return;
+        }
+        SiteSet watched = SiteSet.of(fleet.view().sites().stream()
+                .filter(site -> next.find(site.getSite()) == null && (site.getViewers() > 0 || site.getStale()))
+                .mapToInt(SiteSummary::getSite));
+        if (watched.size() > 0) {
+            throw ApiException.conflict("this would remove sites that still have viewers, or may have: " + watched
+                    + ". Keep them in the network until they are empty");
+        }
+    }
+
+    /** All the versions travel in one log entry, so a large network keeps fewer. */
+    static Settings trimmed(Settings settings) {
+        Settings kept = settings;
+        while (kept.getSerializedSize() > MAX_SETTINGS_BYTES && kept.getEarlierConfigsCount() > 1) {
+            kept = kept.toBuilder()
+                    .removeEarlierConfigs(kept.getEarlierConfigsCount() - 1)
+                    .build();
+        }
+        return kept;
+    }
+
+    private static void requireVersion(long version, Settings settings) {
+        if (version != settings.getConfig().getVersion()) {
+            throw ApiException.conflict("the configuration is now at version "
+                    + settings.getConfig().getVersion() + ", not " + version
+                    + "; nothing was changed. Look at the difference again");
+        }
+    }
+
+    private static NetworkConfig withoutSites(NetworkConfig config) {
+        return config.toBuilder().clearSites().clearVersion().build();
+    }
+
+    private static Stream<NetworkConfig> versions(Settings settings) {
+        return Stream.concat(Stream.of(settings.getConfig()), settings.getEarlierConfigsList().stream());
+    }
+
+    private static NetworkConfig kept(Settings settings, long version) {
+        return versions(settings)
+                .filter(config -> config.getVersion() == version)
+                .findFirst()
+                .orElseThrow(() -> ApiException.notFound("version " + version
+                        + " of the configuration is not kept; these are: "
+                        + versions(settings).map(NetworkConfig::getVersion).toList()));
+    }
+
+    private static ConfigVersion describe(NetworkConfig config, Settings settings) {
+        ConfigVersion.Builder version = ConfigVersion.newBuilder()
+                .setVersion(config.getVersion())
+                .setSites(config.getSitesCount())
+                .setChannels(config.getChannelsCount());
+        Backend.accessOf(settings).getAuditList().stream()
+                .filter(entry -> entry.getConfigVersion() == config.getVersion())
+                .forEach(version::setApplied);
+        return version.build();
+    }
+}

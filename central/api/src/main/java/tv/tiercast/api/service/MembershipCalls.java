@@ -1,0 +1,121 @@
+package tv.tiercast.api.service;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import tv.tiercast.api.model.AuditEntry;
+import tv.tiercast.api.model.Backup;
+import tv.tiercast.api.model.ControllerAddresses;
+import tv.tiercast.api.model.ControllerId;
+import tv.tiercast.api.model.DrainRequest;
+import tv.tiercast.api.model.Empty;
+import tv.tiercast.api.wire.JsonFiles;
+import tv.tiercast.api.wire.MemberAddresses;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+
+/** Adding, draining and removing controllers, recovery, and backups. */
+public final class MembershipCalls {
+    private final Backend backend;
+    private final AuditLog audit;
+
+    public MembershipCalls(Backend backend, AuditLog audit) {
+        this.backend = backend;
+        this.audit = audit;
+    }
+
+    public Empty add(ControllerAddresses request, String who) {
+        Member member = MemberAddresses.of(request);
+        return done(
+                () -> backend.cluster().add(member),
+                who,
+                "controller add",
+                member.id() + " at " + member.peerAddress());
+    }
+
+    public Empty drain(DrainRequest request, String who) {
+        String action = request.getUndo() ? "controller undrain" : "controller drain";
+        return done(
+                () -> backend.cluster().drain(request.getId(), !request.getUndo()), who, action, "" + request.getId());
+    }
+
+    public Empty gone(ControllerId request, String who) {
+        requireOther(request);
+        return done(() -> backend.cluster().declareGone(request.getId()), who, AuditLog.GONE, "" + request.getId());
+    }
+
+    public Empty recover(String who) {
+        String shards = backend.cluster().status().lostCopies().keySet().stream()
+                .map(shard -> shard == Cluster.NO_SHARD ? "the directory" : shard.toString())
+                .collect(Collectors.joining(", "));
+        audit.around(who, AuditLog.RECOVER, "shards: " + shards, backend.cluster()::recover);
+        return Empty.getDefaultInstance();
+    }
+
+    public Empty remove(ControllerId request, String who) {
+        requireOther(request);
+        return done(() -> backend.cluster().remove(request.getId()), who, "controller remove", "" + request.getId());
+    }
+
+    /** Ledgers are left out: every site holds its own, and a restored cluster adopts them. */
+    public Backup backup(String who) {
+        Directory directory = backend.directory();
+        Collection<ShardQueries.Answer> answers = new ShardQueries(backend)
+                .sweep(page -> Query.newBuilder().setDeclarations(page))
+                .values();
+        if (answers.size() < directory.shardCount()) {
+            throw ApiException.unavailable("some shards did not answer, so the backup would lack their budgets");
+        }
+        List<AuditEntry> trail = audit.trail().getEntriesList();
+        Settings.Builder settings =
+                SettingsWriter.withAccess(
+                                backend.settings(),
+                                access -> access.clearAudit().addAllAudit(trail))
+                        .toBuilder()
+                        .clearRestoredDeclarations();
+        answers.forEach(
+                answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()));
+        audit.note(who, "backup", "");
+        ByteString bytes = settings.build().toByteString();
+        return Backup.newBuilder()
+                .setFormat(JsonFiles.FORMAT)
+                .setWallMs(System.currentTimeMillis())
+                .addAllControllers(directory.members().stream()
+                        .map(MemberAddresses::toMessage)
+                        .toList())
+                .setShards(directory.shardCount())
+                .setSettings(bytes)
+                .setSettingsSha256(checksum(bytes))
+                .build();
+    }
+
+    public static String checksum(ByteString settings) {
+        return Hashing.sha256().hashBytes(settings.toByteArray()).toString();
+    }
+
+    /** A controller stops once it is out, and could not answer. */
+    private void requireOther(ControllerId request) {
+        if (request.getId() == backend.id()) {
+            throw ApiException.conflict(
+                    "controller " + backend.id() + " is running, and was sent this call; send it to another");
+        }
+    }
+
+    private Empty done(Supplier<CompletableFuture<Directory>> change, String who, String action, String detail) {
+        audit.around(who, action, detail, () -> {
+            Directory before = backend.directory();
+            Directory after = Backend.await(change.get());
+            return !after.members().equals(before.members())
+                    || !after.draining().equals(before.draining())
+                    || !after.gone().equals(before.gone());
+        });
+        return Empty.getDefaultInstance();
+    }
+}

@@ -1,0 +1,206 @@
+package tv.tiercast.api.service;
+
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import tv.tiercast.api.model.Alarm;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.wire.JsonWriter;
+import tv.tiercast.replication.ClusterStatus;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.runtime.keys.Credentials;
+
+/**
+ * This controller's Prometheus metrics. A site is reported only by its leader, so sums over controllers are right.
+ * Regions and alarms are reported by every controller, so that alerts outlive a failed scrape.
+ */
+public final class Metrics {
+    public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private static final String PREFIX = "tiercast_";
+    private static final String COUNTER_SUFFIX = "_total";
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Backend backend;
+    private final FleetQueries fleet;
+    private final StatusCalls status;
+    private final Credentials credentials;
+
+    public Metrics(Backend backend, FleetQueries fleet, StatusCalls status, Credentials credentials) {
+        this.backend = backend;
+        this.fleet = fleet;
+        this.status = status;
+        this.credentials = credentials;
+        new JvmMemoryMetrics().bindTo(registry);
+        new JvmGcMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+        registry.getPrometheusRegistry().register((MultiCollector) this::collect);
+    }
+
+    public String scrape() {
+        return registry.scrape(CONTENT_TYPE);
+    }
+
+    private MetricSnapshots collect() {
+        MetricSnapshots.Builder all = MetricSnapshots.builder();
+        backend.operator().counters().forEach((name, value) -> {
+            String help =
+                    "This controller's " + name.replace(COUNTER_SUFFIX, "").replace('_', ' ');
+            all.metricSnapshot(name.endsWith(COUNTER_SUFFIX) ? counter(name, help, value) : gauge(name, help, value));
+        });
+        FleetQueries.View view = fleet.view();
+        ClusterStatus replication = backend.cluster().status();
+        Directory directory = backend.directory();
+        all.metricSnapshot(gauge(
+                        "config_version",
+                        "The configuration's version",
+                        backend.index().config().getVersion()))
+                .metricSnapshot(gauge(
+                        "shards_unserved",
+                        "Shards with no leader that this controller can reach",
+                        directory.shardCount() - view.servedBy().size()))
+                .metricSnapshot(gauge("log_bytes", "The replicated log on disk", replication.logBytes()))
+                .metricSnapshot(gauge("disk_free_bytes", "Free space in the data folder", replication.freeDiskBytes()))
+                .metricSnapshot(gauge(
+                        "certificate_expiry_timestamp_seconds",
+                        "When this controller's certificate expires",
+                        credentials.notAfter().getEpochSecond()))
+                .metricSnapshot(gauges(
+                        "controller_reachable",
+                        "Whether this controller hears that one",
+                        directory.members(),
+                        member -> Labels.of("controller", "" + member.id()),
+                        member -> replication.reachable().contains(member.id()) ? 1 : 0))
+                .metricSnapshot(gauges(
+                        "check_passing",
+                        "The named checks of /readyz",
+                        status.health().getChecksList(),
+                        check -> Labels.of("check", check.getName()),
+                        check -> check.getPassing() ? 1 : 0));
+        addSites(
+                all,
+                view.sites().stream()
+                        .filter(site ->
+                                Objects.equals(view.servedBy().get(backend.shardOf(site.getSite())), backend.id()))
+                        .toList());
+        addRegions(all, view.sites());
+        all.metricSnapshot(gauges(
+                "alarm",
+                "1 for each alarm of the cluster's status",
+                status.status().getAlarmsList().stream()
+                        .map(alarm -> Labels.of("alarm", alarm.getName(), "severity", severity(alarm)))
+                        .distinct()
+                        .toList(),
+                labels -> labels,
+                labels -> 1));
+        return all.build();
+    }
+
+    static String severity(Alarm alarm) {
+        return alarm.getCritical() ? "critical" : alarm.getAdvice() ? "advice" : "warning";
+    }
+
+    private static void addRegions(MetricSnapshots.Builder all, List<SiteSummary> fleet) {
+        Map<Labels, Long> sites = new HashMap<>();
+        Map<Labels, Long> parked = new HashMap<>();
+        for (SiteSummary site : fleet) {
+            Labels region = Labels.of("region", site.getRegion());
+            sites.merge(region.add("condition", JsonWriter.label(site.getCondition())), 1L, Long::sum);
+            parked.merge(region, site.getStale() ? 0L : site.getParked(), Long::sum);
+        }
+        all.metricSnapshot(gauges(
+                        "region_sites",
+                        "The region's sites in each condition",
+                        List.copyOf(sites.entrySet()),
+                        Map.Entry::getKey,
+                        Map.Entry::getValue))
+                .metricSnapshot(gauges(
+                        "region_viewers_parked",
+                        "The region's viewers on the slate",
+                        List.copyOf(parked.entrySet()),
+                        Map.Entry::getKey,
+                        Map.Entry::getValue));
+    }
+
+    private static void addSites(MetricSnapshots.Builder all, List<SiteSummary> led) {
+        Function<SiteSummary, Labels> labels =
+                site -> Labels.of("name", site.getName(), "region", site.getRegion(), "site", "" + site.getSite());
+        List<SiteSummary> heard =
+                led.stream().filter(site -> !site.getUnheard()).toList();
+        List<SiteSummary> fallen = led.stream().filter(SiteSummary::hasFallback).toList();
+        all.metricSnapshot(gauges(
+                        "site_fallback_seconds",
+                        "For how long the site has been on a fallback, as last heard",
+                        fallen,
+                        labels,
+                        site -> site.getFallback().getLastedMs() / 1_000))
+                .metricSnapshot(gauges(
+                        "site_fallback_load_kbps",
+                        "The groups' rates under that fallback",
+                        fallen,
+                        labels,
+                        site -> site.getFallback().getLoadKbps()));
+        all.metricSnapshot(gauges("site_viewers", "Admitted viewers", led, labels, SiteSummary::getViewers))
+                .metricSnapshot(gauges(
+                        "site_viewers_lowered", "Viewers lowered for budget", heard, labels, SiteSummary::getLowered))
+                .metricSnapshot(
+                        gauges("site_viewers_parked", "Viewers on the slate", heard, labels, SiteSummary::getParked))
+                .metricSnapshot(gauges("site_budget_kbps", "The budget", led, labels, SiteSummary::getBudgetKbps))
+                .metricSnapshot(
+                        gauges("site_committed_kbps", "The groups' rates", led, labels, SiteSummary::getCommittedKbps))
+                .metricSnapshot(
+                        gauges("site_sent_kbps", "From the forwarder's counter", led, labels, SiteSummary::getSentKbps))
+                .metricSnapshot(gauges(
+                        "site_simulated",
+                        "1 if the forwarder steers no video, so that its counter is no real traffic",
+                        led,
+                        labels,
+                        site -> site.getSimulated() ? 1 : 0))
+                .metricSnapshot(gauges(
+                        "site_condition",
+                        "1 for the site's present condition",
+                        led,
+                        site -> labels.apply(site).add("condition", JsonWriter.label(site.getCondition())),
+                        site -> 1));
+    }
+
+    private static CounterSnapshot counter(String name, String help, long value) {
+        return CounterSnapshot.builder()
+                .name(PREFIX + name.substring(0, name.length() - COUNTER_SUFFIX.length()))
+                .help(help)
+                .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                        .value((double) value)
+                        .build())
+                .build();
+    }
+
+    private static GaugeSnapshot gauge(String name, String help, long value) {
+        return gauges(name, help, List.of(value), only -> Labels.EMPTY, Long::longValue);
+    }
+
+    private static <T> GaugeSnapshot gauges(
+            String name, String help, List<T> items, Function<T, Labels> labels, ToLongFunction<T> value) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + name).help(help);
+        items.forEach(item -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(labels.apply(item))
+                .value((double) value.applyAsLong(item))
+                .build()));
+        return gauge.build();
+    }
+}

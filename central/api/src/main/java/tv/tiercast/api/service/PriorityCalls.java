@@ -1,0 +1,129 @@
+package tv.tiercast.api.service;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.model.Empty;
+import tv.tiercast.api.model.PriorityOutcome;
+import tv.tiercast.api.model.PriorityOverride;
+import tv.tiercast.api.model.PriorityOverrideList;
+import tv.tiercast.api.model.SiteRequest;
+import tv.tiercast.api.model.ViewerRequest;
+import tv.tiercast.api.wire.JsonWriter;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.query.FindViewer;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
+
+/** Overrides of single viewers' tickets. They are settings; each site's agent brings its ledger into line with them. */
+public final class PriorityCalls {
+    private static final int MAX_OVERRIDES = 100_000;
+    private static final int LOOKS = 40;
+    private static final long LOOK_EVERY_MS = 50;
+
+    private final Backend backend;
+    private final ShardQueries shards;
+    private final AuditLog audit;
+
+    public PriorityCalls(Backend backend, AuditLog audit) {
+        this.backend = backend;
+        this.shards = new ShardQueries(backend);
+        this.audit = audit;
+    }
+
+    public PriorityOverrideList list(SiteRequest request) {
+        int site = backend.index().site(request.getSite()).getId();
+        PriorityOverrides overrides = SettingsEdits.overridesOf(backend.settings(), site);
+        PriorityOverrideList.Builder list = PriorityOverrideList.newBuilder();
+        for (int row = 0; row < overrides.viewers().size(); row++) {
+            Priority priority = overrides.columns().getPriority(row);
+            list.addOverridesBuilder()
+                    .setSite(Integer.toString(site))
+                    .setViewer(overrides.viewers().get(row))
+                    .setPriority(priority == PriorityOverrides.REVOKED ? Priority.BASIC : priority)
+                    .setRevoked(priority == PriorityOverrides.REVOKED);
+        }
+        return list.build();
+    }
+
+    public PriorityOutcome set(PriorityOverride request, String who) {
+        boolean revoked = request.getRevoked();
+        Priority priority = revoked && request.getPriorityValue() == 0 ? Priority.BASIC : request.getPriority();
+        if (!Priorities.isValid(priority) || (revoked && priority != Priority.BASIC)) {
+            throw new BadInputException("give a 'priority' (critical, premium, standard or basic), or else 'revoked'");
+        }
+        int site = backend.index().site(request.getSite()).getId();
+        commit(who, site, request.getViewer(), revoked ? PriorityOverrides.REVOKED : priority);
+        return PriorityOutcome.newBuilder()
+                .setState(awaitEffect(site, request.getViewer(), priority))
+                .build();
+    }
+
+    public Empty clear(ViewerRequest request, String who) {
+        commit(who, backend.index().site(request.getSite()).getId(), request.getViewer(), null);
+        return Empty.getDefaultInstance();
+    }
+
+    /** One at a time, or they would only make each other start again. */
+    private synchronized void commit(String who, int site, long viewer, @Nullable Priority ruling) {
+        if (viewer < 1 || viewer > Ticket.MAX_VIEWER) {
+            throw new BadInputException("a viewer is a number from 1 to " + Ticket.MAX_VIEWER);
+        }
+        String subject = "viewer " + viewer + " at site " + site;
+        String words =
+                ruling == null ? "cleared" : ruling == PriorityOverrides.REVOKED ? "revoked" : JsonWriter.label(ruling);
+        audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
+            PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
+            if (overrides.get(viewer) == null) {
+                if (ruling == null) {
+                    throw ApiException.notFound("there is no override for " + subject);
+                }
+                requireRoom(settings, overrides);
+            }
+            return SettingsEdits.withOverrides(settings, site, overrides.with(viewer, ruling));
+        });
+    }
+
+    private static void requireRoom(Settings settings, PriorityOverrides ofSite) {
+        int all = settings.getOverridesList().stream()
+                .mapToInt(site -> site.getOverrides().getViewerCount())
+                .sum();
+        if (all >= MAX_OVERRIDES || ofSite.viewers().size() >= PriorityOverrides.MAX_PER_SITE) {
+            throw ApiException.conflict("a site takes " + PriorityOverrides.MAX_PER_SITE + " overrides, and a cluster "
+                    + MAX_OVERRIDES + "; clear those whose old tickets have lapsed");
+        }
+    }
+
+    private PriorityOutcome.State awaitEffect(int site, long viewer, Priority wanted) {
+        Query.Builder query = Query.newBuilder()
+                .setViewer(FindViewer.newBuilder().setViewer(viewer).setSite(site));
+        try {
+            for (int look = 0; look < LOOKS; look++) {
+                ShardQueries.Answer answer = shards.about(site, query);
+                if (answer.stale()) {
+                    break;
+                }
+                ViewerTrace trace = answer.reply().getViewersCount() == 0
+                        ? ViewerTrace.getDefaultInstance()
+                        : answer.reply().getViewers(0);
+                if (!trace.hasPlace()) {
+                    return PriorityOutcome.State.NOT_WATCHING;
+                }
+                if (trace.getPlace().getPriority() == wanted && trace.getSite().getConnected()) {
+                    return PriorityOutcome.State.IN_FORCE;
+                }
+                Uninterruptibles.sleepUninterruptibly(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+            }
+            return PriorityOutcome.State.PENDING;
+        } catch (OperationFailedException | ApiException e) {
+            return PriorityOutcome.State.PENDING; // it is committed all the same
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package tv.tiercast.api.service;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.operator.QueryAnswer;
+import tv.tiercast.controller.query.Page;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.Reply;
+
+/** Puts queries to shards, wherever their leaders are. */
+final class ShardQueries {
+    /** How long a sweep waits for a shard before it goes on without. */
+    private static final long SWEEP_WAIT_MS = 600;
+
+    /** A reply, and whether it came from a replica that cannot vouch for it. */
+    record Answer(Reply reply, int controller, boolean stale) {}
+
+    private final Backend backend;
+
+    ShardQueries(Backend backend) {
+        this.backend = backend;
+    }
+
+    Answer about(int site, Query.Builder query) {
+        return read(Backend.await(send(backend.shardOf(site), query)));
+    }
+
+    /** Asks for a copy of a site now. The supplier waits for it. */
+    Supplier<Answer> copy(int site, boolean withSeries) {
+        CompletableFuture<QueryAnswer> asked =
+                send(backend.shardOf(site), Query.newBuilder().setCopy(site).setWithSeries(withSeries));
+        return () -> {
+            Answer answer = read(Backend.await(asked));
+            if (!answer.reply().hasCopy()) {
+                throw ApiException.unavailable("site " + site + " is not yet open on its shard");
+            }
+            return answer;
+        };
+    }
+
+    /** Asks every shard at once, page by page. A shard that does not answer in time has no entry. */
+    SortedMap<Integer, Answer> sweep(Function<Page, Query.Builder> query) {
+        SortedMap<Integer, Answer> answers = new TreeMap<>();
+        Map<Integer, Page> wanted = new TreeMap<>();
+        IntStream.range(0, backend.operator().shardCount())
+                .forEach(shard -> wanted.put(shard, Page.getDefaultInstance()));
+        while (!wanted.isEmpty()) {
+            Map<Integer, CompletableFuture<@Nullable QueryAnswer>> asked = new TreeMap<>();
+            wanted.forEach((shard, page) -> asked.put(shard, orNull(send(shard, query.apply(page)))));
+            wanted.clear();
+            asked.forEach((shard, future) -> {
+                QueryAnswer raw = future.join();
+                if (raw == null) {
+                    answers.remove(shard);
+                    return;
+                }
+                Answer page = read(raw);
+                answers.merge(shard, page, ShardQueries::join);
+                if (page.reply().hasNextSite()) {
+                    wanted.put(
+                            shard,
+                            Page.newBuilder()
+                                    .setFromSite(page.reply().getNextSite())
+                                    .build());
+                }
+            });
+        }
+        return answers;
+    }
+
+    private CompletableFuture<QueryAnswer> send(int shard, Query.Builder query) {
+        return backend.operator().query(shard, query.build().toByteArray());
+    }
+
+    private static CompletableFuture<@Nullable QueryAnswer> orNull(CompletableFuture<QueryAnswer> future) {
+        return future.<@Nullable QueryAnswer>handle((answer, failure) -> answer)
+                .completeOnTimeout(null, SWEEP_WAIT_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private static Answer join(Answer first, Answer next) {
+        Reply both = first.reply().toBuilder().mergeFrom(next.reply()).build();
+        return new Answer(both, next.controller(), first.stale() || next.stale());
+    }
+
+    private static Answer read(QueryAnswer answer) {
+        try {
+            return new Answer(Reply.parseFrom(answer.bytes()), answer.controller(), answer.stale());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("controller " + answer.controller() + " sent a malformed reply", e);
+        }
+    }
+}

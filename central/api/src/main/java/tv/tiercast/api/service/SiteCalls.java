@@ -1,0 +1,157 @@
+package tv.tiercast.api.service;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tv.tiercast.api.model.Cohort;
+import tv.tiercast.api.model.Site;
+import tv.tiercast.api.model.SiteRequest;
+import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.controller.query.ViewerFit;
+import tv.tiercast.core.ledger.Groups;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/** One site in detail, worked out from a copy of its ledger. */
+public final class SiteCalls {
+    private final Backend backend;
+    private final ShardQueries shards;
+
+    public SiteCalls(Backend backend) {
+        this.backend = backend;
+        this.shards = new ShardQueries(backend);
+    }
+
+    public SiteSnapshot ledger(SiteRequest request) {
+        int site = backend.index().site(request.getSite()).getId();
+        ShardQueries.Answer answer = shards.copy(site, false).get();
+        if (answer.stale()) {
+            throw ApiException.unavailable("site " + site + " has no leader with a quorum to vouch for its ledger");
+        }
+        return answer.reply().getCopy().getLedger();
+    }
+
+    public Site site(SiteRequest request) {
+        SiteIndex index = backend.index();
+        SiteConfig config = index.site(request.getSite());
+        ShardQueries.Answer answer = shards.copy(config.getId(), true).get();
+        SiteCopy copy = answer.reply().getCopy();
+        SiteState state = copy.getState();
+        Ledger ledger = Ledger.fromSnapshot(applied(copy).getLedger());
+        Site.Builder site = Site.newBuilder()
+                .setSummary(FleetQueries.summary(config, state, answer.stale()))
+                .setShard(backend.shardOf(config.getId()))
+                .setController(answer.controller())
+                .setVersion(state.getVersion())
+                .setInstalledVersion(state.getInstalledVersion())
+                .setBudgetPending(state.getBudgetPending())
+                .setAgent(state.getAgent())
+                .setSentBytes(state.getSentBytes())
+                .setBudget(copy.getLedger().getBudget())
+                .addAllSeries(copy.getSeriesList());
+        for (Declaration reading : site.getBudget().getDeclarationsList()) {
+            if (!reading.getWithdrawn()
+                    && reading.getOverdueWallMs() != 0
+                    && reading.getOverdueWallMs() < backend.wallMs()) {
+                site.addOverdue(reading.getSource());
+            }
+        }
+        addGroups(site, ledger, index);
+        addCohorts(site, ledger, linksBySlot(withLikelyLinks(applied(copy), ledger), ledger), index.lineup());
+        return site.build();
+    }
+
+    /** What viewers hold, which leaves out pending moves. */
+    static SiteCopy applied(SiteCopy copy) {
+        return copy.hasApplied() ? copy.getApplied() : copy;
+    }
+
+    /**
+     * For estimates, never for decisions: a link counts as last heard, however long ago. With no word of it, a viewer that
+     * the budget keeps down is taken to have a good one, since its tier says nothing about its link.
+     */
+    static SiteCopy withLikelyLinks(SiteCopy copy, Ledger ledger) {
+        SiteCopy.Builder likely = copy.toBuilder();
+        for (int i = 0; i < copy.getLinksCount(); i++) {
+            int link = i < copy.getOldLinksCount() ? copy.getOldLinks(i) : copy.getLinks(i);
+            int slot = ledger.slotOf(copy.getLedger().getViewer(i));
+            boolean keptDown = ledger.isRationed(slot) || ledger.kbps(slot) == 0;
+            likely.setLinks(i, !LinkState.isFresh(link) && keptDown ? LinkState.of(LinkState.NO_CEILING, 0) : link);
+        }
+        return likely.build();
+    }
+
+    static int[] linksBySlot(SiteCopy copy, Ledger ledger) {
+        int[] links = new int[ledger.size()];
+        for (int i = 0; i < links.length; i++) {
+            links[ledger.slotOf(copy.getLedger().getViewer(i))] = copy.getLinks(i);
+        }
+        return links;
+    }
+
+    private static void addGroups(Site.Builder site, Ledger ledger, SiteIndex index) {
+        Groups groups = ledger.groups();
+        for (int channel : groups.channels()) {
+            for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
+                site.addGroupsBuilder()
+                        .setChannel(channel)
+                        .setChannelName(index.channelName(channel))
+                        .setKbps(groups.kbps(group))
+                        .setAddress(
+                                groups.kbps(group) == 0
+                                        ? ""
+                                        : GroupAddress.format(groups.address(group), groups.source(group)))
+                        .setMembers(groups.members(group))
+                        .setPrecedence(Priorities.ofRank(groups.topRank(group)))
+                        .setSampleViewer(ledger.viewer(groups.firstMember(group)));
+            }
+        }
+    }
+
+    private static void addCohorts(Site.Builder site, Ledger ledger, int[] links, Lineup lineup) {
+        SortedMap<Priority, Tally> byPriority = new TreeMap<>();
+        SortedMap<String, Tally> byDevice = new TreeMap<>();
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            ViewerFit fit = ViewerFit.of(lineup, ledger, slot, links[slot]);
+            boolean parked = ledger.kbps(slot) == 0;
+            byPriority
+                    .computeIfAbsent(ledger.priority(slot), key -> new Tally())
+                    .add(fit, parked);
+            byDevice.computeIfAbsent(ledger.device(slot), key -> new Tally()).add(fit, parked);
+        }
+        byPriority.forEach((priority, tally) -> site.addByPriority(tally.toCohort(Priorities.label(priority))));
+        byDevice.forEach((device, tally) -> site.addByDevice(tally.toCohort(device)));
+    }
+
+    private static final class Tally {
+        private int viewers;
+        private int atGoal;
+        private int parked;
+        private double scores;
+
+        void add(ViewerFit fit, boolean isParked) {
+            viewers++;
+            atGoal += fit.obstacle() == ViewerFit.Obstacle.NONE ? 1 : 0;
+            parked += isParked ? 1 : 0;
+            scores += fit.score();
+        }
+
+        Cohort toCohort(String name) {
+            return Cohort.newBuilder()
+                    .setName(name)
+                    .setViewers(viewers)
+                    .setAtGoal(atGoal)
+                    .setParked(parked)
+                    .setMeanScore(Units.roundedScore(scores / viewers))
+                    .build();
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package tv.tiercast.api.service;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import tv.tiercast.api.model.Move;
+import tv.tiercast.api.model.SiteImpact;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.controller.query.ViewerFit;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.Offline;
+import tv.tiercast.protocol.ledger.Reason;
+
+/**
+ * One site, rehearsed twice with the live planner: as things are, and under a change. A viewer counts as moved only if
+ * the change is what moves it. A cut is judged by its first record, and a rise once its hold has passed.
+ */
+final class SiteReplan {
+    private static final int LISTED_MOVES = 10;
+
+    private final int[] viewers = new int[Priorities.COUNT];
+    private final int[] lowered = new int[Priorities.COUNT];
+    private final int[] parked = new int[Priorities.COUNT];
+    private final SiteImpact impact;
+
+    SiteReplan(SiteSummary site, SiteCopy copy, Lineup present, Lineup next, Replanner.NextBudget nextBudget) {
+        Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
+        long budgetKbps = nextBudget.kbps(site.getSite(), ledger.budget());
+        boolean rise = budgetKbps > ledger.budgetKbps();
+        SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
+        // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
+        SiteCopy planned = rise ? likely : copy;
+        Ledger without = WhatIfPlanner.of(planned, present, ledger.budgetKbps(), rise);
+        Ledger after = WhatIfPlanner.of(planned, next, budgetKbps, rise);
+        int[] links = SiteCalls.linksBySlot(likely, ledger);
+        List<Move> moves = new ArrayList<>();
+        int raised = 0;
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            viewers[ledger.rank(slot)]++;
+            int afterSlot = after.slotOf(ledger.viewer(slot));
+            int kbps = after.kbps(afterSlot);
+            int anywayKbps = without.kbps(without.slotOf(ledger.viewer(slot)));
+            if (isOffAir(next, ledger, slot) || (kbps != ledger.kbps(slot) && kbps != anywayKbps)) {
+                moves.add(move(ledger, slot, kbps));
+                raised += kbps > Math.max(ledger.kbps(slot), anywayKbps) ? 1 : 0;
+                // Giving up a better tier than its goal needs, to save uplink, is no harm.
+                boolean harmless = after.reason(afterSlot) == Reason.CONSOLIDATION
+                        && ViewerFit.of(next, after, afterSlot, links[slot]).obstacle() == ViewerFit.Obstacle.NONE;
+                if (kbps < Math.min(ledger.kbps(slot), anywayKbps) && !harmless) {
+                    (kbps == 0 ? parked : lowered)[ledger.rank(slot)]++;
+                }
+            }
+        }
+        impact = SiteImpact.newBuilder()
+                .setSite(site.getSite())
+                .setName(site.getName())
+                .setViewers(ledger.size())
+                .setMoved(moves.size())
+                .setLowered(Arrays.stream(lowered).sum())
+                .setParked(Arrays.stream(parked).sum())
+                .setRaised(raised)
+                .setBudgetKbps(budgetKbps)
+                .setBudgetNowKbps(ledger.budgetKbps())
+                .setUnmeasured(copy.getLinksList().stream()
+                        .filter(link -> !LinkState.isFresh(link))
+                        .count())
+                .setCommittedNowKbps(ledger.loadKbps())
+                .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
+                .setNeedKbps(Offline.of(next, ledger, links).needKbps())
+                .addAllMoves(moves.stream()
+                        .sorted(Comparator.comparingInt(Move::getPriorityValue))
+                        .limit(LISTED_MOVES)
+                        .toList())
+                .build();
+    }
+
+    SiteImpact impact() {
+        return impact;
+    }
+
+    int viewers(int rank) {
+        return viewers[rank];
+    }
+
+    int lowered(int rank) {
+        return lowered[rank];
+    }
+
+    int parked(int rank) {
+        return parked[rank];
+    }
+
+    /** Whether the viewer's group is withdrawn, or has a new address. */
+    private static boolean isOffAir(Lineup lineup, Ledger ledger, int slot) {
+        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        int tier = ladder == null ? -1 : ladder.tierOf(ledger.kbps(slot));
+        return ledger.kbps(slot) > 0 && (ladder == null || tier < 0 || !ladder.hasAddressOf(tier, ledger, slot));
+    }
+
+    private static Move move(Ledger ledger, int slot, int toKbps) {
+        return Move.newBuilder()
+                .setViewer(ledger.viewer(slot))
+                .setPriority(ledger.priority(slot))
+                .setChannel(ledger.channel(slot))
+                .setFromKbps(ledger.kbps(slot))
+                .setToKbps(toKbps)
+                .build();
+    }
+}

@@ -1,0 +1,127 @@
+package tv.tiercast.api.service;
+
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import tv.tiercast.api.model.IssuedTicket;
+import tv.tiercast.api.model.TicketKeyId;
+import tv.tiercast.api.model.TicketKeyList;
+import tv.tiercast.api.model.TicketRequest;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.Reply;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
+
+/** Viewers' tickets, and the master keys that they are made from. */
+public final class TicketCalls {
+    private static final int MAX_KEYS = 8;
+    private static final long LONGEST_S = TimeUnit.DAYS.toSeconds(3660);
+
+    private final Backend backend;
+    private final ShardQueries shards;
+    private final AuditLog audit;
+    private final SecureRandom random = new SecureRandom();
+
+    public TicketCalls(Backend backend, AuditLog audit) {
+        this.backend = backend;
+        this.shards = new ShardQueries(backend);
+        this.audit = audit;
+    }
+
+    public IssuedTicket issue(TicketRequest request) {
+        if (request.getSite().isEmpty()) {
+            throw new BadInputException("a ticket needs a 'site'");
+        }
+        if (request.getExpiresInS() < 0 || request.getExpiresInS() > LONGEST_S) {
+            throw new BadInputException("'expires_in_s' is at most " + LONGEST_S);
+        }
+        int site = backend.index().site(request.getSite()).getId();
+        Priority priority =
+                request.getPriority() == Priority.PRIORITY_UNSPECIFIED ? Priority.STANDARD : request.getPriority();
+        if (!Priorities.isValid(priority)) {
+            throw new BadInputException("'priority' is critical, premium, standard or basic");
+        }
+        Priority overridden =
+                SettingsEdits.overridesOf(backend.settings(), site).get(request.getViewer());
+        if (overridden == PriorityOverrides.REVOKED) {
+            throw ApiException.conflict("the tickets of viewer " + request.getViewer() + " at site " + site
+                    + " are revoked; give it a priority first");
+        }
+        long expiresS = request.getExpiresInS() == 0 ? 0 : Instant.now().getEpochSecond() + request.getExpiresInS();
+        Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
+                .issue(request.getViewer(), priority, expiresS, request.getPort());
+        SiteState state = stateOf(site);
+        return IssuedTicket.newBuilder()
+                .setTicket(ticket.toText())
+                .setSite(site)
+                .setPriority(overridden == null ? priority : overridden)
+                .setAgent(state.getAgent())
+                .setStandby(state.getVitalsList().stream()
+                        .map(NodeVitals::getStandby)
+                        .filter(address -> !address.isEmpty())
+                        .findFirst()
+                        .orElse(""))
+                .build();
+    }
+
+    public TicketKeyList keys() {
+        return list(backend.settings());
+    }
+
+    public TicketKeyList addKey(String who) {
+        return list(audit.change(who, "ticket-key add", "", settings -> {
+            List<TicketKey> keys = new ArrayList<>(settings.getTicketKeysList());
+            if (keys.size() >= MAX_KEYS) {
+                throw ApiException.conflict("there are already " + MAX_KEYS + " ticket keys; retire one first");
+            }
+            keys.add(MasterKeys.generate(MasterKeys.newest(keys).getId() + 1, random::nextLong));
+            return SettingsEdits.withTicketKeys(settings, keys);
+        }));
+    }
+
+    public TicketKeyList retireKey(TicketKeyId request, String who) {
+        int id = request.getId();
+        return list(audit.change(who, "ticket-key retire", "key " + id, settings -> {
+            List<TicketKey> keys = new ArrayList<>(settings.getTicketKeysList());
+            if (MasterKeys.newest(keys).getId() == id) {
+                throw ApiException.conflict("key " + id + " signs new tickets; rotate to a newer key first");
+            }
+            if (!keys.removeIf(key -> key.getId() == id)) {
+                throw ApiException.notFound("there is no ticket key " + id + "; there are "
+                        + list(settings).getIdsList());
+            }
+            return SettingsEdits.withTicketKeys(settings, keys);
+        }));
+    }
+
+    /** The addresses are a courtesy: a ticket needs no quorum. */
+    private SiteState stateOf(int site) {
+        try {
+            Reply reply = shards.about(site, Query.newBuilder().setState(site)).reply();
+            return reply.getStatesCount() == 0 ? SiteState.getDefaultInstance() : reply.getStates(0);
+        } catch (OperationFailedException e) {
+            return SiteState.getDefaultInstance();
+        }
+    }
+
+    private static TicketKeyList list(Settings settings) {
+        return TicketKeyList.newBuilder()
+                .addAllIds(settings.getTicketKeysList().stream()
+                        .map(TicketKey::getId)
+                        .toList())
+                .build();
+    }
+}

@@ -1,0 +1,58 @@
+package tv.tiercast.api.service;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.model.BudgetEntry;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.runtime.BadInputException;
+
+/**
+ * The place just after a source's newest declaration at a site, and before its next. Whoever steps in for a source takes
+ * it, and so needs to know nothing of how the source numbers. It travels as text, since JavaScript rounds large numbers.
+ */
+record Turn(long sequence, int borrowed) {
+    private static final Turn FIRST = new Turn(1, 1);
+    private static final Pattern TEXT = Pattern.compile("([1-8]?\\d{1,18})\\.([1-9]\\d{0,8})");
+
+    /** Reads every site's next turn for the source. It is null where no leader with a quorum has answered. */
+    static IntFunction<@Nullable Turn> next(Backend backend, String source) {
+        Map<Integer, ShardQueries.Answer> answers =
+                new ShardQueries(backend).sweep(page -> Query.newBuilder().setDeclarations(page));
+        answers.values().removeIf(ShardQueries.Answer::stale);
+        Map<Integer, Turn> turns = new HashMap<>();
+        answers.values().stream()
+                .flatMap(answer -> answer.reply().getDeclarationsList().stream())
+                .filter(each -> each.getDeclaration().getSource().equals(source))
+                .forEach(each -> turns.put(each.getSite(), after(each.getDeclaration())));
+        return site -> answers.containsKey(backend.shardOf(site)) ? turns.getOrDefault(site, FIRST) : null;
+    }
+
+    /** By site, those that a call names. */
+    static Map<Integer, Turn> given(List<BudgetEntry> entries) {
+        Map<Integer, Turn> turns = new HashMap<>();
+        for (BudgetEntry entry : entries) {
+            if (!entry.getTurn().isEmpty()) {
+                Matcher text = TEXT.matcher(entry.getTurn());
+                if (!text.matches() || !entry.hasSite()) {
+                    throw new BadInputException("a 'turn' goes with one 'site', and is copied from a dry run's answer");
+                }
+                turns.put(entry.getSite(), new Turn(Long.parseLong(text.group(1)), Integer.parseInt(text.group(2))));
+            }
+        }
+        return turns;
+    }
+
+    private static Turn after(Declaration newest) {
+        return new Turn(newest.getSequence() + (newest.getBorrowed() == 0 ? 1 : 0), newest.getBorrowed() + 1);
+    }
+
+    String text() {
+        return sequence + "." + borrowed;
+    }
+}

@@ -1,0 +1,172 @@
+package tv.tiercast.api.service;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import tv.tiercast.api.model.Place;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.model.Tier;
+import tv.tiercast.api.model.Viewer;
+import tv.tiercast.api.model.ViewerRequest;
+import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.FindViewer;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.controller.query.ViewerFit;
+import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.Pictures;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.config.TierConfig;
+
+/** Finds a viewer and tells its story. */
+public final class ViewerCalls {
+    /** @param unsure how many of the shards that were asked gave no answer, or one without a quorum */
+    private record Found(ViewerTrace trace, boolean stale, int unsure) {}
+
+    private final Backend backend;
+    private final ShardQueries shards;
+
+    public ViewerCalls(Backend backend) {
+        this.backend = backend;
+        this.shards = new ShardQueries(backend);
+    }
+
+    public Viewer viewer(ViewerRequest request) {
+        SiteIndex index = backend.index();
+        Found found = find(request, index);
+        ViewerTrace trace = found.trace();
+        int number = trace.getSite().getSite();
+        SiteCopy copy = shards.copy(number, false).get().reply().getCopy();
+        SiteSummary site = FleetQueries.summary(index.site(number), copy.getState(), found.stale());
+        Viewer.Builder viewer =
+                Viewer.newBuilder().setViewer(request.getViewer()).setSite(site);
+        SiteCopy held = SiteCalls.applied(copy);
+        Ledger ledger = Ledger.fromSnapshot(held.getLedger());
+        String pendingWords = site.hasFallback() ? "committed, and not confirmed: " : "pending, not yet made: ";
+        Blame blame = Blame.of(site, copy, backend.wallMs());
+        long loweredWallMs = 0;
+        ViewerEvent previous = null;
+        for (ViewerEvent event : trace.getEventsList()) {
+            String words = Explanations.event(event, previous, index.channelName(event.getChannel()), blame);
+            if (Blame.isForLink(event) && Explanations.isDown(event, previous)) {
+                loweredWallMs = event.getWallMs();
+            }
+            boolean pending = event.getVersion() > ledger.version();
+            viewer.addEventsBuilder().setRecord(event).setExplanation((pending ? pendingWords : "") + words);
+            previous = event.getRefused() ? previous : event;
+        }
+        String context = Explanations.override(SettingsEdits.overridesOf(backend.settings(), site.getSite())
+                        .get(request.getViewer()))
+                + Explanations.caveat(site);
+        int slot = ledger.slotOf(request.getViewer());
+        if (slot == Ledger.NONE) {
+            return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + context)
+                    .build();
+        }
+        int link = SiteCalls.linksBySlot(held, ledger)[slot];
+        Place.Builder place = place(index, ledger, slot, link);
+        String unconfirmed = Explanations.unconfirmed(site, ledger.kbps(slot));
+        if (unconfirmed != null) {
+            return viewer.setPlace(place.setUnconfirmed(true))
+                    .setExplanation(unconfirmed + context)
+                    .build();
+        }
+        String pending = copy.hasApplied()
+                ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
+                : "";
+        return viewer.setPlace(place)
+                .setExplanation(
+                        new PlaceExplanation(index.lineup(), ledger, slot, link, backend.wallMs(), blame, loweredWallMs)
+                                        .words()
+                                + pending
+                                + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
+                                + context)
+                .build();
+    }
+
+    private Found find(ViewerRequest request, SiteIndex index) {
+        FindViewer.Builder find = FindViewer.newBuilder().setViewer(request.getViewer());
+        if (!request.getSite().isEmpty()) {
+            int site = index.site(request.getSite()).getId();
+            List<ShardQueries.Answer> answers =
+                    List.of(shards.about(site, Query.newBuilder().setViewer(find.setSite(site))));
+            return newest(answers, 1).orElseThrow(() -> missing(request, "site " + site, unsure(answers, 1)));
+        }
+        int asked = backend.operator().shardCount();
+        Optional<Found> admitted = newest(
+                shards.sweep(page -> Query.newBuilder().setViewer(find.setMembers(page)))
+                        .values(),
+                asked);
+        if (admitted.isPresent()) {
+            return admitted.get();
+        }
+        Collection<ShardQueries.Answer> stories = shards.sweep(
+                        page -> Query.newBuilder().setViewer(find.setStories(page)))
+                .values();
+        return newest(stories, asked).orElseThrow(() -> missing(request, "any site", unsure(stories, asked)));
+    }
+
+    private static ApiException missing(ViewerRequest request, String where, int unsure) {
+        String viewer = "viewer " + request.getViewer();
+        return unsure == 0
+                ? ApiException.notFound(viewer + " is not admitted or remembered at " + where)
+                : ApiException.unavailable("nothing is known of " + viewer + ", and it may be watching: "
+                        + (unsure == 1 ? "a shard has" : unsure + " shards have")
+                        + " no quorum; see 'tiercast status'");
+    }
+
+    private static int unsure(Collection<ShardQueries.Answer> answers, int asked) {
+        return asked - (int) answers.stream().filter(answer -> !answer.stale()).count();
+    }
+
+    /** A viewer with tickets for several sites is shown where it last did something. */
+    private static Optional<Found> newest(Collection<ShardQueries.Answer> answers, int asked) {
+        return answers.stream()
+                .flatMap(answer -> answer.reply().getViewersList().stream()
+                        .map(trace -> new Found(trace, answer.stale(), unsure(answers, asked))))
+                .max(Comparator.comparingLong(found -> found.trace().getEventsList().stream()
+                        .mapToLong(ViewerEvent::getWallMs)
+                        .max()
+                        .orElse(0)));
+    }
+
+    private static Place.Builder place(SiteIndex index, Ledger ledger, int slot, int link) {
+        Lineup lineup = index.lineup();
+        ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
+        Place.Builder place = Place.newBuilder()
+                .setChannel(ledger.channel(slot))
+                .setChannelName(index.channelName(ledger.channel(slot)))
+                .setKbps(ledger.kbps(slot))
+                .setAddress(
+                        ledger.kbps(slot) == 0 ? "" : GroupAddress.format(ledger.address(slot), ledger.source(slot)))
+                .setNumber(ledger.number(slot))
+                .setPriority(ledger.priority(slot))
+                .setDevice(ledger.device(slot))
+                .setReason(ledger.reason(slot))
+                .setScore(Units.roundedScore(fit.score()))
+                .setGoal(Units.roundedScore(fit.goal()))
+                .setLink(LinkState.describe(link));
+        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        int device = lineup.device(ledger.device(slot));
+        for (int tier = 0; ladder != null && device >= 0 && tier < ladder.size(); tier++) {
+            TierConfig config = ladder.config().getTiers(tier);
+            Tier.Builder row = place.addTiersBuilder()
+                    .setKbps(config.getKbps())
+                    .setHeight(config.getHeight())
+                    .setFps(config.getFps())
+                    .setPicture(Pictures.label(config));
+            if ((ladder.playable(device) & (1 << tier)) != 0) {
+                row.setScore(Units.roundedScore(ladder.score(device, tier, ViewerFit.loss(link))))
+                        .setOption((ladder.options(device, LinkState.ceilingKbps(link)) & (1 << tier)) != 0);
+            }
+        }
+        return place;
+    }
+}

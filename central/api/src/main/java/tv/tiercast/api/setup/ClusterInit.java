@@ -1,0 +1,93 @@
+package tv.tiercast.api.setup;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import tv.tiercast.api.model.Access;
+import tv.tiercast.api.model.Backup;
+import tv.tiercast.api.model.ControllerAddresses;
+import tv.tiercast.api.model.Founding;
+import tv.tiercast.api.service.MembershipCalls;
+import tv.tiercast.api.service.RestoredAccess;
+import tv.tiercast.api.wire.JsonFiles;
+import tv.tiercast.api.wire.MemberAddresses;
+import tv.tiercast.config.network.NetworkCheck;
+import tv.tiercast.controller.ControllerNode;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.replication.Member;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.real.RealPlatform;
+
+/** Creates a founding controller's data folder. Nothing else ever starts a new cluster. */
+public final class ClusterInit {
+    private ClusterInit() {}
+
+    /** Every founder needs the same shard count and network. */
+    public static void init(Path controllerKeys, Path data, int shards, NetworkConfig network) {
+        Path file = controllerKeys.resolve(ClusterKeys.FOUNDING);
+        if (!Files.exists(file)) {
+            throw new BadInputException(controllerKeys + " is not a founding controller's key folder, such as the"
+                    + " controller-0 that 'tiercast keys create' makes. A controller added later needs no init");
+        }
+        Founding founding = JsonFiles.read(file, Founding.newBuilder()).build();
+        NetworkCheck.check(network);
+        Settings first = SettingsEdits.first(
+                network,
+                MasterKeys.newest(MasterKeys.read(controllerKeys.resolve(MasterKeys.FILE_NAME))),
+                Access.newBuilder()
+                        .addAllTokens(founding.getTokensList())
+                        .build()
+                        .toByteString());
+        create(controllerKeys, data, founding.getControllersList(), shards, first);
+    }
+
+    /** Founds a cluster with a backup's settings and budgets. It then adopts the ledgers that the sites hold. */
+    public static Settings restore(
+            Path controllerKeys, Path data, Backup backup, List<String> revokedTokens, List<String> keptTokens) {
+        Settings.Builder settings;
+        try {
+            settings = Settings.parseFrom(backup.getSettings()).toBuilder();
+        } catch (InvalidProtocolBufferException e) {
+            throw new BadInputException("the backup is damaged: " + e.getMessage(), e);
+        }
+        if (!MembershipCalls.checksum(backup.getSettings()).equals(backup.getSettingsSha256())) {
+            throw new BadInputException("the backup is damaged: its settings do not match their checksum");
+        }
+        settings = SettingsEdits.withRestoredConfig(settings.build(), settings.getConfig());
+        settings.setRevision(1)
+                .setTicketKeysVersion(settings.getTicketKeysVersion() + SettingsEdits.RESTORE_VERSION_GAP);
+        Settings restored = RestoredAccess.of(settings.build(), backup.getWallMs(), revokedTokens, keptTokens);
+        create(controllerKeys, data, backup.getControllersList(), backup.getShards(), restored);
+        return restored;
+    }
+
+    /** The number in the name on a controller's certificate. */
+    public static int controllerId(Path controllerKeys, Credentials loaded) {
+        Identity identity = loaded.identity();
+        if (identity.role() != Identity.Role.CONTROLLER || !identity.name().matches("controller-\\d{1,4}")) {
+            throw new BadInputException(
+                    controllerKeys + " holds the keys of " + identity.name() + ", not a controller's");
+        }
+        return Integer.parseInt(identity.name().substring("controller-".length()));
+    }
+
+    private static void create(
+            Path controllerKeys, Path data, List<ControllerAddresses> controllers, int shards, Settings first) {
+        List<Member> members = controllers.stream().map(MemberAddresses::of).toList();
+        try (RealPlatform platform = RealPlatform.withoutLinks()) {
+            ControllerNode.create(
+                    platform,
+                    data,
+                    controllerId(controllerKeys, Credentials.load(controllerKeys)),
+                    members,
+                    shards,
+                    first);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package tv.tiercast.api.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import tv.tiercast.api.client.ClientProfile;
+import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.setup.ClusterInit;
+import tv.tiercast.api.setup.ClusterKeys;
+import tv.tiercast.config.network.NetworkFile;
+import tv.tiercast.controller.ControllerNode;
+import tv.tiercast.controller.ControllerSettings;
+import tv.tiercast.controller.query.Queries;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.replication.ClusterSettings;
+import tv.tiercast.replication.Member;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.real.RealPlatform;
+
+/** A real cluster in this JVM, with the example network and no agents, and a plain JSON client of it. */
+final class ThreeControllers implements AutoCloseable {
+    final ClusterKeys keys;
+    final List<Member> members = new ArrayList<>();
+
+    private final List<RealPlatform> platforms = new ArrayList<>();
+    private final List<ApiServer> servers = new ArrayList<>();
+    private final HttpClient http;
+
+    record Response(int status, String body, HttpHeaders headers) {
+        JsonNode json() {
+            try {
+                return new ObjectMapper().readTree(body);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    ThreeControllers(Path folder) throws Exception {
+        this(folder, Address.LOOPBACK);
+    }
+
+    ThreeControllers(Path folder, String host) throws Exception {
+        List<ServerSocket> held = new ArrayList<>();
+        for (int i = 0; i < 9; i++) {
+            held.add(new ServerSocket(0, 1, InetAddress.getByName(host)));
+        }
+        IntFunction<Address> port = i -> new Address(host, held.get(i).getLocalPort());
+        IntStream.range(0, 3)
+                .forEach(id -> members.add(new Member(id, port.apply(id), port.apply(id + 3), port.apply(id + 6))));
+        keys = ClusterKeys.create(folder.resolve("keys"), members);
+        NetworkConfig network = NetworkFile.read(Path.of("../../examples/network/network.yaml"));
+        for (ServerSocket socket : held) {
+            socket.close();
+        }
+        for (Member member : members) {
+            Path data = folder.resolve("data-" + member.id());
+            ClusterInit.init(keys.controllerKeys(member.id()), data, 3, network);
+            Credentials credentials = Credentials.load(keys.controllerKeys(member.id()));
+            RealPlatform platform = RealPlatform.start(credentials);
+            platforms.add(platform);
+            ControllerNode node = new ControllerNode(
+                    platform, new ControllerSettings(ClusterSettings.of(member.id(), data), null, new Queries()));
+            servers.add(ApiServer.start(node, credentials, member.apiAddress()));
+        }
+        http = HttpClient.newBuilder()
+                .sslContext(Credentials.trusting(keys.controllerKeys(0).resolve(Credentials.AUTHORITY)))
+                .build();
+        try (OperatorClient client = new OperatorClient(profile())) {
+            await(client::ready);
+        }
+    }
+
+    static void await(BooleanSupplier condition) throws InterruptedException {
+        long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+        while (!condition.getAsBoolean()) {
+            assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
+            Thread.sleep(50);
+        }
+    }
+
+    ClientProfile profile() {
+        return ClientProfile.load(keys.profile());
+    }
+
+    /** As the operator. Single quotes in the body stand for double ones. */
+    Response call(String method, String path, String body) {
+        return call(profile().contents().getToken(), method, path, body);
+    }
+
+    Response get(String path) {
+        return call("GET", path, "");
+    }
+
+    Response call(String token, String method, String path, String body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create("https://" + members.get(0).apiAddress() + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+        return new Response(response.statusCode(), response.body(), response.headers());
+    }
+
+    void stop(int id) {
+        servers.get(id).close();
+        platforms.get(id).close();
+    }
+
+    @Override
+    public void close() {
+        servers.forEach(ApiServer::close);
+        platforms.forEach(RealPlatform::close);
+    }
+}

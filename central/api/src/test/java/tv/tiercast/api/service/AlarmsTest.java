@@ -1,0 +1,85 @@
+package tv.tiercast.api.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.api.model.Alarm;
+import tv.tiercast.api.model.SiteSummary;
+import tv.tiercast.api.model.Status;
+import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+class AlarmsTest {
+    @Test
+    void anyNodesDiskAndAShortSiteRaiseAlarms() {
+        Status.Builder status = Status.newBuilder();
+        status.addControllersBuilder().setId(0).setReachable(true);
+        status.addControllersBuilder().setId(1).setReachable(true);
+        status.addControllersBuilder().setId(2);
+        FleetQueries.View view = new FleetQueries.View(
+                List.of(SiteSummary.newBuilder()
+                        .setSite(4)
+                        .setCondition(SiteSummary.Condition.SHORT)
+                        .build()),
+                Map.of(),
+                List.of(site(4, 9000), site(5, 0), site(6, 0)),
+                0);
+        List<Alarm> alarms = Alarms.of(
+                status.build(), view, Map.of(0, disk(9000).build(), 1, disk(500).build(), 2, disk(0).build()));
+        assertThat(alarms)
+                .extracting(
+                        alarm -> (alarm.getCritical() ? "! " : "") + alarm.getDetail() + " [" + alarm.getSites() + "]")
+                .containsExactly(
+                        "! controller 2, when last heard: its disk is full, with 0 MiB free []",
+                        "! the forwarder of site 5: its disk is full, with 0 MiB free; likewise at 1 more [5,6]",
+                        "1 site is short of budget, with viewers below their goal [4]",
+                        "controller 1: its disk is nearly full, with 500 MiB free []");
+    }
+
+    @Test
+    void adviceIsNotExportedAsAWarning() {
+        assertThat(Metrics.severity(Alarm.newBuilder().setAdvice(true).build())).isEqualTo("advice");
+        assertThat(Metrics.severity(Alarm.getDefaultInstance())).isEqualTo("warning");
+    }
+
+    @Test
+    void noAlarmPromisesACutOffSitePicturesOrBlamesTheBudgetForTheConfiguration() {
+        SiteSummary.Builder summary = SiteSummary.newBuilder();
+        SiteState.Builder state = SiteState.newBuilder().setConnected(true);
+        FleetQueries.View view = new FleetQueries.View(
+                List.of(
+                        summary.setSite(0)
+                                .setCondition(SiteSummary.Condition.CUT_OFF)
+                                .build(),
+                        summary.setSite(1)
+                                .setCondition(SiteSummary.Condition.BUDGET_PENDING)
+                                .build()),
+                Map.of(),
+                List.of(
+                        state.setSite(2).setParked(5).setWithoutTier(5).build(),
+                        state.setSite(3).setParked(5).setWithoutTier(1).build()),
+                0);
+        assertThat(Alarms.of(Status.getDefaultInstance(), view, Map.of()))
+                .extracting(alarm -> alarm.getDetail() + " [" + alarm.getSites() + "]")
+                .satisfiesExactly(
+                        pending -> assertThat(pending).contains("losing packets"),
+                        cutOff -> assertThat(cutOff).contains("lose packets").doesNotContain("pictures stay"),
+                        budget -> assertThat(budget).contains("budget", "4 viewers are parked [3]"),
+                        config -> assertThat(config)
+                                .contains("configuration: 6 viewers")
+                                .doesNotContain("budget"));
+    }
+
+    private static SiteState site(int number, long freeMib) {
+        return SiteState.newBuilder()
+                .setSite(number)
+                .addVitals(disk(freeMib).setRole("forwarder"))
+                .build();
+    }
+
+    private static NodeVitals.Builder disk(long freeMib) {
+        return NodeVitals.newBuilder().setDiskFreeBytes(freeMib << 20);
+    }
+}

@@ -1,0 +1,70 @@
+package tv.tiercast.controller;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.call.ClusterOperator;
+import tv.tiercast.controller.link.LostCatalog;
+import tv.tiercast.controller.operator.Operator;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+import tv.tiercast.runtime.Platform;
+
+/** One controller. It starts when constructed, and closing the platform stops it. */
+public final class ControllerNode {
+    private final Platform platform;
+    private final Cluster cluster;
+    private final ClusterOperator operator;
+    private final ShardRouter router;
+
+    public ControllerNode(Platform platform, ControllerSettings settings) {
+        this.platform = platform;
+        this.cluster = Cluster.open(platform, settings.cluster());
+        this.operator = new ClusterOperator(platform, cluster);
+        this.router = new ShardRouter(platform, settings, cluster, operator);
+        cluster.start(router);
+    }
+
+    /** Prepares a founding member's folder. Every founder gets the same members, shards and settings. */
+    public static void create(
+            Platform platform, Path folder, int id, List<Member> members, int shards, Settings first) {
+        ClusterOperator.check(first);
+        Cluster.create(platform, folder, id, members, shards, first.toByteString());
+    }
+
+    /** Keeps the code for cuts compiled, at about a hundredth of a core. Simulated time has no use for it. */
+    public void startDrills() {
+        router.startDrills(platform.newLoop("drills"), platform.cores());
+    }
+
+    public Operator operator() {
+        return operator;
+    }
+
+    /** Those that this controller enforces. After a restore, its agents know some that the settings lack. */
+    public List<String> revocations() {
+        return platform.network().guard().revocations();
+    }
+
+    public LostCatalog lostCatalog() {
+        return router.lostCatalog();
+    }
+
+    /** For membership and replication status. */
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    /** Completes once the directory lists this controller, its shards are loaded, and agents can connect. */
+    public CompletableFuture<Member> listing() {
+        return router.listing();
+    }
+
+    /** The newest directory, with every member's addresses; null until one is known. */
+    public @Nullable Directory directory() {
+        return router.directory();
+    }
+}

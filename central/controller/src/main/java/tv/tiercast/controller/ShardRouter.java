@@ -1,0 +1,187 @@
+package tv.tiercast.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.call.ClusterOperator;
+import tv.tiercast.controller.call.Vitals;
+import tv.tiercast.controller.link.LostCatalog;
+import tv.tiercast.controller.link.SitePort;
+import tv.tiercast.controller.node.ClusterClock;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.node.Counters;
+import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.node.PeerFormats;
+import tv.tiercast.controller.rehearsal.Drills;
+import tv.tiercast.controller.shard.ShardStateMachine;
+import tv.tiercast.controller.site.Formats;
+import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.ClusterHandler;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+import tv.tiercast.replication.Replica;
+import tv.tiercast.replication.ShardMachine;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.LinkGuard;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+
+/** Joins a controller's parts to replication: follows the directory, opens shards and routes peers' messages. */
+final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRouter.class);
+
+    private final ControllerSettings settings;
+    private final Cluster cluster;
+    private final ClusterOperator operator;
+    private final NodeContext node;
+    private final SitePort port;
+    private final LinkGuard guard;
+    private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
+    private final CompletableFuture<Member> listing = new CompletableFuture<>();
+    private volatile @Nullable ClusterView fleet;
+    private volatile @Nullable Drills drills;
+
+    ShardRouter(Platform platform, ControllerSettings settings, Cluster cluster, ClusterOperator operator) {
+        this.settings = settings;
+        this.cluster = cluster;
+        this.operator = operator;
+        ClusterClock clock = new ClusterClock(platform::wallMs, cluster.loop()::nowMs);
+        this.node = new NodeContext(
+                cluster.id(),
+                () -> requireNonNull(fleet),
+                this::send,
+                clock,
+                platform::wallMs,
+                new Counters(),
+                new PeerFormats());
+        this.guard = platform.network().guard();
+        this.port = new SitePort(platform, node, shards);
+    }
+
+    @Nullable
+    Directory directory() {
+        ClusterView known = fleet;
+        return known == null ? null : known.directory();
+    }
+
+    LostCatalog lostCatalog() {
+        return port.lostCatalog();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
+    void startDrills(Loop loop, int cores) {
+        Drills started = new Drills(loop, shards, node.counters(), cores);
+        drills = started;
+        listing.thenRun(started::start);
+    }
+
+    CompletableFuture<Member> listing() {
+        return listing.copy();
+    }
+
+    @Override
+    public void onDirectory(Directory directory) {
+        ClusterView previous = fleet;
+        ClusterView next = new ClusterView(directory, previous);
+        // Before anything can be sent under the new settings.
+        guard.revoke(next.settings().getRevocationsList());
+        fleet = next;
+        if (previous == null) {
+            operator.start(new Vitals(node, cluster, shards, port::linkCount));
+            cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);
+        }
+        port.announce();
+    }
+
+    /** Agents come only now: a shard without its state has no use for them, and their handshakes would hold up its vote. */
+    @Override
+    public void onLoaded() {
+        node.fleet().directory().member(node.id()).ifPresent(this::listen);
+    }
+
+    @Override
+    public ShardMachine openShard(Replica replica) {
+        ShardStateMachine shard = new ShardStateMachine(replica, node, settings.queries(), this);
+        shards.put(replica.shard(), shard);
+        return shard;
+    }
+
+    @Override
+    public void onMessage(int from, int shard, ByteString message) {
+        try {
+            deliver(from, shard, PeerMessage.parseFrom(message));
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("Controller {} sent a malformed message: {}", from, e.getMessage());
+        }
+    }
+
+    @Override
+    public void onPresenceChanged(int shard) {
+        port.announce(shard);
+    }
+
+    @Override
+    public void onRemoved(int shard) {
+        shards.remove(shard);
+        port.announce();
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+        Drills running = drills;
+        return running != null && running.isWarmingUp();
+    }
+
+    private void listen(Member self) {
+        Address listed = self.siteAddress();
+        Address asked = requireNonNullElse(settings.siteListen(), listed);
+        port.listen(asked.port() == 0 ? new Address(asked.host(), listed.port()) : asked);
+        listing.complete(self);
+    }
+
+    private void send(int controller, int shard, PeerMessage message) {
+        if (controller == node.id()) {
+            cluster.loopOf(shard).execute(() -> deliver(controller, shard, message));
+        } else {
+            cluster.send(controller, shard, message.toByteString());
+        }
+    }
+
+    private void deliver(int from, int shard, PeerMessage message) {
+        if (message.hasWallMs()) {
+            node.clock().heard(from, message.getWallMs());
+            node.peerFormats().heard(from, message.getEntryFormat());
+            operator.onVitals(from, message.getVitals());
+        } else if (shard == Cluster.NO_SHARD) {
+            operator.onAnswer(from, message);
+        } else {
+            ShardStateMachine held = shards.get(shard);
+            if (held != null) {
+                held.onPeerMessage(from, message);
+            }
+        }
+    }
+
+    private void shareClockAndVitals() {
+        PeerMessage message = PeerMessage.newBuilder()
+                .setWallMs(node.wallMs().getAsLong())
+                .setEntryFormat(Formats.SEVERAL_STEPS)
+                .setVitals(operator.ownVitals())
+                .build();
+        for (Member member : node.fleet().directory().members()) {
+            if (member.id() != node.id()) {
+                send(member.id(), Cluster.NO_SHARD, message);
+            }
+        }
+    }
+}

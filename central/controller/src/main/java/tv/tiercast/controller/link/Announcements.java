@@ -1,0 +1,72 @@
+package tv.tiercast.controller.link;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.Presence;
+import tv.tiercast.protocol.site.Topology;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+
+/** The frames that every agent gets alike. */
+final class Announcements {
+    private @Nullable ClusterView encoded;
+    private byte[] withConfig = {};
+
+    static byte[] presence(int controller, Iterable<? extends HostedShard> shards) {
+        Presence.Builder presence =
+                Presence.newBuilder().setController(controller).setTakesFallbacks(true);
+        shards.forEach(shard -> presence.addShards(shard.presence()));
+        return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
+    }
+
+    static byte[] revocations(List<String> all) {
+        return ControllerFrame.newBuilder().addAllRevocations(all).build().toByteArray();
+    }
+
+    /** The topology and the configuration. Encoding it anew for each new link would cost more than its handshake. */
+    synchronized byte[] wholeNetwork(ClusterView fleet) {
+        if (!fleet.equals(encoded)) {
+            withConfig = network(fleet, true);
+            encoded = fleet;
+        }
+        return withConfig;
+    }
+
+    static byte[] topology(ClusterView fleet) {
+        return network(fleet, false);
+    }
+
+    private static byte[] network(ClusterView fleet, boolean withConfig) {
+        ControllerFrame.Builder frame = ControllerFrame.newBuilder().setTopology(topology(fleet.directory()));
+        if (withConfig) {
+            Settings settings = fleet.settings();
+            NetworkConfig catalog =
+                    settings.getConfig().toBuilder().clearSites().build();
+            frame.setConfig(catalog).addAllConfigSeals(LostCatalog.seals(catalog, settings.getTicketKeysList()));
+            if (settings.hasRestoredFrom()) {
+                frame.setRestoredFrom(settings.getRestoredFrom());
+            }
+        }
+        return frame.build().toByteArray();
+    }
+
+    private static Topology.Builder topology(Directory directory) {
+        Topology.Builder topology =
+                Topology.newBuilder().setVersion(directory.version()).setShardCount(directory.shardCount());
+        for (Member member : directory.members()) {
+            Topology.Controller.Builder controller = topology.addControllersBuilder()
+                    .setId(member.id())
+                    .setSiteAddress(member.siteAddress().toString());
+            for (int shard = 0; shard < directory.shardCount(); shard++) {
+                if (directory.shards().get(shard).replicas().contains(member.id())) {
+                    controller.addShards(shard);
+                }
+            }
+        }
+        return topology;
+    }
+}

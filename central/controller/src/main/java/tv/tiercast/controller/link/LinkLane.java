@@ -1,0 +1,221 @@
+package tv.tiercast.controller.link;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.Echo;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkGuard;
+import tv.tiercast.runtime.LinkHandler;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Release;
+
+/** The agents' links on one loop. It checks who may speak for which site, and sorts messages by shard. */
+final class LinkLane implements LinkHandler {
+    static final long ALL_SHARDS = -1;
+
+    private static final long PRESENCE_MS = 100;
+    private static final int MAX_SILENT_TICKS = 100;
+
+    private final Loop loop;
+    private final NodeContext node;
+    private final LinkGuard guard;
+    private final OldAgents oldAgents;
+    private final ProbePort probes;
+    private final LostCatalog lostCatalog;
+    private final Announcements announcements;
+    private final Map<Integer, ? extends HostedShard> shards;
+    private final Map<Link, AgentLink> links = new LinkedHashMap<>();
+    private final AgentOutbox outbox = new AgentOutbox();
+    private final AtomicLong changedShards = new AtomicLong();
+    private volatile int linkCount;
+    private long announcedDirectory;
+    private long announcedConfig;
+
+    LinkLane(
+            Loop loop,
+            NodeContext node,
+            LinkGuard guard,
+            OldAgents oldAgents,
+            ProbePort probes,
+            LostCatalog lostCatalog,
+            Announcements announcements,
+            Map<Integer, ? extends HostedShard> shards) {
+        this.loop = loop;
+        this.node = node;
+        this.guard = guard;
+        this.oldAgents = oldAgents;
+        this.probes = probes;
+        this.lostCatalog = lostCatalog;
+        this.announcements = announcements;
+        this.shards = shards;
+        new LinkRounds<>(loop, PRESENCE_MS, links.values(), this::beat);
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    int linkCount() {
+        return linkCount;
+    }
+
+    /**
+     * Tells the agents that have spoken for these shards at once, and leaves the others to their next beat. Any thread
+     * may call it.
+     */
+    void announceSoon(long shardBits) {
+        if (changedShards.getAndUpdate(bits -> bits | shardBits) == 0) {
+            loop.execute(() -> {
+                long bits = changedShards.getAndSet(0);
+                sendPresence(links.values().stream()
+                        .filter(agent -> bits == ALL_SHARDS || (agent.shardBits & bits) != 0)
+                        .toList());
+            });
+        }
+    }
+
+    /** Shards may share a bit. */
+    static long bitOf(int shard) {
+        return 1L << (shard % Long.SIZE);
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        AgentLink agent = new AgentLink(link, node.counters());
+        if (link.peer().role() != Identity.Role.AGENT) {
+            agent.drop("its certificate is not an agent's");
+            return;
+        }
+        announceNetwork();
+        links.put(link, agent);
+        linkCount = links.size();
+        guard.keepInformed(link, Announcements::revocations);
+        agent.send(announcements.wholeNetwork(node.fleet()));
+        agent.probeKey = probes.issueKey();
+        agent.send(
+                ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
+        agent.send(Announcements.presence(node.id(), shards.values()));
+    }
+
+    @Override
+    public void onFrame(Link link, byte[] frame) {
+        AgentLink agent = links.get(link);
+        if (agent == null || !agent.isOpen()) {
+            return;
+        }
+        agent.silentTicks = 0;
+        try {
+            AgentFrame parsed = AgentFrame.parseFrom(frame);
+            agent.agentMs = parsed.getNowMs();
+            if (agent.agentMs != 0) {
+                agent.datesFrames = true;
+            }
+            agent.readMs = loop.nowMs();
+            guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
+            if (parsed.hasCatalog()) {
+                lostCatalog.onOffer(parsed.getCatalog(), node.fleet().settings());
+            }
+            if (oldAgents.sent(agent, parsed.getMessagesList())) {
+                onClose(link);
+                agent.refuse(parsed.getMessages(0).getSite(), Release.TOO_OLD);
+            } else {
+                route(agent, parsed.getMessagesList());
+            }
+        } catch (InvalidProtocolBufferException e) {
+            agent.drop("it sent a malformed frame: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void onClose(Link link) {
+        AgentLink agent = links.remove(link);
+        if (agent != null) {
+            agent.onClosed();
+            probes.withdraw(agent.probeKey);
+            linkCount = links.size();
+        }
+    }
+
+    private void route(AgentLink agent, List<FromSite> messages) {
+        ClusterView fleet = node.fleet();
+        Int2ObjectMap<List<FromSite>> byShard = new Int2ObjectArrayMap<>();
+        boolean urgent = false;
+        for (FromSite message : messages) {
+            int site = message.getSite();
+            if (agent.mayServe(site)) {
+                if (message.hasAdopt() && lostCatalog.delays(message.getAdopt(), fleet.settings(), loop.nowMs())) {
+                    continue;
+                }
+                urgent |= agent.isUrgent(message);
+                byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
+                        .add(agent.vouchFor(message));
+            } else {
+                String error = "site " + Integer.toUnsignedString(site) + " is outside this agent's certificate";
+                outbox.add(agent, ToSite.newBuilder().setSite(site).setError(error));
+            }
+        }
+        for (Int2ObjectMap.Entry<List<FromSite>> batch : byShard.int2ObjectEntrySet()) {
+            agent.shardBits |= bitOf(batch.getIntKey());
+            HostedShard shard = shards.get(batch.getIntKey());
+            if (shard != null) {
+                shard.inbox().offer(agent, batch.getValue(), urgent);
+            }
+        }
+        outbox.flush();
+    }
+
+    private void beat(List<AgentLink> due) {
+        for (AgentLink agent : due) {
+            if (++agent.silentTicks > MAX_SILENT_TICKS) {
+                agent.drop("it has been silent for " + MAX_SILENT_TICKS * PRESENCE_MS / 1000 + " s");
+            }
+        }
+        sendPresence(due);
+    }
+
+    private void sendPresence(List<AgentLink> agents) {
+        if (!agents.isEmpty()) {
+            announceNetwork();
+            byte[] presence = Announcements.presence(node.id(), shards.values());
+            long nowMs = loop.nowMs();
+            // Two encoded frames in a row read as one.
+            agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));
+        }
+    }
+
+    private static byte[] echo(AgentLink agent, long nowMs) {
+        Echo.Builder echo =
+                Echo.newBuilder().setAgentMs(agent.agentMs).setHeldMs(agent.agentMs == 0 ? 0 : nowMs - agent.readMs);
+        return ControllerFrame.newBuilder().setEcho(echo).build().toByteArray();
+    }
+
+    private void announceNetwork() {
+        ClusterView fleet = node.fleet();
+        if (fleet.directory().version() != announcedDirectory) {
+            sendToAll(
+                    fleet.lineup().version() != announcedConfig
+                            ? announcements.wholeNetwork(fleet)
+                            : Announcements.topology(fleet));
+            announcedDirectory = fleet.directory().version();
+            announcedConfig = fleet.lineup().version();
+        }
+    }
+
+    private void sendToAll(byte[] frame) {
+        List.copyOf(links.values()).forEach(agent -> agent.send(frame));
+    }
+}

@@ -1,0 +1,150 @@
+package tv.tiercast.controller.node;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.controller.operator.SiteOverrides;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.runtime.OperationFailedException;
+
+/** One version of the directory, with its settings compiled. Immutable, so all loops share it. */
+public final class ClusterView {
+    private final Directory directory;
+    private final Settings settings;
+    private final Lineup lineup;
+    private final Int2ObjectMap<SiteConfig> sites;
+    private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, List<Declaration>> restored;
+
+    /** Reuses whatever has not changed since {@code previous}. */
+    public ClusterView(Directory directory, @Nullable ClusterView previous) {
+        this.directory = directory;
+        this.settings = previous != null && previous.settings.getRevision() == directory.settingsVersion()
+                ? previous.settings
+                : parse(directory);
+        this.restored = previous != null
+                ? previous.restored
+                : settings.getRestoredDeclarationsList().stream()
+                        .collect(groupingBy(
+                                SiteDeclaration::getSite, mapping(SiteDeclaration::getDeclaration, toList())));
+        settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
+        NetworkConfig config = settings.getConfig();
+        if (previous != null && previous.lineup.version() == config.getVersion()) {
+            this.lineup = previous.lineup;
+            this.sites = previous.sites;
+        } else {
+            this.lineup = Lineup.of(config);
+            this.sites = sitesBy(config.getSitesList());
+        }
+    }
+
+    private ClusterView(ClusterView whole, int site) {
+        this.directory = whole.directory;
+        this.settings = whole.settings;
+        this.lineup = whole.lineup;
+        this.restored = whole.restored;
+        this.sites =
+                sitesBy(List.of(whole.sites.get(site).toBuilder().setId(site).build()));
+    }
+
+    private static Int2ObjectMap<SiteConfig> sitesBy(List<SiteConfig> list) {
+        Int2ObjectMap<SiteConfig> byId = new Int2ObjectOpenHashMap<>(list.size());
+        byId.defaultReturnValue(SiteConfig.newBuilder().setTvShare(1).build());
+        list.forEach(site -> byId.put(site.getId(), site));
+        return byId;
+    }
+
+    /** The same fleet without its other sites. */
+    public ClusterView only(int site) {
+        return new ClusterView(this, site);
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    public Lineup lineup() {
+        return lineup;
+    }
+
+    public int shardOf(int site) {
+        return Integer.remainderUnsigned(site, directory.shardCount());
+    }
+
+    public List<Integer> replicasOf(int shard) {
+        return directory.shards().get(shard).replicas();
+    }
+
+    public boolean hasSite(int site) {
+        return sites.containsKey(site);
+    }
+
+    public IntStream sitesOf(int shard) {
+        return sites.keySet().intStream().filter(site -> shardOf(site) == shard).sorted();
+    }
+
+    /** Nothing for a site that has been taken out of the configuration. */
+    public long baseKbps(int site) {
+        return Budgets.baseKbps(sites.get(site));
+    }
+
+    public long uplinkKbps(int site) {
+        return sites.get(site).getUplinkKbps();
+    }
+
+    public double tvShare(int site) {
+        return sites.get(site).getTvShare();
+    }
+
+    public List<Declaration> restoredDeclarations(int site) {
+        return restored.getOrDefault(site, List.of());
+    }
+
+    public long keysVersion(int site) {
+        return settings.getTicketKeysVersion() + overridesOf(site).getVersion();
+    }
+
+    /** With the overrides, so that an agent can never check a ticket without them. */
+    public SiteKeys keysOf(int site) {
+        return MasterKeys.forSite(settings.getTicketKeysList(), keysVersion(site), site).toBuilder()
+                .setOverrides(overridesOf(site).getOverrides())
+                .addAllRevokedTokens(settings.getRevokedTokensList())
+                .build();
+    }
+
+    private SiteOverrides overridesOf(int site) {
+        return overrides.getOrDefault(site, SiteOverrides.getDefaultInstance());
+    }
+
+    private static Settings parse(Directory directory) {
+        try {
+            return Settings.newBuilder()
+                    .mergeFrom(directory.settings())
+                    .setRevision(directory.settingsVersion())
+                    .build();
+        } catch (InvalidProtocolBufferException e) {
+            throw new OperationFailedException("the cluster's settings are in an unknown format", e);
+        }
+    }
+}

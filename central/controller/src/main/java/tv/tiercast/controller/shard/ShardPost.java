@@ -1,0 +1,106 @@
+package tv.tiercast.controller.shard;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.link.AgentOutbox;
+import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.site.SiteHost;
+import tv.tiercast.controller.wire.DeclareAnswers;
+import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.Replica;
+import tv.tiercast.runtime.SiteLogLines;
+
+/** Gives a shard's sites the time of the present turn, and sends what they say when it ends. */
+final class ShardPost implements SiteHost {
+    private static final long ELECTION_MS = 750;
+
+    private final Replica replica;
+    private final NodeContext node;
+    private final AgentOutbox outbox = new AgentOutbox();
+    private final Map<Integer, DeclareAnswers.Builder> answers = new TreeMap<>();
+    private final SiteLogLines siteLog;
+    private long nowMs;
+    private boolean leading;
+    private long quorumUntilMs = Long.MIN_VALUE;
+
+    ShardPost(Replica replica, NodeContext node) {
+        this.replica = replica;
+        this.node = node;
+        this.siteLog = new SiteLogLines(LoggerFactory.getLogger(ShardStateMachine.class), replica.loop());
+        beginTurn();
+    }
+
+    void setLeading(boolean leading) {
+        this.leading = leading;
+    }
+
+    void beginTurn() {
+        nowMs = replica.loop().nowMs();
+    }
+
+    void endTurn() {
+        quorumUntilMs = replica.served() ? nowMs + ELECTION_MS : quorumUntilMs;
+        outbox.flush();
+        if (!answers.isEmpty()) {
+            answers.forEach((caller, items) -> node.peers()
+                    .send(
+                            caller,
+                            Cluster.NO_SHARD,
+                            PeerMessage.newBuilder().setDeclareAnswers(items).build()));
+            answers.clear();
+        }
+    }
+
+    @Override
+    public NodeContext node() {
+        return node;
+    }
+
+    @Override
+    public long nowMs() {
+        return nowMs;
+    }
+
+    @Override
+    public boolean isLeading() {
+        return leading;
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return replica.served() || nowMs < quorumUntilMs;
+    }
+
+    @Override
+    public SiteLogLines siteLog() {
+        return siteLog;
+    }
+
+    @Override
+    public AgentOutbox outbox() {
+        return outbox;
+    }
+
+    @Override
+    public void tell(int controller, PeerMessage.Builder message) {
+        node.peers().send(controller, replica.shard(), message.build());
+    }
+
+    @Override
+    public void tellLeader(PeerMessage.Builder message) {
+        int leader = replica.leader();
+        if (leader != Replica.NOBODY && leader != node.id()) {
+            node.counters().count(Counter.MESSAGES_PASSED_ON);
+            tell(leader, message);
+        }
+    }
+
+    @Override
+    public void answer(int controller, DeclareAnswers.Item answer) {
+        answers.computeIfAbsent(controller, unused -> DeclareAnswers.newBuilder())
+                .addItems(answer);
+    }
+}

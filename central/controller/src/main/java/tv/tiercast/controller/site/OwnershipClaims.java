@@ -1,0 +1,250 @@
+package tv.tiercast.controller.site;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.core.ledger.CountLimit;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.Attach;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.ToSite;
+
+/** Agents that want to own a site, and a site's own ledger when it is newer than the cluster's. */
+final class OwnershipClaims {
+    static final long STANDBY_SILENCE_MS = 3000;
+
+    /** A claimant repeats itself, so one that has fallen silent is forgotten. */
+    private static final long HOLD_MS = 1000;
+
+    /** Longer than any agent that holds a site's table leaves between two messages. */
+    private static final long AHEAD_FOR_MS = 3_000;
+
+    private static final long LONGEST_BID_GAP_MS = 2_500;
+    private static final int MAX_ADDRESS_CHARS = 300;
+
+    record Claim(ReplicatedSite.Origin origin, FromSite message, long atMs, boolean grantable) {}
+
+    private final SiteLog log;
+    private final SiteHost host;
+    private final Set<AgentLink> standbys = new LinkedHashSet<>(0);
+    private @Nullable Claim claim;
+    private @Nullable SiteSnapshot offered;
+    private boolean ownerIsOfEarlierRelease;
+    private long aheadVersion;
+    private long aheadUntilMs = Long.MIN_VALUE;
+    private long nextAskMs = Long.MIN_VALUE;
+    private long firstBidMs = Long.MIN_VALUE / 2;
+    private long lastBidMs = Long.MIN_VALUE / 2;
+
+    OwnershipClaims(SiteLog log, SiteHost host) {
+        this.log = log;
+        this.host = host;
+    }
+
+    void onOwner(ReplicatedSite.Origin origin) {
+        AgentLink link = origin.link();
+        if (link != null) {
+            ownerIsOfEarlierRelease = link.isOfEarlierRelease();
+        }
+    }
+
+    /** Takes a message from an agent that does not own the site. */
+    void onStranger(ReplicatedSite.Origin origin, FromSite sent, long ownerSilentMs) {
+        FromSite message = mayDisplaceOwner(origin.link()) ? sent : asStandby(sent);
+        boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
+        Attach attach = message.getAttach();
+        if (wantsIt
+                && (attach.getViewerAddress().length() > MAX_ADDRESS_CHARS
+                        || !isPossible(
+                                attach.getForwarderEpoch(), log.ledger().owner().getEpoch()))) {
+            reply(origin, ToSite.newBuilder().setError("the viewer address or the forwarder's epoch is out of range"));
+            return;
+        }
+        boolean vacant = !attach.getStandby()
+                || log.ledger().owner().getEpoch() <= attach.getFailedEpoch()
+                || (wantsIt && isWitnessed(ownerSilentMs));
+        if (wantsIt) {
+            noteStandby(origin.link());
+            boolean mayHoldMore = isAhead(message) || (attach.getTableUnread() && !log.isOwned());
+            hold(new Claim(origin, message, host.nowMs(), vacant && !mayHoldMore));
+        }
+        if (log.isOwned() && !(wantsIt && vacant)) {
+            reply(origin, ToSite.newBuilder().setFencedBy(log.ledger().owner()));
+        }
+        if (origin.link() != null && message.getRelay()) {
+            host.tellLeader(PeerMessage.newBuilder().setPassedOn(message));
+        }
+    }
+
+    /**
+     * Asks for, and takes, the ledger of a site that holds records unknown here. A leader that has merely been
+     * deposed asks too, but can commit nothing.
+     */
+    void checkForLostState(ReplicatedSite.Origin origin, FromSite message, boolean ownerIsHeard) {
+        // A standby offers no ledger beside a living owner, so there is nothing to wait for.
+        if (isAhead(message)
+                && host.isLeading()
+                && (!ownerIsHeard || log.isOwner(message.getClockId()))
+                && isPossible(message.getHaveVersion(), log.ledger().version())) {
+            aheadVersion = message.getHaveVersion();
+            aheadUntilMs = host.nowMs() + AHEAD_FOR_MS;
+        }
+        if (!isAhead(message) || !host.isLeading() || (origin.link() == null && !message.hasAdopt())) {
+            return;
+        }
+        if (message.hasAdopt() && message.getAdopt().getSite() == log.ledger().site()) {
+            SiteSnapshot snapshot = message.getAdopt();
+            if (isPossible(snapshot.getOwner().getEpoch(), log.ledger().owner().getEpoch())
+                    && isPossible(snapshot.getVersion(), log.ledger().version())) {
+                offered = snapshot;
+            } else {
+                reply(origin, ToSite.newBuilder().setError("the ledger's epoch or version is out of range"));
+            }
+        } else if (host.nowMs() >= nextAskMs || message.hasAttach()) {
+            // Every claimant is asked, since only the one that is next in line may answer.
+            // It must not use up the owner's turn, whose messages claim nothing.
+            nextAskMs = message.hasAttach() ? nextAskMs : host.nowMs() + HOLD_MS / 2;
+            reply(origin, ToSite.newBuilder().setWantSnapshot(true));
+        }
+    }
+
+    /** Sends it to the agents that have asked for the site, one of which may have to act for an owner that has failed. */
+    void tellStandbys(ToSite.Builder message) {
+        standbys.stream()
+                .filter(AgentLink::isOpen)
+                .forEach(link -> host.outbox().add(link, message));
+    }
+
+    /** Whether an agent has lately shown records that this ledger has lost. One that never had an owner has sent none. */
+    boolean isSiteAhead() {
+        return log.isOwned() && isAhead(aheadVersion) && host.nowMs() < aheadUntilMs;
+    }
+
+    boolean hasWork() {
+        if (claim != null && host.nowMs() - claim.atMs > HOLD_MS) {
+            claim = null;
+        }
+        return offered != null || (claim != null && claim.grantable);
+    }
+
+    /** The site's own ledger, if it is still newer than ours. It is handed out once. */
+    @Nullable
+    SiteSnapshot takeOffered() {
+        SiteSnapshot snapshot = offered;
+        offered = null;
+        return snapshot != null && isAhead(snapshot.getVersion()) ? snapshot : null;
+    }
+
+    /** The owner that the waiting claim would make. */
+    @Nullable
+    Owner nextOwner() {
+        if (claim == null || !claim.grantable) {
+            return null;
+        }
+        Attach attach = claim.message.getAttach();
+        Owner present = log.ledger().owner();
+        boolean sameAgent = present.getViewerAddress().equals(attach.getViewerAddress())
+                && (present.getCertificate().isEmpty()
+                        || present.getCertificate().equals(attach.getCertificate()));
+        String replaced = present.getCertificate().isEmpty() ? present.getViewerAddress() : present.getCertificate();
+        return Owner.newBuilder()
+                .setCertificate(attach.getCertificate())
+                .setReplaced(sameAgent ? "" : replaced)
+                .setFormerAddress(present.getViewerAddress())
+                .setSinceWallMs(host.node().wallMs().getAsLong())
+                .setEpoch(Math.max(present.getEpoch(), attach.getForwarderEpoch()) + 1)
+                .setClockId(claim.message.getClockId())
+                .setViewerAddress(attach.getViewerAddress())
+                .build();
+    }
+
+    /** Returns the waiting claim if it is the one that was granted. Any other must be made again. */
+    @Nullable
+    Claim onOwnerChanged() {
+        Claim waiting = claim;
+        claim = null;
+        ownerIsOfEarlierRelease = false;
+        Owner owner = log.ledger().owner();
+        if (waiting != null
+                && host.isLeading()
+                && log.isOwner(waiting.message.getClockId())
+                && !owner.getReplaced().isEmpty()) {
+            host.siteLog()
+                    .warn(
+                            log.ledger().site(),
+                            "taken over by " + owner.getCertificate() + " at " + owner.getViewerAddress() + ", from "
+                                    + owner.getReplaced());
+        }
+        // A follower may still hold an earlier, refused claim, whose version is long past.
+        return waiting != null && waiting.grantable && log.isOwner(waiting.message.getClockId()) ? waiting : null;
+    }
+
+    /**
+     * Whether the owner has long been silent, for some of that time while its rivals got through. After our own pause, or a
+     * cut-off of the whole site, a rival's old claim may simply be the first message that we read.
+     */
+    private boolean isWitnessed(long ownerSilentMs) {
+        long nowMs = host.nowMs();
+        if (nowMs - firstBidMs > ownerSilentMs || nowMs - lastBidMs > LONGEST_BID_GAP_MS) {
+            firstBidMs = nowMs;
+        }
+        lastBidMs = nowMs;
+        return ownerSilentMs >= STANDBY_SILENCE_MS && nowMs - firstBidMs >= HOLD_MS;
+    }
+
+    /**
+     * An agent of 0.1.0 claims every site as it starts, just as one of 0.2.0 does when told to take over. So neither may
+     * displace a later release. A claim without a link has been judged by the replica that passed it on.
+     */
+    private boolean mayDisplaceOwner(@Nullable AgentLink link) {
+        return link == null || !link.isOfEarlierRelease() || ownerIsOfEarlierRelease;
+    }
+
+    private static FromSite asStandby(FromSite message) {
+        return message.hasAttach()
+                ? message.toBuilder()
+                        .setAttach(message.getAttach().toBuilder().setStandby(true))
+                        .build()
+                : message;
+    }
+
+    private void noteStandby(@Nullable AgentLink link) {
+        if (link != null && standbys.add(link)) {
+            standbys.removeIf(other -> !other.isOpen());
+        }
+    }
+
+    private void hold(Claim next) {
+        boolean copyOfDirect =
+                claim != null && next.origin.link() == null && claim.message.getClockId() == next.message.getClockId();
+        if (claim != null && copyOfDirect) {
+            claim = new Claim(claim.origin, next.message, next.atMs, next.grantable);
+        } else if (claim == null || next.grantable || !claim.grantable) {
+            claim = next;
+        }
+    }
+
+    private boolean isPossible(long number, long known) {
+        return CountLimit.allows(number, known, host.node().wallMs().getAsLong());
+    }
+
+    private boolean isAhead(FromSite message) {
+        return isAhead(message.getHaveVersion());
+    }
+
+    /** The records of a ledger that has never had an owner have never reached a site. */
+    private boolean isAhead(long siteVersion) {
+        return siteVersion > (log.isOwned() ? log.ledger().version() : 0);
+    }
+
+    private void reply(ReplicatedSite.Origin origin, ToSite.Builder message) {
+        message.setSite(log.ledger().site());
+        AgentLink link = origin.link();
+        if (link != null) {
+            host.outbox().add(link, message);
+        }
+    }
+}

@@ -1,0 +1,298 @@
+package tv.tiercast.controller.site;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.wire.Declare;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+/**
+ * One site on one replica. Leader and followers keep the same things, the work that waits included, so
+ * that any of them can take over at once. Only the leader makes records: see {@link SiteLead}.
+ */
+public final class ReplicatedSite implements SiteView {
+    final SiteLog log;
+    final SiteHost host;
+    final HeldDeclarations declarations = new HeldDeclarations();
+    final OwnershipClaims claims;
+    final InstalledVersions installedVersions = new InstalledVersions();
+
+    /** Replaced when the site gets a new owner. */
+    OwnerSession session;
+
+    private final LoadSeries series = new LoadSeries();
+    private final SiteReports reports = new SiteReports();
+    private final UnappliedMoves unapplied = new UnappliedMoves();
+    private long nextSampleMs;
+    private long sampledBudgetVersion;
+
+    public ReplicatedSite(SiteLog log, SiteHost host) {
+        this.log = log;
+        this.host = host;
+        this.claims = new OwnershipClaims(log, host);
+        this.session = new OwnerSession(log, host);
+        this.nextSampleMs = host.nowMs() + log.ledger().site() * 37L % LoadSeries.PERIOD_MS;
+    }
+
+    public int id() {
+        return log.ledger().site();
+    }
+
+    public SiteLog log() {
+        return log;
+    }
+
+    /** Takes a message from an agent, which may or may not be the owner. */
+    public void onMessage(Origin origin, FromSite message, boolean withStates) {
+        claims.checkForLostState(origin, message, isConnected());
+        if (message.hasAttach()) {
+            reports.onAttach(message.getAttach(), host.node().fleet().settings().getRestoredTokensList());
+        }
+        if (log.isOwner(message.getClockId())) {
+            claims.onOwner(origin);
+            session.onMessage(origin, message, withStates);
+            reports.onMessage(message, host.node().wallMs().getAsLong());
+            if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
+                sample();
+            }
+            declarations.settle(log, session.contact, host);
+        } else {
+            claims.onStranger(origin, message, session.silentMs());
+        }
+    }
+
+    /** Takes a question that the leader has for the owner. */
+    public void onPassBack(ToSite message) {
+        session.feed.send(message);
+    }
+
+    public void onDeclaration(int caller, long call, Declare.Item item) {
+        declarations.hold(caller, call, item, host.nowMs());
+        Declaration declaration = item.getDeclaration().getDeclaration();
+        // Without a quorum the cut may never be committed, and the site would have fallen back for nothing.
+        if (isConnected()
+                && host.hasQuorum()
+                && Budgets.effectiveKbps(Budgets.take(ledger().budget(), declaration)) < ledger().loadKbps()) {
+            ToSite.Builder cut = ToSite.newBuilder().setSite(id()).addPassedOn(declaration);
+            session.feed.send(cut.build());
+            claims.tellStandbys(cut);
+        }
+        declarations.settle(log, session.contact, host);
+    }
+
+    /** Throws what {@link Ledger#apply} throws, with no effect. */
+    public void apply(long index, LogStep step) {
+        OptionalLong capacityBefore = log.capacityKbps();
+        keepIfItMayPend(step.record());
+        installedVersions.note(step.record(), ledger());
+        if (!log.apply(index, step)) {
+            return;
+        }
+        SiteRecord record = step.record();
+        count(record);
+        if (step.encoded().hasAdopted()) {
+            declarations.onAdopted();
+        }
+        if (record.hasOwner() || step.encoded().hasAdopted()) {
+            changeOwner();
+        }
+        session.requests.settleThrough(ledger().throughSeq());
+        if (record.hasBudget()) {
+            OptionalLong capacity = log.capacityKbps();
+            if (!host.isLeading() && !capacity.equals(capacityBefore)) {
+                session.contact.onCapacityCommitted(capacity, record.getVersion());
+            }
+            declarations.settle(log, session.contact, host);
+        }
+        // Followers send budgets too, in case the leader is gone or cannot reach the site.
+        if (record.hasBudget() || session.feed.isSource()) {
+            session.feed.push();
+        }
+    }
+
+    /** Called several times a second, and when this replica starts to lead. */
+    public void tick() {
+        unapplied.onInstalled(session.contact.installedVersion());
+        declarations.settle(log, session.contact, host);
+        if (session.feed.isSource()) {
+            session.feed.push();
+        }
+        if (host.nowMs() >= nextSampleMs) {
+            nextSampleMs += ((host.nowMs() - nextSampleMs) / LoadSeries.PERIOD_MS + 1) * LoadSeries.PERIOD_MS;
+            sample();
+            log.declared.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
+        }
+    }
+
+    /** Whether the site carries more than a declaration or a link reading that is not in its ledger yet allows. */
+    public boolean awaitsCut() {
+        Budget declared = declarations.addTo(ledger().budget());
+        OptionalLong capacity = session.contact.capacityKbps();
+        long loadKbps = ledger().loadKbps();
+        return (capacity != null && capacity.orElse(Long.MAX_VALUE) < loadKbps)
+                || Budgets.effectiveKbps(declared) < loadKbps;
+    }
+
+    /** Whether a follower has lately passed on a message from the site. */
+    public boolean isRelayed() {
+        return session.feed.isRelayed();
+    }
+
+    public int waitingRequests() {
+        return session.requests.size();
+    }
+
+    public boolean isConnected() {
+        return session.contact.isConnected(host.nowMs());
+    }
+
+    @Override
+    public Ledger ledger() {
+        return log.ledger();
+    }
+
+    @Override
+    public Ledger appliedLedger() {
+        unapplied.onInstalled(session.contact.installedVersion());
+        Ledger held = unapplied.held(host.nowMs() - (isConnected() ? HeldDeclarations.CONFIRM_MS : 0));
+        return held == null ? ledger() : held;
+    }
+
+    @Override
+    public @Nullable StandingFallback fallback() {
+        FallbackNotice notice = session.contact.fallback();
+        if (notice == null || notice.getNumber() == 0) {
+            return null;
+        }
+        return StandingFallback.newBuilder()
+                .setBudgetKbps(notice.getBudgetKbps())
+                .setLoadKbps(notice.getLoadKbps())
+                .setMoved(notice.getViewers())
+                .setParked(notice.getParked())
+                .setLastedMs(Math.max(0, siteNowMs() - notice.getSinceMs()))
+                .build();
+    }
+
+    @Override
+    public Collection<Long> revokedTokens() {
+        return reports.revokedTokens();
+    }
+
+    @Override
+    public Optional<Boolean> steersVideo() {
+        return reports.steersVideo();
+    }
+
+    @Override
+    public boolean isUntold(long viewer) {
+        return isConnected() && reports.isUntold(viewer);
+    }
+
+    @Override
+    public Measurements measurements() {
+        return session.measurements;
+    }
+
+    @Override
+    public long siteNowMs() {
+        return session.contact.siteNowMs(host.nowMs());
+    }
+
+    @Override
+    public Contact contact() {
+        SiteContact contact = session.contact;
+        return new Contact(
+                isConnected(),
+                contact.silentMs(host.nowMs()),
+                contact.installedVersion(),
+                log.isOwned() && contact.savedVersion() < log.budgetVersion(),
+                contact.forwarderDown(),
+                contact.sentBytes(),
+                contact.sentKbps());
+    }
+
+    @Override
+    public List<ViewerEvent> story(long viewer) {
+        return reports.story(viewer, log.story(viewer));
+    }
+
+    @Override
+    public Collection<Declaration> declared() {
+        return log.declared.all();
+    }
+
+    @Override
+    public List<NodeVitals> vitals() {
+        return isConnected() ? reports.vitals() : List.of();
+    }
+
+    @Override
+    public List<LoadSample> series() {
+        return series.samples();
+    }
+
+    private boolean hasAppliedBudget() {
+        return session.contact.isHeard() && session.contact.installedVersion() >= log.budgetVersion();
+    }
+
+    private void sample() {
+        long wallMs = host.node().wallMs().getAsLong();
+        long sentKbps = isConnected() ? session.contact.sentKbps() : 0;
+        StandingFallback fallback = fallback();
+        if (fallback != null) {
+            series.sample(wallMs, fallback, ledger().size(), sentKbps);
+        } else if (hasAppliedBudget()) {
+            sampledBudgetVersion = log.budgetVersion();
+            series.sample(wallMs, ledger(), sentKbps);
+        } else if (session.contact.isHeard()) {
+            series.repeat(wallMs, sentKbps);
+        }
+    }
+
+    private void keepIfItMayPend(SiteRecord record) {
+        long installed = session.contact.installedVersion();
+        if (record.getChangesCount() > 0
+                && installed > 0
+                && (record.hasBudget() || installed < log.budgetVersion() || !isConnected())) {
+            unapplied.onInstalled(installed);
+            unapplied.keep(ledger(), host.nowMs());
+        }
+    }
+
+    private void changeOwner() {
+        installedVersions.onOwnerReplaced(session.contact.installedVersion(), session.firstVersion);
+        session = new OwnerSession(log, host);
+        OwnershipClaims.Claim granted = claims.onOwnerChanged();
+        if (granted != null) {
+            session.onMessage(granted.origin(), granted.message(), true);
+        }
+    }
+
+    private void count(SiteRecord record) {
+        host.node().counters().count(Counter.RECORDS_APPLIED);
+        host.node().counters().add(Counter.CHANGES_APPLIED, record.getChangesCount());
+        if (record.getRefusalsCount() > 0) {
+            host.node().counters().add(Counter.REFUSALS_APPLIED, record.getRefusalsCount());
+        }
+    }
+
+    /** Where an agent's message came from: its own link, or else the replica that passed it on. */
+    public record Origin(@Nullable AgentLink link, int passedOnBy) {}
+}

@@ -1,0 +1,35 @@
+package tv.tiercast.controller.site;
+
+import tv.tiercast.controller.link.AgentOutbox;
+import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.wire.DeclareAnswers;
+import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.runtime.SiteLogLines;
+
+/** What a site needs of the shard that holds it. */
+public interface SiteHost {
+    NodeContext node();
+
+    /** Read once for each turn of the loop. */
+    long nowMs();
+
+    /** Whether this replica leads and has applied all that came before. */
+    boolean isLeading();
+
+    /** Whether the shard is served, or was until a moment ago, as it is during a change of leader. */
+    boolean hasQuorum();
+
+    SiteLogLines siteLog();
+
+    /** Flushed at the end of the turn. */
+    AgentOutbox outbox();
+
+    /** Sends a message to another replica of this shard. */
+    void tell(int controller, PeerMessage.Builder message);
+
+    /** Does nothing if this replica leads, or knows of no leader. */
+    void tellLeader(PeerMessage.Builder message);
+
+    /** Sent at the end of the turn. */
+    void answer(int controller, DeclareAnswers.Item answer);
+}

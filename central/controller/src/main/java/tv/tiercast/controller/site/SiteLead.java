@@ -1,0 +1,329 @@
+package tv.tiercast.controller.site;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.wire.SiteStep;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.SitePlanner;
+import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.replication.Replica;
+
+/** The leader's part for one site, for one term: says how soon it needs a record, and makes that record. */
+public final class SiteLead {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteLead.class);
+
+    private static final int REQUESTS_PER_ENTRY = 512;
+    private static final int REQUESTS_WITH_A_CUT = 16;
+    private static final int MAX_ADOPTED_BYTES = Replica.MAX_ENTRY_BYTES * 7 / 8;
+    private static final long RETRY_AFTER_FAILURE_MS = 250;
+
+    // A record is planned on top of one in flight only when waiting would cost more than copying the ledger. Requests
+    // wait longer than cuts, since they are cheaper in batches.
+    private static final long CUTS_GO_AHEAD_MS = 8;
+    private static final long REQUESTS_GO_AHEAD_MS = 50;
+    /** Each wait is that much longer for every so many viewers, as a large site's own plans slow its commits. */
+    private static final int VIEWERS_PER_WAIT = 5_000;
+
+    private static final int MAX_IN_FLIGHT_FOR_REQUESTS = 8;
+    private static final int MAX_IN_FLIGHT = 12;
+
+    private final ReplicatedSite site;
+    private final RecordsInFlight inFlight;
+    private final SiteHost host;
+    private final Measurements unmeasured = new Measurements();
+    private SitePlanner planner = new SitePlanner();
+    /** The last entry left requests waiting, and the next need not wait for its commit. */
+    private boolean behind;
+
+    private long retryAtMs = Long.MIN_VALUE;
+
+    public SiteLead(ReplicatedSite site) {
+        this.site = site;
+        this.host = site.host;
+        this.inFlight = new RecordsInFlight(site.log);
+    }
+
+    /**
+     * Takes constant time.
+     *
+     * @param wallMs a time of day that has surely come
+     * @param commitMs how long a record may take to commit
+     */
+    public WorkUrgency urgency(long wallMs, long commitMs) {
+        if (host.nowMs() < retryAtMs || inFlight.endsSession() || !hasRoom(MAX_IN_FLIGHT, CUTS_GO_AHEAD_MS, commitMs)) {
+            return WorkUrgency.NONE;
+        }
+        // A record would take a version that the site already has for another. Only its ledger, or a new owner, can
+        // help.
+        if (site.claims.isSiteAhead()) {
+            return site.claims.hasWork() ? WorkUrgency.BUDGET : WorkUrgency.NONE;
+        }
+        Budget budget = inFlight.budget();
+        OptionalLong capacity = site.session.contact.capacityKbps();
+        if (site.claims.hasWork()
+                || openMend() != null
+                || !site.declarations.addTo(budget).equals(budget)
+                || (capacity != null && capacity.orElse(Long.MAX_VALUE) < Budgets.effectiveKbps(budget))) {
+            return WorkUrgency.BUDGET;
+        }
+        if (site.session.requests.hasAfter(inFlight.throughSeq())
+                && hasRoom(MAX_IN_FLIGHT_FOR_REQUESTS, behind ? 0 : REQUESTS_GO_AHEAD_MS, commitMs)) {
+            return WorkUrgency.REQUESTS;
+        }
+        if (inFlight.entries() > 0) {
+            return WorkUrgency.NONE;
+        }
+        Ledger ledger = site.ledger();
+        ClusterView fleet = host.node().fleet();
+        // A cut-off site keeps its assignments, and so does one planned under settings that have not come here yet.
+        // Under a fallback, a record would only be held back.
+        boolean due = site.isConnected()
+                && site.session.contact.fallback() == null
+                && fleet.lineup().version() >= ledger.configVersion()
+                && planner.dueAtMs(ledger, fleet.lineup(), measurements(commitMs)) <= site.siteNowMs();
+        return due || !wantedBudget(fleet, wallMs).equals(ledger.budget()) ? WorkUrgency.UPKEEP : WorkUrgency.NONE;
+    }
+
+    /**
+     * Makes the site's steps for the next entry, which the caller must propose; none if there is nothing to say after
+     * all. While the budget binds each request takes a record, and the next is planned on top of it at once.
+     *
+     * @param entry takes each step, and says whether there is room and time for more
+     */
+    public void planEntry(WorkUrgency urgency, long wallMs, long commitMs, Predicate<LogStep> entry) {
+        long firstSeq = inFlight.throughSeq();
+        List<SiteRequest> requests = site.session.requests.after(
+                firstSeq, urgency == WorkUrgency.BUDGET ? REQUESTS_WITH_A_CUT : REQUESTS_PER_ENTRY);
+        requests.replaceAll(request -> usable(request, commitMs));
+        int steps = 0;
+        int settled = 0;
+        LogStep step = nextStep(requests, wallMs, commitMs);
+        while (step != null) {
+            boolean skipped = step.record().getVersion() <= skipsThrough();
+            steps++;
+            settled = (int)
+                    Math.min(requests.size(), Math.max(settled, step.record().getThroughSeq() - firstSeq));
+            // An empty record costs next to nothing, and the answer behind it would otherwise wait for its commit.
+            boolean more = (entry.test(step) || skipped)
+                    && (settled < requests.size() || openMend() != null)
+                    && steps < REQUESTS_PER_ENTRY
+                    && !inFlight.endsSession()
+                    && host.node().allControllersRead(Formats.SEVERAL_STEPS);
+            step = more ? nextStep(requests.subList(settled, requests.size()), wallMs, commitMs) : null;
+        }
+        behind = steps > 0 && settled < requests.size();
+        inFlight.endEntry(steps);
+    }
+
+    private @Nullable LogStep nextStep(List<SiteRequest> requests, long wallMs, long commitMs) {
+        try {
+            SiteSnapshot offered = site.claims.takeOffered();
+            if (offered != null) {
+                return launch(adopt(offered));
+            }
+            Owner owner = site.claims.nextOwner();
+            SiteRecord.Builder record =
+                    owner != null ? emptyRecord().setOwner(owner) : plan(requests, wallMs, commitMs);
+            return record == null ? null : launch(step(record));
+        } catch (RuntimeException e) {
+            // Stopping would only hand the same site, and the same failure, to the next controller.
+            LOG.error("Site {} could not be planned", site.id(), e);
+            host.node().counters().count(Counter.PLANNER_FAILURES);
+            startAfresh();
+            return null;
+        }
+    }
+
+    /** Refuses the waiting joins and channel changes, unplanned. No step if a departure is first in line. */
+    public void refuseRequests(Consumer<LogStep> entry) {
+        SiteRecord.Builder record = emptyRecord();
+        for (SiteRequest request :
+                site.session.requests.after(inFlight.throughSeq(), ControllerRequestQueue.MAX_REQUESTS)) {
+            if (request.getChannel() == 0) {
+                break;
+            }
+            record.setThroughSeq(request.getSeq())
+                    .addRefusals(Refusal.newBuilder()
+                            .setViewer(request.getViewer())
+                            .setRequestKey(request.getRequestKey())
+                            .setChannel(request.getChannel())
+                            .setReason(Reason.OVERLOAD));
+        }
+        host.node().counters().add(Counter.OVERLOAD_REFUSALS, record.getRefusalsCount());
+        if (record.getRefusalsCount() > 0) {
+            LogStep step = step(record);
+            inFlight.add(step);
+            inFlight.endEntry(1);
+            entry.accept(step);
+        }
+    }
+
+    /** The oldest entry in flight has been applied. */
+    public void onApplied() {
+        inFlight.onApplied();
+    }
+
+    /** Forgets the planner's state after a record that it got wrong, and waits a little. */
+    public void startAfresh() {
+        planner = new SitePlanner();
+        site.session.dropMend();
+        retryAtMs = host.nowMs() + RETRY_AFTER_FAILURE_MS;
+    }
+
+    private boolean hasRoom(int mostInFlight, long goAheadMs, long commitMs) {
+        boolean mayGoAhead = commitMs >= goAheadMs * (1 + site.ledger().size() / VIEWERS_PER_WAIT);
+        return inFlight.entries() < (mayGoAhead ? mostInFlight : 1);
+    }
+
+    private @Nullable LogStep launch(@Nullable LogStep step) {
+        if (step != null) {
+            inFlight.add(step);
+        }
+        return step;
+    }
+
+    private @Nullable Mend openMend() {
+        Mend mend = site.session.openMend();
+        return mend == null || inFlight.answersMend(mend.getId()) ? null : mend;
+    }
+
+    /** The last version whose number a fallback may have used; 0 if no question is open. */
+    private long skipsThrough() {
+        Mend question = openMend();
+        return question == null
+                ? 0
+                : Math.min(question.getAboveVersion(), question.getHeldThrough() + FallbackOverlay.MAX_RECORDS);
+    }
+
+    /** None if a record that rested on them would be stale on arrival, as it always would at a cut-off site. */
+    private Measurements measurements(long commitMs) {
+        Measurements measurements = site.measurements();
+        return site.isConnected()
+                        && Measurements.isUsable(measurements.oldestMs(), site.session.latestSiteMs() + commitMs)
+                ? measurements
+                : unmeasured;
+    }
+
+    /** The same for the link state that a request carries. */
+    private SiteRequest usable(SiteRequest request, long commitMs) {
+        return request.getLink() == LinkState.NONE
+                        || Measurements.isUsable(
+                                request.getOldestMeasurementMs(), site.session.latestSiteMs() + commitMs)
+                ? request
+                : request.toBuilder().clearLink().build();
+    }
+
+    private SiteRecord.@Nullable Builder plan(List<SiteRequest> requests, long wallMs, long commitMs) {
+        ClusterView fleet = host.node().fleet();
+        Budget budget = wantedBudget(fleet, wallMs);
+        Mend question = openMend();
+        if (question == null) {
+            return plan(inFlight.ledger(), requests, budget, null, commitMs);
+        }
+        if (inFlight.version() < skipsThrough()) {
+            return emptyRecord();
+        }
+        host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, question.getFallen() ? 1 : 0);
+        host.node().counters().count(Counter.MENDS_PLANNED);
+        MendAnswer answer = new MendAnswer(question, site, inFlight, fleet.lineup(), budget);
+        SiteRecord.Builder record = plan(answer.ledger(), requests, answer.budget(), answer.forPlanner(), commitMs);
+        if (record != null) {
+            answer.complete(record);
+        }
+        return record;
+    }
+
+    private SiteRecord.@Nullable Builder plan(
+            Ledger ledger, List<SiteRequest> requests, Budget budget, @Nullable Mend mend, long commitMs) {
+        Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
+        long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
+        planner.noteClockLeaps(site.session.contact.firstDelayMs());
+        return planner.plan(ledger, host.node().fleet().lineup(), measurements(commitMs), work, siteNowMs);
+    }
+
+    private Budget wantedBudget(ClusterView fleet, long wallMs) {
+        Ledger ledger = site.ledger();
+        Budget budget = inFlight.budget();
+        if (ledger.configVersion() == 0) {
+            budget = declareAll(budget, fleet.restoredDeclarations(site.id()));
+        }
+        if (fleet.lineup().version() >= ledger.configVersion()) {
+            budget = Budgets.withBase(budget, fleet.baseKbps(site.id()));
+        }
+        OptionalLong capacity = site.session.contact.capacityKbps();
+        if (capacity != null) {
+            budget = Budgets.withLink(budget, capacity);
+        }
+        budget = Budgets.expire(site.declarations.addTo(budget), wallMs);
+        // Only a monitor's readings need the share, so it starts no record at a site that has none.
+        if (fleet.lineup().version() >= ledger.configVersion()
+                && (budget.hasLinkKbps() || !budget.equals(inFlight.budget()))) {
+            budget = Budgets.withTvShare(budget, fleet.tvShare(site.id()));
+        }
+        // Settings that trail the ledger's may name the wrong uplink, but a new declaration must not go without one.
+        boolean mayCap = fleet.lineup().version() >= ledger.configVersion() || !budget.equals(ledger.budget());
+        return mayCap ? Budgets.withUplink(budget, fleet.uplinkKbps(site.id())) : budget;
+    }
+
+    /** Takes the site's ledger in place of ours, keeping the declarations that it has not heard of. */
+    private @Nullable LogStep adopt(SiteSnapshot snapshot) {
+        ClusterView fleet = host.node().fleet();
+        Ledger adopted = Ledger.fromSnapshot(snapshot);
+        List<Declaration> ours = wantedBudget(fleet, 0).getDeclarationsList();
+        Budget budget = Budgets.withBase(declareAll(adopted.budget(), ours), fleet.baseKbps(site.id()));
+        budget = Budgets.withUplink(budget, fleet.uplinkKbps(site.id()));
+        planner = new SitePlanner();
+        SiteRecord.Builder record =
+                planner.plan(adopted, fleet.lineup(), unmeasured, Work.of(budget), SitePlanner.NO_SITE_TIME);
+        if (record == null) {
+            return null;
+        }
+        LogStep step = step(record.setConfigVersion(fleet.lineup().version()));
+        SiteStep whole = step.encoded().toBuilder().setAdopted(snapshot).build();
+        if (adopted.size() > SitePlanner.MAX_VIEWERS || whole.getSerializedSize() > MAX_ADOPTED_BYTES) {
+            throw new IllegalArgumentException("the ledger that its agent offers is too large to adopt");
+        }
+        host.node().counters().count(Counter.SITES_ADOPTED);
+        return new LogStep(whole, step.record());
+    }
+
+    private static Budget declareAll(Budget budget, List<Declaration> declarations) {
+        Budget next = budget;
+        for (Declaration declaration : declarations) {
+            next = Budgets.hasRoomFor(next, declaration) ? Budgets.declare(next, declaration) : next;
+        }
+        return next;
+    }
+
+    private SiteRecord.Builder emptyRecord() {
+        return SiteRecord.newBuilder().setSite(site.id()).setVersion(inFlight.version() + 1);
+    }
+
+    private LogStep step(SiteRecord.Builder record) {
+        long installedVersion = site.session.contact.installedVersion();
+        if (installedVersion >= site.session.firstVersion && installedVersion < record.getVersion()) {
+            record.setInstalledVersion(Math.max(installedVersion, record.getInstalledVersion()));
+        }
+        return LogStep.of(record.setWallMs(host.node().clock().likeliestMs()).build());
+    }
+}

@@ -1,0 +1,54 @@
+package tv.tiercast.controller.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.controller.shard.LoneShard.fromSite;
+import static tv.tiercast.controller.shard.LoneShard.request;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.node.Counter;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.replication.Replica;
+
+class ShardOverloadTest {
+    private final LoneShard leader = new LoneShard();
+
+    @BeforeEach
+    void lead() {
+        leader.lead();
+    }
+
+    @Test
+    void behindAStalledLogJoinsAreRefusedButCutsAndDeparturesPass() {
+        IntStream.range(0, 4).forEach(site -> leader.hear(fromSite(site).addRequests(request(1, 1))));
+        leader.replica.runFor(ShardScheduler.STALLED_MS);
+        leader.hear(fromSite(4).addRequests(request(1, 1)).addRequests(request(2, 0)));
+        leader.hear(fromSite(5).setDigest(Digest.newBuilder().setSeq(1).setLinkCapacityKbps(500)));
+        assertThat(leader.proposed).extracting(SiteRecord::getSite).containsExactly(0, 1, 2, 3, 5);
+
+        leader.replica.runFor(ShardScheduler.OVERLOAD_WAIT_MS);
+        leader.commitAll();
+        List<SiteRecord> waited =
+                leader.proposed.stream().filter(record -> record.getSite() == 4).toList();
+        assertThat(waited).extracting(SiteRecord::getThroughSeq).containsExactly(1L, 2L);
+        assertThat(waited.stream().flatMap(record -> record.getRefusalsList().stream()))
+                .extracting(Refusal::getReason)
+                .containsExactly(Reason.OVERLOAD);
+    }
+
+    @Test
+    void aLedgerTooLargeForTheLogIsNotAdoptedAndTheShardGoesOn() {
+        SiteSnapshot.Builder huge =
+                SiteSnapshot.newBuilder().setSite(1).setVersion(99).addDeviceNames("x".repeat(Replica.MAX_ENTRY_BYTES));
+        leader.hear(fromSite(1).setHaveVersion(99).setAdopt(huge));
+        leader.hear(fromSite(2).addRequests(request(1, 1)));
+        assertThat(leader.proposed).extracting(SiteRecord::getSite).containsExactly(2);
+        assertThat(leader.counters.get(Counter.PLANNER_FAILURES)).isEqualTo(1);
+    }
+}

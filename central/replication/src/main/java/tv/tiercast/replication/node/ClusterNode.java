@@ -1,0 +1,361 @@
+package tv.tiercast.replication.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.ClusterHandler;
+import tv.tiercast.replication.ClusterSettings;
+import tv.tiercast.replication.ClusterStatus;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+import tv.tiercast.replication.RemovedException;
+import tv.tiercast.replication.Replica;
+import tv.tiercast.replication.ShardMachine;
+import tv.tiercast.replication.directory.Balancer;
+import tv.tiercast.replication.directory.Directories;
+import tv.tiercast.replication.directory.DirectoryMachine;
+import tv.tiercast.replication.directory.Edit;
+import tv.tiercast.replication.directory.Editor;
+import tv.tiercast.replication.directory.ShareTuner;
+import tv.tiercast.replication.mesh.Mesh;
+import tv.tiercast.replication.mesh.MeshHandler;
+import tv.tiercast.replication.shard.ShardReplica;
+import tv.tiercast.replication.store.NodeStore;
+import tv.tiercast.replication.wire.DirectoryFile;
+import tv.tiercast.replication.wire.DirectoryState;
+import tv.tiercast.replication.wire.Load;
+import tv.tiercast.replication.wire.Notice;
+import tv.tiercast.replication.wire.PeerMessage;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+
+/** Joins a controller's disk, links, replicas and directory. Its own state belongs to the control loop. */
+public final class ClusterNode implements Cluster {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterNode.class);
+    private static final long UPKEEP_MS = 200;
+
+    private final Platform platform;
+    private final ClusterSettings settings;
+    private final NodeStore store;
+    private final Roster roster;
+    private final Mesh mesh;
+    private final Editor editor;
+    private final HostedReplicas shards;
+    private final ShardReports reports = new ShardReports();
+    private final ShareTuner tuner = new ShareTuner();
+    private volatile @Nullable ClusterHandler handler;
+    private @Nullable DirectoryMachine keeper;
+    private long unlistedInVersion;
+
+    public ClusterNode(Platform platform, ClusterSettings settings) {
+        this.platform = platform;
+        this.settings = settings;
+        NodeFolder folder = NodeFolder.open(platform, settings);
+        store = folder.store();
+        roster = new Roster(settings.id());
+        folder.directory().ifPresent(roster::adopt);
+        mesh = new Mesh(platform, settings.id(), settings.routes(), new Peers());
+        editor = new Editor(mesh.loopOf(NO_SHARD), platform::randomLong, this::offer);
+        shards = new HostedReplicas(settings.id(), roster, mesh, editor);
+    }
+
+    @Override
+    public void start(ClusterHandler above) {
+        handler = above;
+        if (roster.directory().version() == 0) {
+            loop().execute(() -> mesh.dialSeeds(settings.peers()));
+        } else {
+            listen();
+            loop().execute(this::begin);
+        }
+    }
+
+    @Override
+    public int id() {
+        return settings.id();
+    }
+
+    @Override
+    public Loop loop() {
+        return mesh.loopOf(NO_SHARD);
+    }
+
+    @Override
+    public Loop loopOf(int shard) {
+        return mesh.loopOf(shard);
+    }
+
+    @Override
+    public void send(int to, int shard, ByteString message) {
+        route(
+                to,
+                PeerMessage.newBuilder().setShard(shard).setApplication(message).build());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> updateSettings(long expectedVersion, ByteString newer) {
+        return edit(Edit.settings(expectedVersion, newer), Editor.Outcome::changed);
+    }
+
+    @Override
+    public CompletableFuture<Directory> add(Member member) {
+        return edit(Edit.add(member), Editor.Outcome::directory);
+    }
+
+    @Override
+    public CompletableFuture<Directory> drain(int id, boolean draining) {
+        return edit(Edit.drain(id, draining), Editor.Outcome::directory);
+    }
+
+    @Override
+    public CompletableFuture<Directory> declareGone(int id) {
+        CompletableFuture<Directory> result = new CompletableFuture<>();
+        loop().execute(() -> {
+            try {
+                roster.giveUp(id);
+                // Restarted keepers cannot read it from their log while they wait for the gone member.
+                relay(Edit.gone(id), done -> store.afterSaved(loop(), () -> result.complete(done.directory())), result);
+            } catch (BadInputException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public boolean recover() {
+        Map<Integer, ClusterStatus.LostCopies> lost = reports.lostCopies(id(), shards.status(), roster);
+        lost.values().removeIf(copies -> copies.survivors().isEmpty());
+        lost.forEach((shard, copies) -> {
+            PeerMessage word = PeerMessage.newBuilder()
+                    .setShard(shard)
+                    .setVoteThoughEmpty(true)
+                    .build();
+            copies.empty().forEach(id -> route(id, word));
+        });
+        return !lost.isEmpty();
+    }
+
+    @Override
+    public CompletableFuture<Directory> remove(int id) {
+        return edit(Edit.remove(id), Editor.Outcome::directory);
+    }
+
+    @Override
+    public ClusterStatus status() {
+        Directory directory = roster.directory();
+        List<ClusterStatus.Shard> all = shards.status();
+        boolean keepersUp =
+                2 * directory.keepers().replicas().stream().filter(roster::isUp).count()
+                        > directory.keepers().replicas().size();
+        List<Integer> reachable = directory.members().stream()
+                .map(Member::id)
+                .filter(roster::isUp)
+                .toList();
+        Map<Integer, Map<Integer, List<Integer>>> stopped = reports.stoppedAt(reachable);
+        stopped.put(id(), ShardReports.ownStopped(id(), directory, all));
+        return new ClusterStatus(
+                reachable,
+                all.stream()
+                        .filter(each -> each.shard() == NO_SHARD)
+                        .findFirst()
+                        .orElse(new ClusterStatus.Shard(
+                                NO_SHARD, 0, Replica.NOBODY, keepersUp, 0, 0, List.of(), false)),
+                all.stream().filter(each -> each.shard() != NO_SHARD).toList(),
+                stopped,
+                reports.lostCopies(id(), all, roster),
+                reports.movingMs(),
+                store.log().end() - store.log().start(),
+                store.freeBytes());
+    }
+
+    private <T> CompletableFuture<T> edit(Edit edit, Function<Editor.Outcome, T> answer) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        relay(edit, done -> result.complete(answer.apply(done)), result);
+        return result;
+    }
+
+    /** Unlike {@code thenApply}, this fails with the cause itself. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void relay(Edit edit, Consumer<Editor.Outcome> onDone, CompletableFuture<?> onFailure) {
+        editor.submit(edit).whenComplete((outcome, error) -> {
+            if (error == null) {
+                onDone.accept(outcome);
+            } else {
+                onFailure.completeExceptionally(error);
+            }
+        });
+    }
+
+    private void listen() {
+        Address advertised = roster.directory().member(id()).orElseThrow().peerAddress();
+        Address given = requireNonNullElse(settings.listen(), advertised);
+        mesh.join(
+                roster.state().getCluster(), given.port() == 0 ? new Address(given.host(), advertised.port()) : given);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
+    private void begin() {
+        shards.start(store, platform::randomLong, this::openMachine);
+        publish();
+        shards.loaded().thenRun(() -> loop().execute(requireNonNull(handler)::onLoaded));
+        loop().every(UPKEEP_MS, MILLISECONDS, this::upkeep);
+    }
+
+    private ShardMachine openMachine(Replica replica) {
+        if (replica.shard() != NO_SHARD) {
+            return requireNonNull(handler).openShard(replica);
+        }
+        keeper = new DirectoryMachine(replica, this::adopt);
+        return keeper;
+    }
+
+    private void adopt(DirectoryState newer) {
+        long known = roster.directory().version();
+        if (newer.getVersion() <= known) {
+            return;
+        }
+        Directory directory = Directories.view(newer);
+        if (directory.member(id()).isEmpty() || directory.gone().contains(id())) {
+            onUnlisted(directory, known == 0);
+            return;
+        }
+        roster.adopt(newer);
+        store.saveDirectory(
+                DirectoryFile.newBuilder().setMember(id()).setDirectory(newer).build());
+        if (known == 0) {
+            listen();
+            begin();
+        } else {
+            publish();
+        }
+    }
+
+    private void onUnlisted(Directory directory, boolean joining) {
+        if (!joining || directory.gone().contains(id())) {
+            RemovedException removed = new RemovedException(id());
+            platform.fail(requireNonNull(removed.getMessage()), removed);
+        } else if (directory.version() != unlistedInVersion) {
+            unlistedInVersion = directory.version();
+            LOG.warn("Controller {} is not a member of this cluster; waiting until it is added", id());
+        }
+    }
+
+    private void publish() {
+        Directory directory = roster.directory();
+        Map<Integer, Address> peers = new TreeMap<>();
+        directory.members().stream()
+                .filter(member -> member.id() != id() && !directory.gone().contains(member.id()))
+                .forEach(member -> peers.put(member.id(), member.peerAddress()));
+        mesh.connect(peers);
+        requireNonNull(handler).onDirectory(directory);
+        shards.onDirectory(directory);
+        editor.onDirectory(roster.state());
+    }
+
+    private void upkeep() {
+        long nowMs = loop().nowMs();
+        roster.tick(nowMs);
+        reports.tick(roster.directory(), nowMs);
+        if (keeper != null && keeper.leads()) {
+            keeper.catchUpWith(roster.state());
+            roster.declaredGone().forEach(id -> editor.suggest(Edit.gone(id)));
+            new Balancer(roster.directory(), status(), id -> roster.downMs(id, nowMs))
+                    .next()
+                    .or(() -> tuner.next(roster.directory(), mesh.measurements()::load, nowMs))
+                    .ifPresent(editor::suggest);
+        }
+    }
+
+    private void offer(int to, DirectoryState next) {
+        route(
+                to,
+                PeerMessage.newBuilder()
+                        .setShard(NO_SHARD)
+                        .setProposeDirectory(next)
+                        .build());
+    }
+
+    private void route(int to, PeerMessage message) {
+        if (to == id()) {
+            deliver(to, message);
+        } else {
+            mesh.send(to, message);
+        }
+    }
+
+    private void deliver(int from, PeerMessage message) {
+        int shard = message.getShard();
+        if (message.hasApplication()) {
+            loopOf(shard).execute(() -> requireNonNull(handler).onMessage(from, shard, message.getApplication()));
+        } else if (message.hasProposeDirectory()) {
+            loop().execute(() -> {
+                if (keeper != null) {
+                    keeper.onOffer(message.getProposeDirectory());
+                }
+            });
+        } else {
+            shards.deliver(from, message);
+        }
+    }
+
+    private final class Peers implements MeshHandler {
+        @Override
+        public void onMessage(int from, PeerMessage message) {
+            if (!roster.isGone(from) && message.getShard() < roster.directory().shardCount()) {
+                deliver(from, message);
+            }
+        }
+
+        @Override
+        public void onPeersChanged(List<Integer> up, List<Integer> linked) {
+            reports.onPeersChanged(up);
+            roster.setPeers(up, linked);
+            shards.forEach(ShardReplica::onPeersChanged);
+            LOG.info("In touch with controllers {}", up);
+        }
+
+        @Override
+        public void onReconnected(int peer) {
+            shards.forEach(replica -> replica.onReconnected(peer));
+        }
+
+        @Override
+        public void onNotice(int from, Link link, Notice notice) {
+            reports.onNotice(from, notice);
+            if (notice.hasDirectory()) {
+                adopt(notice.getDirectory());
+            } else {
+                roster.onNotice(link, notice, loop().nowMs());
+            }
+        }
+
+        @Override
+        public Optional<Load> measureLoad(long nowNanos, long stalledNanos) {
+            return shards.measureLoad(nowNanos, stalledNanos);
+        }
+
+        @Override
+        public Notice notice(boolean withDirectory) {
+            Notice.Builder notice = roster.notice(withDirectory);
+            ShardReports.describe(id(), roster.directory(), shards.status(), notice);
+            return notice.build();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package tv.tiercast.replication.shard;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import tv.tiercast.replication.Placement;
+import tv.tiercast.replication.Replica;
+import tv.tiercast.replication.raft.RaftCore;
+import tv.tiercast.replication.wire.PeerMessage;
+import tv.tiercast.runtime.Loop;
+
+/** What the parts of one replica share. */
+final class ReplicaContext {
+    static final int TICK_MS = 20;
+
+    final int number;
+    final Loop loop;
+    final ReplicaHost host;
+    final RaftCore raft;
+    final Loader loader;
+    final Slowness slowness = new Slowness(this);
+    private final BooleanSupplier warmingUp;
+    private long nowMs;
+
+    ReplicaContext(int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, BooleanSupplier warmingUp) {
+        this.number = number;
+        this.loop = loop;
+        this.host = host;
+        this.raft = raft;
+        this.loader = loader;
+        this.warmingUp = warmingUp;
+    }
+
+    /** Counts ticks, so that nothing times out merely because this loop stood still. */
+    long nowMs() {
+        return nowMs;
+    }
+
+    void tick() {
+        nowMs += TICK_MS;
+        slowness.tick();
+    }
+
+    int coldness() {
+        return Coldness.of(loader.isLoading(), warmingUp.getAsBoolean(), nowMs);
+    }
+
+    int self() {
+        return host.self();
+    }
+
+    Placement placement() {
+        return host.directory().placement(number);
+    }
+
+    /** The other members of the Raft group, learners included. */
+    List<Integer> otherMembers() {
+        return raft.members().getAllList().stream().filter(id -> id != self()).toList();
+    }
+
+    /** A member's place in the line of succession, from 0. */
+    int rank(int member) {
+        List<Integer> line = placement().staying();
+        int place = line.contains(member) ? line.indexOf(member) : line.size();
+        return host.directory().isActive(member) ? place : place + line.size();
+    }
+
+    /** Whether the voters that pass the test can elect a leader and commit entries. */
+    boolean isQuorum(List<Integer> voters, IntPredicate test) {
+        int count = 0;
+        for (int voter : voters) {
+            count += test.test(voter) ? 1 : 0;
+        }
+        if (count > voters.size() / 2) {
+            return true;
+        }
+        int fellow = soleFellow();
+        return fellow != Replica.NOBODY && test.test(fellow) && test.test(self());
+    }
+
+    /**
+     * In the middle of a move there are four voters. If the newcomer and the one that it replaces are both gone, the other two
+     * decide alone. That is safe because every majority before, during and after the move includes one of them.
+     */
+    int soleFellow() {
+        Placement placement = placement();
+        if (!placement.moving() || !host.isGone(placement.newcomer())) {
+            return Replica.NOBODY;
+        }
+        List<Integer> pair = placement.bystanders();
+        List<Integer> voters = raft.members().getVotersList();
+        boolean alone = pair.size() == 2
+                && pair.contains(self())
+                && voters.size() == 4
+                && voters.containsAll(placement.replicas())
+                && voters.stream().allMatch(id -> pair.contains(id) || host.isGone(id));
+        return alone ? pair.get(1 - pair.indexOf(self())) : Replica.NOBODY;
+    }
+
+    /** Sends a message of this shard in the present term. */
+    void send(int to, PeerMessage.Builder message) {
+        host.send(to, message.setShard(number).setTerm(raft.term()).build());
+    }
+}

@@ -1,0 +1,159 @@
+package tv.tiercast.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Controllers that are slow but never silent. Times are simulated. */
+class SlowControllerTest {
+    private static final Duration TASK = Duration.ofNanos(40_000);
+
+    @Test
+    void aLeaderWhoseDelayCreepsUpLosesItsShardsUntilItRecovers() {
+        ReplicationCluster cluster = ReplicationCluster.started(1, 3, 6);
+        cluster.awaitSettled(0);
+        List<Long> terms = terms(cluster);
+
+        for (int delayMs = 5; delayMs <= 200; delayMs += 5) {
+            delay(cluster, delayMs);
+            cluster.run(250);
+            if (delayMs >= 35) {
+                assertThat(leads(cluster, 0)).as("at %d ms", delayMs).isZero();
+            }
+        }
+        cluster.run(10_000);
+
+        assertThat(terms(cluster))
+                .as("each of its shards moved once, and no other")
+                .isEqualTo(IntStream.range(0, 6)
+                        .mapToObj(shard -> terms.get(shard) + (shard % 3 == 0 ? 1 : 0))
+                        .toList());
+        delay(cluster, 0);
+        cluster.awaitSettled(0);
+    }
+
+    @Test
+    void aLeaderThatIsSlowWheneverItLeadsIsTriedLessAndLessOften() {
+        ReplicationCluster cluster = ReplicationCluster.started(2, 3, 1);
+        cluster.awaitSettled(0);
+        long term = terms(cluster).get(0);
+
+        for (int ms = 0; ms < 100_000; ms += 100) {
+            delay(cluster, leads(cluster, 0) > 0 ? 15 : 0);
+            cluster.run(100);
+        }
+
+        assertThat(terms(cluster).get(0) - term).isBetween(3L, 11L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "8, 14, 20", "20, 20, 8", "20, 20, 20"})
+    void distanceAloneMovesNothingAndKeepsNoShardFromReturning(int zeroOneMs, int zeroTwoMs, int oneTwoMs) {
+        ReplicationCluster cluster = ReplicationCluster.started(3, 3, 3);
+        int[] roundTripsMs = {zeroOneMs, oneTwoMs, zeroTwoMs};
+        for (int id = 0; id < 3; id++) {
+            cluster.world
+                    .network()
+                    .setRoundTrip(
+                            cluster.machine(id), cluster.machine((id + 1) % 3), Duration.ofMillis(roundTripsMs[id]));
+            cluster.machine(id).setSendDelay(Duration.ZERO, Duration.ofMillis(1));
+            cluster.machine(id).setTaskTime(TASK.multipliedBy(4));
+        }
+        cluster.awaitSettled(0);
+        List<Long> terms = terms(cluster);
+
+        cluster.run(30_000);
+
+        assertThat(terms(cluster)).isEqualTo(terms);
+        assertThat(cluster.node(0).directory.version()).isEqualTo(1);
+        cluster.machine(0).restart();
+        cluster.run(500);
+        cluster.awaitSettled(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 12})
+    void aControllerAtHalfSpeedGetsHalfAShareUntilItRecovers(int controllers) {
+        ReplicationCluster cluster = ReplicationCluster.started(4, controllers, 2 * controllers);
+        cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
+        cluster.run(8_000);
+        assertThat(cluster.node(0).directory.version()).isEqualTo(1);
+
+        cluster.machine(1).setTaskTime(TASK.multipliedBy(2));
+        cluster.run(8_000);
+        cluster.awaitSettled(0);
+
+        Directory shed = cluster.node(0).directory;
+        assertThat(shed.reducedShares()).containsOnlyKeys(1);
+        assertThat(shed.sharePercent(1)).isBetween(40, 60);
+        assertThat(leads(cluster, 1)).isEqualTo(1);
+        assertThat(cluster.node(1).cluster.status().shards()).hasSize(controllers == 3 ? 6 : 3);
+        if (controllers == 6) {
+            cluster.run(40_000);
+            assertThat(cluster.node(0).directory).isEqualTo(shed);
+            cluster.machine(1).setTaskTime(TASK);
+            cluster.run(35_000);
+            cluster.awaitSettled(0);
+            assertThat(cluster.node(1).cluster.status().shards()).hasSize(6);
+            assertThat(leads(cluster, 1)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aStormThatFallsUnevenlyMovesNoShardUnlessItLasts() {
+        ReplicationCluster cluster = ReplicationCluster.started(4, 3, 6);
+        cluster.machines.forEach(machine -> machine.setTaskTime(TASK.dividedBy(2)));
+        cluster.run(8_000);
+        List<Long> terms = terms(cluster);
+
+        cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
+        cluster.machine(1).setTaskTime(TASK.multipliedBy(2));
+        cluster.run(15_000);
+        assertThat(terms(cluster)).isEqualTo(terms);
+
+        cluster.run(30_000);
+        assertThat(cluster.node(0).directory.reducedShares()).containsOnlyKeys(1);
+    }
+
+    /** Its tasks take no longer than the others', since it is stopped between them. */
+    @Test
+    void aControllerThatIsOftenGivenNoCoreShedsShardsForAsLong() {
+        ReplicationCluster cluster = ReplicationCluster.started(5, 6, 12);
+        cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
+
+        for (int ms = 0; ms < 10_000; ms += 12) {
+            cluster.machine(1).pause();
+            cluster.run(9);
+            cluster.machine(1).resume();
+            cluster.run(3);
+        }
+
+        assertThat(cluster.node(0).directory.reducedShares()).containsOnlyKeys(1);
+        assertThat(leads(cluster, 1)).isLessThan(2);
+        cluster.loaded = false;
+        cluster.run(35_000);
+        assertThat(cluster.node(0).directory.reducedShares()).isEmpty();
+    }
+
+    private static void delay(ReplicationCluster cluster, int ms) {
+        cluster.machine(0).setSendDelay(Duration.ofMillis(ms), Duration.ZERO);
+    }
+
+    private static long leads(ReplicationCluster cluster, int id) {
+        return IntStream.range(0, cluster.shards)
+                .filter(shard -> cluster.leader(shard) == id)
+                .count();
+    }
+
+    private static List<Long> terms(ReplicationCluster cluster) {
+        return cluster.node(1).cluster.status().shards().stream()
+                .map(ClusterStatus.Shard::term)
+                .toList();
+    }
+}

@@ -1,0 +1,85 @@
+package tv.tiercast.client.receive;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a program map table says.
+ *
+ * @param streamId the number of the transport stream, by which programme information names it along with {@code number}
+ * @param clockPid where the sender's clock is
+ * @param lead the track that decides where to splice: the picture, or else the sound
+ */
+record TsProgram(
+        int streamId, int number, int clockPid, ByteBuffer descriptors, List<ProgramTrack> tracks, ProgramTrack lead) {
+    static final int ASSOCIATION_TABLE = 0;
+    static final int MAP_TABLE = 2;
+
+    /** Null if the map names no track. */
+    static @Nullable TsProgram parse(int streamId, byte[] map) {
+        ByteBuffer body = Sections.bodyOf(map);
+        if (body.remaining() < 4) {
+            return null;
+        }
+        int clockPid = body.getShort() & 0x1FFF;
+        ByteBuffer descriptors = readDescriptors(body);
+        List<ProgramTrack> tracks = new ArrayList<>();
+        while (body.remaining() >= 5) {
+            ProgramTrack track = new ProgramTrack(body.get() & 0xFF, body.getShort() & 0x1FFF, readDescriptors(body));
+            if (tracks.stream().noneMatch(other -> other.pid() == track.pid())) {
+                tracks.add(track);
+            }
+        }
+        if (tracks.isEmpty()) {
+            return null;
+        }
+        ProgramTrack lead = Collections.min(
+                tracks,
+                Comparator.comparing((ProgramTrack track) -> !track.isVideo())
+                        .thenComparing(track -> !track.isSound())
+                        .thenComparing(track -> track.type() != ProgramTrack.PRIVATE_FRAMES));
+        return new TsProgram(streamId, Sections.subjectOf(map), clockPid, descriptors, List.copyOf(tracks), lead);
+    }
+
+    /** The body of a map that has these tracks on other PIDs, and the clock on the lead's. */
+    byte[] mapBody(IntUnaryOperator pids) {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        body.writeBytes(entry(pids.applyAsInt(lead.pid()), descriptors));
+        for (ProgramTrack track : tracks) {
+            body.write(track.type());
+            body.writeBytes(entry(pids.applyAsInt(track.pid()), track.descriptors()));
+        }
+        return body.toByteArray();
+    }
+
+    @Nullable
+    ProgramTrack trackOn(int pid) {
+        for (ProgramTrack track : tracks) {
+            if (track.pid() == pid) {
+                return track;
+            }
+        }
+        return null;
+    }
+
+    private static byte[] entry(int pid, ByteBuffer descriptors) {
+        return ByteBuffer.allocate(4 + descriptors.remaining())
+                .putShort((short) (0xE000 | pid))
+                .putShort((short) (0xF000 | descriptors.remaining()))
+                .put(descriptors.duplicate())
+                .array();
+    }
+
+    private static ByteBuffer readDescriptors(ByteBuffer body) {
+        int length = Math.min(body.getShort() & 0xFFF, body.remaining());
+        ByteBuffer descriptors = body.slice(body.position(), length);
+        body.position(body.position() + length);
+        return descriptors;
+    }
+}

@@ -1,0 +1,117 @@
+package tv.tiercast.core.plan.hold;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * A viewer that was below its goal for budget when last measured keeps its claim if it falls silent, until its agent says
+ * that it has {@link LinkState#LAPSED lapsed}. The ledger's {@code rationed} mark says who was, so that a successor knows it
+ * too, and this class keeps that mark true.
+ */
+public final class SilentViewerClaims {
+    /** It has nobody to keep room from. */
+    private static final int LOWEST_RANK = Priorities.COUNT - 1;
+
+    /** The marks that the record being planned must change. */
+    private Map<Long, Boolean> corrections = new LinkedHashMap<>();
+
+    SilentViewerClaims() {}
+
+    /** Whether a seat's goal is unknown, and it may still be owed whatever its link can carry. */
+    public static boolean keepsClaim(Draft draft, Seat seat) {
+        return !seat.knowsGoal()
+                && seat.slot() != Ledger.NONE
+                && seat.rank < LOWEST_RANK
+                && (seat.kbps() < seat.heldKbps || draft.ledger.isRationed(seat.slot()))
+                && !draft.hasLapsedAt(seat.slot());
+    }
+
+    static boolean anyKeepsClaim(Draft draft) {
+        Ledger ledger = draft.ledger;
+        for (int slot = 0; slot < ledger.size() && ledger.rationed() + ledger.parked() > 0; slot++) {
+            if (ledger.isRationed(slot) && keepsClaim(draft, draft.seatOf(ledger.viewer(slot)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void startRecord() {
+        corrections = corrections.isEmpty() ? corrections : new LinkedHashMap<>();
+    }
+
+    /** Takes the viewers whose links have changed, or null for all. {@code scarce} says whether the budget binds. */
+    void follow(Draft draft, @Nullable LongList changed, boolean scarce) {
+        Ledger ledger = draft.ledger;
+        if (changed == null) {
+            draft.prefetch();
+        }
+        for (int i = 0; i < (changed == null ? ledger.size() : changed.size()); i++) {
+            int slot = changed == null ? i : ledger.slotOf(changed.getLong(i));
+            if (slot != Ledger.NONE && ledger.rank(slot) < LOWEST_RANK) {
+                follow(draft, ledger.viewer(slot), slot, scarce);
+            }
+        }
+    }
+
+    private void follow(Draft draft, long viewer, int slot, boolean scarce) {
+        boolean marked = draft.ledger.isRationed(slot);
+        boolean rationed = LinkState.showsGoal(draft.linkAt(slot))
+                ? scarce && isBelowGoal(draft, draft.seatOf(viewer))
+                : marked && !draft.hasLapsedAt(slot);
+        if (rationed != marked) {
+            corrections.put(viewer, rationed);
+        } else if (!corrections.isEmpty()) {
+            corrections.remove(viewer);
+        }
+    }
+
+    private static boolean isBelowGoal(Draft draft, Seat seat) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        if (ladder != null) {
+            draft.classify(seat, ladder);
+        }
+        return ladder == null || !seat.isAtGoal(ladder);
+    }
+
+    /** Whether the record must be made, even if it moves nobody. */
+    boolean mustSave() {
+        return !corrections.isEmpty();
+    }
+
+    /** Adds the corrections to a record, but for those viewers that it marks by placing them. */
+    void save(Draft draft, SiteRecord.Builder record, boolean scarce) {
+        for (int i = 0; i < record.getChangesCount() && (scarce || mustSave()); i++) {
+            placed(draft, record.getChanges(i));
+        }
+        corrections.forEach((viewer, rationed) -> {
+            if (rationed) {
+                record.addNewClaims(viewer);
+            } else {
+                record.addLapsedClaims(viewer);
+            }
+        });
+    }
+
+    private void placed(Draft draft, Change change) {
+        if (!corrections.isEmpty()) {
+            corrections.remove(change.getViewer());
+        }
+        // The ledger counts every move for budget as rationing, even one that gives no claim.
+        boolean forBudget = change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY;
+        if (forBudget && !change.getRationed() && draft.seatOf(change.getViewer()).rank < LOWEST_RANK) {
+            corrections.put(change.getViewer(), false);
+        }
+    }
+}

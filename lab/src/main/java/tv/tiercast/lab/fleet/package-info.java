@@ -1,2 +1,0 @@
-/** The real processes of a run: where they go, how they start and how faults strike them. Start at {@code Fleet}. */
-package tv.tiercast.lab.fleet;

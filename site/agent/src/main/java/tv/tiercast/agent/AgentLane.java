@@ -1,0 +1,198 @@
+package tv.tiercast.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.Controllers;
+import tv.tiercast.agent.link.ForwarderLink;
+import tv.tiercast.agent.link.Pulse;
+import tv.tiercast.agent.link.SiteClock;
+import tv.tiercast.agent.site.AgentSite;
+import tv.tiercast.agent.site.LaneServices;
+import tv.tiercast.agent.viewer.Allowance;
+import tv.tiercast.agent.viewer.Entrance;
+import tv.tiercast.agent.viewer.Ladders;
+import tv.tiercast.agent.viewer.ViewerLane;
+import tv.tiercast.agent.viewer.ViewerMessageHandler;
+import tv.tiercast.agent.viewer.ViewerUdpPort;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SiteLogLines;
+
+/** One loop, with its sites, its UDP port and its links. It passes events to the sites and batches what they send. */
+final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.Listener {
+    private static final long TICK_MS = 10;
+    private static final long FALLBACKS_FOR_OTHERS_PER_S = 40;
+    private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
+
+    private final Loop loop;
+    private final SiteClock clock;
+    private final Controllers controllers;
+    private final ForwarderLink forwarder;
+    private final Ladders ladders = new Ladders();
+    private final Int2ObjectLinkedOpenHashMap<AgentSite> sites = new Int2ObjectLinkedOpenHashMap<>();
+    private final ViewerUdpPort door;
+    private final long id;
+    private final Pulse pulse;
+    private final Set<AgentSite> cutSites = new HashSet<>();
+    private List<AgentSite> woken = new ArrayList<>();
+
+    AgentLane(Platform platform, Loop loop, Loop pulses, LaneSettings settings, AgentSettings agent) {
+        this.loop = loop;
+        clock = new SiteClock(platform, loop);
+        controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
+        forwarder = new ForwarderLink(clock, this);
+        door = new ViewerUdpPort(platform.network(), settings.listen(), this);
+        id = platform.randomLong() | 1;
+        pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);
+        loop.execute(() -> start(platform, settings, agent));
+    }
+
+    @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public Address address() {
+        return door.address();
+    }
+
+    @Override
+    public long sleptUntilMs() {
+        return clock.sleptUntilMs();
+    }
+
+    @Override
+    public long siteTimeUs() {
+        return clock.nowUs();
+    }
+
+    @Override
+    public @Nullable ViewerMessageHandler reception(int number) {
+        AgentSite site = sites.get(number);
+        return site == null ? null : site.reception();
+    }
+
+    @Override
+    public boolean serves(int number) {
+        AgentSite site = sites.get(number);
+        long nowMs = clock.nowMs();
+        // An agent that hears nobody cannot know that it has been replaced.
+        return site != null
+                && !(site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs))
+                && (site.whereabouts().toUs() != null || site.whereabouts().standsIn(nowMs));
+    }
+
+    /** Completes when the lane may stop. */
+    CompletableFuture<Void> handOver() {
+        return ShutdownHandover.begin(loop, clock, pulse, sites.values());
+    }
+
+    @Override
+    public void onSiteMessage(ControllerLink from, ToSite message) {
+        AgentSite site = sites.get(message.getSite());
+        if (site != null) {
+            site.onControllerMessage(from, message);
+        }
+    }
+
+    @Override
+    public void onConfig(NetworkConfig config) {
+        ladders.set(config);
+    }
+
+    @Override
+    public void onRoutesChanged() {
+        sites.values().forEach(AgentSite::wake);
+    }
+
+    @Override
+    public void onForwarderLink(boolean up) {
+        sites.values().forEach(site -> site.onForwarderLink(up));
+    }
+
+    @Override
+    public void onForwarderEvent(ForwarderEvent event) {
+        AgentSite site = sites.get(event.getSite());
+        if (site != null) {
+            site.onForwarderEvent(event);
+            if (site.isFallingBack()) {
+                cutSites.add(site);
+            }
+        }
+    }
+
+    private void start(Platform platform, LaneSettings settings, AgentSettings agent) {
+        Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
+        LaneServices services = new LaneServices(
+                platform,
+                clock,
+                controllers,
+                forwarder,
+                new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs),
+                id,
+                advertised.toString(),
+                agent.role(),
+                new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0),
+                new Allowance(FALLBACKS_FOR_OTHERS_PER_S, 100),
+                new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop),
+                this::wake);
+        double count = settings.sites().size();
+        settings.sites().stream().forEach(site -> sites.put(site, new AgentSite(site, sites.size() / count, services)));
+        door.open();
+        controllers.start(agent.controllers());
+        forwarder.start(platform.network(), settings.route(settings.forwarder()), loop);
+        List<Runnable> chores = new ArrayList<>();
+        sites.values().forEach(site -> chores.add(() -> site.advance(clock.nowMs())));
+        chores.add(() -> flush(clock.nowMs()));
+        SiteSweep sweep = new SiteSweep(loop, chores, this::hasCutUnderWay);
+        loop.every(TICK_MS, MILLISECONDS, () -> tick(sweep));
+    }
+
+    private void wake(AgentSite site) {
+        if (woken.isEmpty()) {
+            loop.execute(this::advanceWoken);
+        }
+        woken.add(site);
+    }
+
+    private void advanceWoken() {
+        long nowMs = clock.nowMs();
+        // A site that wakes itself again waits for the next turn.
+        List<AgentSite> due = woken;
+        woken = new ArrayList<>();
+        due.forEach(site -> site.advance(nowMs));
+        flush(nowMs);
+    }
+
+    private void tick(SiteSweep sweep) {
+        pulse.onLaneTick();
+        controllers.probe(clock.tick());
+        sweep.onTick();
+        door.readWaiting();
+    }
+
+    private boolean hasCutUnderWay() {
+        cutSites.removeIf(site -> !site.isFallingBack());
+        return !cutSites.isEmpty();
+    }
+
+    private void flush(long nowMs) {
+        forwarder.flush(nowMs);
+        controllers.flush(nowMs);
+    }
+}

@@ -1,0 +1,80 @@
+package tv.tiercast.agent.fallback;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.gate.ForwarderFitness;
+import tv.tiercast.agent.gate.InstallBacklog;
+import tv.tiercast.agent.gate.TableTrust;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.site.FallbackObstacle;
+
+/** Says what stands in the way of a fallback, and counts each obstacle once for each time that the site is overloaded. */
+final class FallbackObstacles {
+    /** A site that has heard no controller for this long keeps its assignments. */
+    private static final long LEASE_MS = 500;
+
+    private final SiteDuty duty;
+    private final InstallBacklog backlog;
+    private final ForwarderFitness forwarder;
+    private final Set<FallbackObstacle> counted = EnumSet.noneOf(FallbackObstacle.class);
+    private final IntArrayList counts = new IntArrayList(0);
+
+    FallbackObstacles(SiteDuty duty, InstallBacklog backlog, ForwarderFitness forwarder) {
+        this.duty = duty;
+        this.backlog = backlog;
+        this.forwarder = forwarder;
+    }
+
+    /** A controller renews the lease whether or not it has a quorum. */
+    static long leaseEndMs(ShardRoute shard) {
+        return shard.leaseRenewedMs() + LEASE_MS;
+    }
+
+    /** Whether the site may fall back now. If not, the reason is counted. */
+    boolean areClear(ShardRoute shard, @Nullable Lineup lineup, long nowMs) {
+        FallbackObstacle obstacle = first(shard, lineup, nowMs);
+        if (obstacle != FallbackObstacle.NO_OBSTACLE && counted.add(obstacle)) {
+            counts.size(Math.max(counts.size(), obstacle.getNumber() + 1));
+            counts.set(obstacle.getNumber(), counts.getInt(obstacle.getNumber()) + 1);
+        }
+        return obstacle == FallbackObstacle.NO_OBSTACLE;
+    }
+
+    /** The site is no longer overloaded. */
+    void onFitted() {
+        counted.clear();
+    }
+
+    /** By the obstacles' numbers. */
+    IntList counts() {
+        return counts;
+    }
+
+    private FallbackObstacle first(ShardRoute shard, @Nullable Lineup lineup, long nowMs) {
+        if (nowMs >= leaseEndMs(shard)) {
+            return shard.takesFallbacks() ? FallbackObstacle.OUT_OF_TOUCH : FallbackObstacle.OLD_RELEASE;
+        }
+        FallbackObstacle atForwarder = forwarder.obstacle(nowMs);
+        if (atForwarder != FallbackObstacle.NO_OBSTACLE) {
+            return atForwarder;
+        }
+        // Over an old table, its numbers would be ones that viewers have had for other groups.
+        if (backlog.trust() != TableTrust.WITNESSED) {
+            return FallbackObstacle.DOUBTED_TABLE;
+        }
+        Ledger delivered = backlog.delivered();
+        if (lineup == null || lineup.version() != delivered.configVersion()) {
+            return FallbackObstacle.OTHER_CATALOG;
+        }
+        int maxRecords = Math.min(forwarder.maxRecords(), duty.maxFallbackRecords());
+        if (delivered.version() - backlog.installed().version() >= maxRecords) {
+            return maxRecords == 0 ? FallbackObstacle.OLD_RELEASE : FallbackObstacle.TOO_MANY_CUTS;
+        }
+        return FallbackObstacle.NO_OBSTACLE;
+    }
+}

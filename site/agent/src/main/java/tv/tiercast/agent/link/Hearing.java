@@ -1,0 +1,78 @@
+package tv.tiercast.agent.link;
+
+/**
+ * How well one site's agent hears its controllers and its forwarder. An agent takes another's silence for a failure only
+ * while its own hearing is steady, since otherwise the fault may be common to both.
+ */
+public final class Hearing {
+    /** Each controller speaks every 100 ms. */
+    private static final long CONTROLLER_GAP_MS = 150;
+    /** The forwarder speaks every 200 ms. */
+    private static final long FORWARDER_GAP_MS = 600;
+    /** A longer step between two looks is our own delay, and the frames may be waiting in our sockets. */
+    private static final long LONGEST_STEP_MS = 12;
+
+    private long lookedMs;
+    private long heardMs;
+    private long quietMs;
+
+    private long servedSinceMs;
+    private long forwarderSinceMs;
+    private long connectedSinceMs;
+    private long stallEndedMs;
+    private boolean cutOff;
+    private boolean surelyCutOff;
+
+    /** Call it every few milliseconds. */
+    public void look(ShardRoute shard, ForwarderLink forwarder, long nowMs) {
+        long newestMs = shard.lastWordMs();
+        stallEndedMs = shard.stallEndedMs();
+        quietMs = newestMs > heardMs ? 0 : quietMs + Math.min(LONGEST_STEP_MS, nowMs - lookedMs);
+        heardMs = newestMs;
+        cutOff = shard.cutOff(nowMs);
+        surelyCutOff = cutOff && (surelyCutOff || !forwarder.clock.catchingUp(nowMs));
+        connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
+
+        if (lookedMs == 0 || nowMs - shard.servedMs() >= CONTROLLER_GAP_MS) {
+            servedSinceMs = nowMs;
+        }
+        if (nowMs - Math.min(lookedMs, forwarder.heardMs()) >= FORWARDER_GAP_MS) {
+            forwarderSinceMs = nowMs;
+        }
+        lookedMs = nowMs;
+    }
+
+    /** Whether any controller has spoken lately, and the site is not cut off. The lane's own stall counts for neither. */
+    public boolean inTouch() {
+        return quietMs < CONTROLLER_GAP_MS && !surelyCutOff;
+    }
+
+    /** Whether the last look found everybody speaking as often as usual. */
+    public boolean isSteady() {
+        return inTouch() && servedSinceMs < lookedMs && forwarderSinceMs < lookedMs;
+    }
+
+    public boolean isCutOff() {
+        return cutOff;
+    }
+
+    /** For how long the site has not been cut off. */
+    public long connectedForMs() {
+        return lookedMs - connectedSinceMs;
+    }
+
+    /** For how long no link to a controller has shown a sign of loss. */
+    public long unstalledForMs() {
+        return lookedMs - stallEndedMs;
+    }
+
+    /** For how long controllers have said, without a gap, that the site's shard is served. */
+    public long servedForMs() {
+        return lookedMs - servedSinceMs;
+    }
+
+    /** Since when the forwarder has spoken without a gap. */
+    public long forwarderSinceMs() {
+        return forwarderSinceMs;
+    }
+}

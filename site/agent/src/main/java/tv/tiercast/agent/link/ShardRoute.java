@@ -1,0 +1,263 @@
+package tv.tiercast.agent.link;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.ShardPresence;
+import tv.tiercast.runtime.DatagramPort;
+
+/** How a lane reaches one shard: its replicas, the way to its leader, and whether it is served at all. */
+public final class ShardRoute {
+    /** Replicas that speak but have no leader get this long to elect one. The promise is to notice within 2 s. */
+    private static final long UNSERVED_CUT_OFF_MS = 1_500;
+    /** Long enough for every link to lose a segment, and then its first repeat. */
+    private static final long SILENT_CUT_OFF_MS = 750;
+
+    /** A controller speaks every 100 ms. Silence is measured against the others, so our own pause blames nobody. */
+    private static final long UNHEARD_AFTER_MS = 250;
+
+    /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
+    private static final long SPARE_MS = 450;
+    /** Surveyed further ahead, a viewer seldom has the three reports that a move needs. */
+    private static final long HARMLESS_AHEAD_MS = 1_400;
+
+    private static final long SILENCE_MS = 500;
+
+    /** Time to read what has piled up during a silence. */
+    private static final long BACKLOG_MS = 250;
+
+    /** A presence is overdue. Probes then go at every tick, so that one gets through before anyone blames this agent. */
+    private static final long OVERDUE_MS = 110;
+
+    private static final long EAGER_PROBES_UNTIL_MS = 250;
+    /** Half of a fallback's lease. */
+    private static final long RENEW_AFTER_MS = 250;
+
+    private static final long RENEW_EVERY_MS = 30;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    /** Within the 2 s in which a cut-off must be noticed, and longer than any round trip that a site can work with. */
+    private static final long LONGEST_UNPROVED_MS = 1_750;
+
+    private static final long FIRST_HEDGE_MS = 50;
+    private static final long LONGEST_FIRST_HEDGE_MS = 500;
+
+    /** The way to the leader. Any change to it may have lost messages in either direction. */
+    public record Route(ControllerLink link, boolean relay, long connection, long term, int leader) {}
+
+    private final int number;
+    private List<ControllerLink> replicas = List.of();
+    private List<ControllerLink> relays = List.of();
+    private @Nullable Route route;
+    private @Nullable ControllerLink leaderLink;
+    private final DigestDetour detour = new DigestDetour();
+    private long servedMs;
+    private long heardMs = NEVER;
+    private long datagramMs;
+    private long lastWordMs;
+    private long stallEndedMs;
+    private long silenceEndedMs;
+    private double usualWaitMs;
+
+    ShardRoute(int number, long servedMs) {
+        this.number = number;
+        this.servedMs = servedMs;
+    }
+
+    public List<ControllerLink> replicas() {
+        return replicas;
+    }
+
+    /** The same object for as long as the way stays the same; null if no replica is in reach. */
+    public @Nullable Route route() {
+        return route;
+    }
+
+    /** A replica other than the leader, a different one for each attempt; null if none is in reach. */
+    public @Nullable ControllerLink relay(int attempt) {
+        return relays.isEmpty() ? null : relays.get(Math.floorMod(attempt, relays.size()));
+    }
+
+    /** Sends a replica its copy of a digest, and sees to it that the leader's arrives. */
+    public void sendDigest(ControllerLink replica, FromSite digest) {
+        replica.send(digest);
+        if (replica.equals(leaderLink)) {
+            detour.onSentToLeader(digest);
+        }
+    }
+
+    /** False for a leader that others know to have been deposed. */
+    public boolean isLedThrough(ControllerLink link) {
+        return route != null && (route.relay() || route.link().equals(link));
+    }
+
+    public boolean cutOff(long nowMs) {
+        boolean lost = heardMs != NEVER && (route == null || nowMs - Math.max(heardMs, datagramMs) > SILENT_CUT_OFF_MS);
+        return lost || nowMs - servedMs > UNSERVED_CUT_OFF_MS;
+    }
+
+    /**
+     * Whether to send new requests. One that has been sent can no longer be refused, so they wait from the first doubt,
+     * which costs nothing if the doubt passes.
+     */
+    public boolean takesRequests(long nowMs) {
+        // After our own pause, frames that waited in the sockets look new. Only an echo shows their age.
+        long provedMs = leaseRenewedMs();
+        return route != null
+                && nowMs - servedMs <= UNHEARD_AFTER_MS
+                && (provedMs == 0 || nowMs - provedMs <= LONGEST_UNPROVED_MS);
+    }
+
+    /** When a replica is last proved to have spoken; long ago if none has, or if one is of a release that knows no fallbacks. */
+    public long leaseRenewedMs() {
+        return takesFallbacks() ? provedMs() : 0;
+    }
+
+    /** False if a replica is of a release that knows no fallbacks. */
+    public boolean takesFallbacks() {
+        for (ControllerLink replica : replicas) {
+            if (!replica.takesFallbacks) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
+    public boolean mayBeReadingBacklog(long nowMs) {
+        return nowMs - heardMs > SILENCE_MS || nowMs - silenceEndedMs < BACKLOG_MS;
+    }
+
+    /** How long to wait for the leader before asking through a relay. It grows on a slow path or a busy cluster. */
+    public long hedgeAfterMs() {
+        return Math.min(LONGEST_FIRST_HEDGE_MS, Math.max(FIRST_HEDGE_MS, (long) (2 * usualWaitMs)));
+    }
+
+    /**
+     * How far ahead to date link states. Behind a slow commit they then leave out the reports that would be too old by the
+     * time a record that rests on them arrives.
+     */
+    public long surveyAheadMs() {
+        long commitMs = route == null ? 0 : route.link().presence(number).getCommitMs();
+        // A record that the gate holds for a link's refit must outlast that commit too.
+        long wantedMs = Math.min(HARMLESS_AHEAD_MS, 2 * commitMs - SPARE_MS);
+        return Math.max(0, Math.max(wantedMs, commitMs - SPARE_MS));
+    }
+
+    public void answeredAfter(long waitMs) {
+        usualWaitMs += (Math.min(waitMs, LONGEST_FIRST_HEDGE_MS) - usualWaitMs) / 32;
+    }
+
+    /** When anything last came from a replica, by link or by datagram. */
+    long lastWordMs() {
+        return lastWordMs;
+    }
+
+    /** When a replica's link last went on after a stall, as one does that loses segments. */
+    long stallEndedMs() {
+        return stallEndedMs;
+    }
+
+    /** Probes the replicas while their links say too little, and repeats digests that are stuck. Call it every few milliseconds. */
+    void probe(DatagramPort port, long nowMs) {
+        if (leaderLink != null) {
+            detour.advance(leaderLink, relays, nowMs);
+        }
+        long quietMs = nowMs - lastWordMs;
+        boolean eager = quietMs >= OVERDUE_MS && quietMs < EAGER_PROBES_UNTIL_MS;
+        if (eager || nowMs - provedMs() >= RENEW_AFTER_MS) {
+            for (ControllerLink replica : replicas) {
+                replica.echoes.probe(port, eager ? 1 : RENEW_EVERY_MS, nowMs);
+            }
+        }
+    }
+
+    /** Call it when anything has come from a controller. */
+    void listen() {
+        for (ControllerLink replica : replicas) {
+            datagramMs = Math.max(datagramMs, replica.echoes.datagramMs());
+            lastWordMs = Math.max(lastWordMs, Math.max(datagramMs, replica.heardMs()));
+            stallEndedMs = Math.max(stallEndedMs, replica.stallEndedMs);
+        }
+    }
+
+    long servedMs() {
+        return servedMs;
+    }
+
+    void setReplicas(List<ControllerLink> links) {
+        replicas = List.copyOf(links);
+    }
+
+    void heard(ControllerLink from, long nowMs) {
+        if (replicas.contains(from)) {
+            silenceEndedMs = nowMs - heardMs > SILENCE_MS ? nowMs : silenceEndedMs;
+            heardMs = nowMs;
+        }
+        if (from.presence(number).getServed()) {
+            servedMs = nowMs;
+        }
+    }
+
+    /** Chooses the route again, and returns whether it changed. */
+    boolean review() {
+        List<ControllerLink> heard = heardReplicas();
+        ShardPresence newest = ShardPresence.getDefaultInstance();
+        for (ControllerLink link : heard) {
+            ShardPresence said = link.presence(number);
+            if (said.getTerm() > newest.getTerm() || (said.getTerm() == newest.getTerm() && !newest.hasLeader())) {
+                newest = said;
+            }
+        }
+        int leader = newest.hasLeader() ? newest.getLeader() : ControllerLink.UNKNOWN;
+        ControllerLink direct =
+                heard.stream().filter(link -> link.id == leader).findFirst().orElse(null);
+        heard.remove(direct);
+        // One that has not heard of the newest term may be the leader that has just failed.
+        long term = newest.getTerm();
+        heard.sort(Comparator.comparing(
+                        (ControllerLink link) -> link.presence(number).getTerm() < term)
+                .thenComparing(link -> !link.presence(number).getServed()));
+        relays = heard;
+        ControllerLink link = direct != null ? direct : relay(0);
+        Route next = link == null ? null : new Route(link, direct == null, link.connection(), newest.getTerm(), leader);
+        if (Objects.equals(next, route)) {
+            return false;
+        }
+        route = next;
+        ControllerLink leading = replicas.stream()
+                .filter(replica -> replica.id == leader)
+                .findFirst()
+                .orElse(null);
+        if (!Objects.equals(leading, leaderLink)) {
+            leaderLink = leading;
+            detour.clear();
+        }
+        return true;
+    }
+
+    private long provedMs() {
+        long provedMs = 0;
+        for (ControllerLink replica : replicas) {
+            provedMs = Math.max(provedMs, replica.echoes.provedMs());
+        }
+        return provedMs;
+    }
+
+    private List<ControllerLink> heardReplicas() {
+        List<ControllerLink> heard = new ArrayList<>(replicas.size());
+        long latestMs = 0;
+        for (ControllerLink link : replicas) {
+            if (link.link() != null && link.id != ControllerLink.UNKNOWN) {
+                heard.add(link);
+                latestMs = Math.max(latestMs, link.heardMs());
+            }
+        }
+        long sinceMs = latestMs - UNHEARD_AFTER_MS;
+        heard.removeIf(link -> link.heardMs() < sinceMs);
+        return heard;
+    }
+}

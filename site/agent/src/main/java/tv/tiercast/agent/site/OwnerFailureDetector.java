@@ -1,0 +1,282 @@
+package tv.tiercast.agent.site;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.fallback.SiteDuty;
+import tv.tiercast.agent.link.Hearing;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.agent.viewer.AgentAddresses;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.standby.AgentRoster;
+import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.protocol.standby.FollowedTable;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.Standby;
+import tv.tiercast.runtime.Release;
+
+/**
+ * Judges, from the forwarder's roster, whether a site's owner has failed, and keeps this agent's own entry there. A wrong
+ * judgement costs a needless takeover and never safety, which rests on the epochs.
+ */
+final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
+    /** For so long we must have heard the forwarder, and it us, before we blame another for a silence. */
+    private static final long STEADY_MS = 1_000;
+    /** An owner that we have never seen may still be dialling a forwarder that has just started. */
+    private static final long NEW_FORWARDER_US = 2_500_000;
+    /** Or news of its grant may have reached us before it could tell the forwarder. */
+    private static final long NEW_OWNER_MS = 500;
+    /** Longer than an owner takes to dial the controllers again once a cut-off of the whole site has ended. */
+    private static final long SERVED_MS = 3_000;
+    /** Time for the owner to take its complaint back, if the controllers have just found their voice. */
+    private static final long CROSSING_MS = 25;
+
+    /** The same if our own links have been losing segments too. */
+    private static final long SHARED_LOSS_MS = 3_000;
+
+    private static final long NEVER = Long.MAX_VALUE / 2;
+
+    private final int site;
+    private final SiteOwnership ownership;
+    private final LaneServices lane;
+    private final Hearing hearing = new Hearing();
+    // Null while the forwarder is out of reach.
+    private @Nullable AgentRoster roster;
+    private @Nullable Colleagues colleagues;
+    private @Nullable Attendance attendance;
+    private @Nullable Redirect toUs;
+    private @Nullable Redirect toOwner;
+    private @Nullable Standby standby;
+    private long listeners;
+    private long epoch;
+    private long epochSinceMs;
+    private boolean ownerSeen;
+    // What the last roster showed. They outlast it, so that the forwarder's failure changes nobody's part.
+    private boolean ownerGone;
+    private boolean passedOver;
+    private long passedOverMs;
+    private long aliveSinceMs = NEVER;
+    private long complaintMs = NEVER;
+    private long answeredMs;
+
+    OwnerFailureDetector(int site, SiteOwnership ownership, LaneServices lane) {
+        this.site = site;
+        this.ownership = ownership;
+        this.lane = lane;
+    }
+
+    /** Null when the link to the forwarder opens or closes. */
+    void onRoster(@Nullable AgentRoster newest, long nowMs) {
+        if (roster == null || newest == null) {
+            attendance = null;
+            ownerSeen = false;
+            epochSinceMs = nowMs;
+        }
+        roster = newest;
+        review(nowMs);
+    }
+
+    /** Call it when the claim has had news. */
+    void review(long nowMs) {
+        if (epoch != ownership.highestEpoch()) {
+            epoch = ownership.highestEpoch();
+            epochSinceMs = nowMs;
+            ownerSeen = false;
+            ownerGone = false;
+        }
+        colleagues = roster == null ? null : Colleagues.of(roster, lane.id(), epoch);
+        Attendance owner = colleagues == null ? null : colleagues.owner();
+        ownerSeen |= owner != null;
+        passedOverMs = passedOver ? nowMs : passedOverMs;
+        if (colleagues != null) {
+            ownerGone = owner == null;
+            passedOver = !ownership.owned() && colleagues.nextInLine() != null && !colleagues.isNextInLine(lane.id());
+        }
+        complaintMs = owner == null || owner.getInTouch() ? NEVER : Math.min(complaintMs, nowMs);
+        boolean alive = colleagues != null && colleagues.isAlive(lane.id());
+        aliveSinceMs = alive ? Math.min(aliveSinceMs, nowMs) : NEVER;
+        toUs = ownership.owned() ? redirect(lane.viewerAddress(), ownership.epoch()) : null;
+        Owner known = ownership.other();
+        toOwner = owner != null
+                ? redirect(owner.getViewerAddress(), owner.getEpoch())
+                : colleagues == null && !ownerGone && known.getEpoch() != 0
+                        ? redirect(known.getViewerAddress(), known.getEpoch())
+                        : null;
+        if (ownership.owned() || (toOwner != null && toOwner.getAddress().equals(lane.viewerAddress()))) {
+            toOwner = null;
+        }
+        listeners = colleagues == null || !ownership.owned() ? 0 : colleagues.fingerprintWithout(lane.id());
+        standby = colleagues == null ? null : colleagues.notice(lane.id());
+    }
+
+    void advance(ShardRoute shard, FollowedTable followed, long nowMs) {
+        hearing.look(shard, lane.forwarder(), nowMs);
+        if (roster != null
+                && (attendance == null
+                        || attendance.getEpoch() != ownership.epoch()
+                        || attendance.getInTouch() != hearing.inTouch()
+                        || !attendance.getFollowed().equals(followed))) {
+            attendance = Attendance.newBuilder()
+                    .setLaneId(lane.id())
+                    .setViewerAddress(lane.viewerAddress())
+                    .setEpoch(ownership.epoch())
+                    .setInTouch(hearing.inTouch())
+                    .setVersion(Release.VERSION)
+                    .setFollowed(followed)
+                    .setTakesFallbacks(true)
+                    .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
+                    .build();
+            lane.forwarder()
+                    .send(ForwarderCall.newBuilder()
+                            .setSite(site)
+                            .setAttend(attendance)
+                            .build());
+        }
+    }
+
+    /** In place of {@link #advance}, for a site at rest. Returns whether it may rest on. */
+    boolean listen(ShardRoute shard, long nowMs) {
+        hearing.look(shard, lane.forwarder(), nowMs);
+        return hearing.isSteady();
+    }
+
+    /** Whether the site has an owner that gives no cause for doubt, and we hear all that we should. */
+    boolean isAtRest() {
+        return hearing.isSteady() && (ownership.owned() || (ownerIsAlive() && complaintMs == NEVER));
+    }
+
+    /** Why this agent should replace the site's owner now; null if it should not. */
+    @Nullable
+    String cause(long nowMs) {
+        if (ownerIsAlive() && complaintMs == NEVER) {
+            return null;
+        }
+        Owner known = ownership.other();
+        if (!ownerIsAlive()
+                && known.getEpoch() == epoch
+                && known.getViewerAddress().equals(lane.viewerAddress())) {
+            return "its agent at this address has restarted";
+        }
+        if (colleagues == null
+                || epoch == 0
+                || !colleagues.isNextInLine(lane.id())
+                || nowMs - Math.max(aliveSinceMs, hearing.forwarderSinceMs()) < STEADY_MS) {
+            return null;
+        }
+        if (!ownerIsAlive()) {
+            boolean overdue =
+                    nowMs - epochSinceMs >= NEW_OWNER_MS && lane.forwarder().timeUs(nowMs) >= NEW_FORWARDER_US;
+            return ownerSeen || overdue ? "the forwarder no longer hears its agent" : null;
+        }
+        long patienceMs = hearing.unstalledForMs() >= SERVED_MS ? CROSSING_MS : SHARED_LOSS_MS;
+        return ownerComplains() && answeredMs > complaintMs && nowMs >= complaintMs + patienceMs
+                ? "its agent cannot hear the controllers"
+                : null;
+    }
+
+    /** A controller has answered this agent. */
+    void onAnswer(long nowMs) {
+        answeredMs = nowMs;
+    }
+
+    /** Whether the owner cannot hear the controllers, though we have all along. An answer to us then settles it. */
+    boolean ownerComplains() {
+        return complaintMs != NEVER && hearing.servedForMs() >= SERVED_MS;
+    }
+
+    /** Whether the controllers' not hearing the owner could be the owner's fault alone. */
+    boolean mayDoubtOwner() {
+        return !ownerIsAlive() || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS;
+    }
+
+    @Override
+    public boolean ownsSite() {
+        return ownership.owned();
+    }
+
+    @Override
+    public long highestEpoch() {
+        return ownership.highestEpoch();
+    }
+
+    @Override
+    public long connectedForMs() {
+        return hearing.connectedForMs();
+    }
+
+    @Override
+    public boolean isNextInLine() {
+        return epoch != 0 && colleagues != null && colleagues.isNextInLine(lane.id());
+    }
+
+    @Override
+    public int maxFallbackRecords() {
+        return roster == null
+                ? 0
+                : roster.getEntriesList().stream()
+                        .map(AgentRoster.Entry::getAttendance)
+                        .mapToInt(agent -> FallbackOverlay.maxRecordsBeside(
+                                agent.getTakesFallbacks(), agent.getMaxFallbackRecords()))
+                        .reduce(FallbackOverlay.MAX_RECORDS, Math::min);
+    }
+
+    @Override
+    public boolean ownerIsAlive() {
+        return colleagues != null && colleagues.owner() != null;
+    }
+
+    /** The standby, if it could be granted the site now. */
+    @Nullable
+    Attendance readyStandby() {
+        Attendance next = colleagues == null ? null : colleagues.nextInLine();
+        return standby != null && next != null && next.getInTouch() ? next : null;
+    }
+
+    /** A fingerprint of the agents that we must brief; 0 if there is none. */
+    long listeners() {
+        return listeners;
+    }
+
+    @Override
+    public @Nullable Redirect toUs() {
+        return toUs;
+    }
+
+    @Override
+    public @Nullable Redirect toOwner() {
+        return toOwner;
+    }
+
+    @Override
+    public @Nullable Standby standby() {
+        return standby;
+    }
+
+    @Override
+    public Standby.Builder self() {
+        return Standby.newBuilder().setAddress(lane.viewerAddress()).setId(lane.id());
+    }
+
+    @Override
+    public boolean standsIn(long nowMs) {
+        return !ownership.owned()
+                && hearing.isCutOff()
+                && toOwner == null
+                && !passedOver
+                && ((colleagues == null && ownerGone) || cause(nowMs) != null);
+    }
+
+    @Override
+    public long passedOverMs() {
+        return passedOverMs;
+    }
+
+    @Override
+    public boolean answersAt(String viewerAddress) {
+        return viewerAddress.equals(lane.viewerAddress()) || (colleagues != null && colleagues.anyAt(viewerAddress));
+    }
+
+    private static Redirect redirect(String address, long epoch) {
+        return Redirect.newBuilder().setAddress(address).setEpoch(epoch).build();
+    }
+}

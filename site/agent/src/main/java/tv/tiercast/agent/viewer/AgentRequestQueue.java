@@ -1,0 +1,300 @@
+package tv.tiercast.agent.viewer;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.ToViewer;
+
+/**
+ * A site's unsettled requests. One that is still <em>waiting</em> can be refused here. Once it is <em>under way</em>,
+ * with a sequence number, only an installed record settles it, and until then the viewer hears "pending".
+ */
+final class AgentRequestQueue {
+    static final long PENDING_AFTER_MS = 500;
+    static final int MAX_UNSETTLED = 20_000;
+    static final int MAX_UNDER_WAY = 4_096;
+    static final long MAX_WAIT_MS = 10_000;
+
+    final LocalRefusals localRefusals = new LocalRefusals();
+
+    private final AssignmentAnnouncer announcer;
+    private final Standing site;
+    private final AddressGuard addresses;
+    private final ArrayDeque<PendingRequest> waiting = new ArrayDeque<>();
+    private final ArrayDeque<PendingRequest> underWay = new ArrayDeque<>();
+    private final List<PendingRequest> inherited = new ArrayList<>();
+    private final LateAnswers lateAnswers = new LateAnswers(this::reply);
+    private long lastSeq;
+    private long pendingCheckMs;
+
+    AgentRequestQueue(AssignmentAnnouncer announcer, Standing site, AddressGuard addresses) {
+        this.announcer = announcer;
+        this.site = site;
+        this.addresses = addresses;
+    }
+
+    boolean isFull() {
+        return waiting.size() + underWay.size() >= MAX_UNSETTLED;
+    }
+
+    boolean isIdle() {
+        return !hasUnsent() && underWay.isEmpty() && lateAnswers.isIdle();
+    }
+
+    boolean hasUnsent() {
+        return !waiting.isEmpty() || !inherited.isEmpty();
+    }
+
+    /** In sequence order. */
+    Collection<PendingRequest> underWay() {
+        return underWay;
+    }
+
+    long lastSeq() {
+        return lastSeq;
+    }
+
+    void add(PendingRequest ask) {
+        PendingRequest overtaken = ask.session.requests.waiting;
+        if (overtaken != null) {
+            settle(overtaken, overtaken.refused(Reason.SUPERSEDED), ask.arrivedMs);
+        }
+        ask.session.requests.waiting = ask;
+        // Behind a request that is late already, this one will be too, and its viewer can spare us its retries.
+        PendingRequest oldest = underWay.isEmpty() ? waiting.peek() : underWay.peek();
+        if (oldest != null
+                && !oldest.settled
+                && isLate(oldest, ask.arrivedMs)
+                && site.obstacle(ask.arrivedMs) == null) {
+            tellPending(ask, ask.arrivedMs);
+        }
+        waiting.add(ask);
+        site.wake();
+    }
+
+    /** The answer to a request made under another clock. If we are still catching up, the final one follows unasked. */
+    Answer inherit(PendingRequest ask) {
+        if (site.caughtUp() || !ViewerClock.ofAnOwner(ask.madeUnder)) {
+            return verdictOnInherited(ask).build();
+        }
+        if (ask.session.requests.inherited == null) {
+            inherited.add(ask);
+        }
+        ask.session.requests.inherited = ask;
+        site.wake();
+        return ask.pending().build();
+    }
+
+    /** Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed. */
+    void advance(long nowMs) {
+        if (!waiting.isEmpty()) {
+            Reason obstacle = site.obstacle(nowMs);
+            boolean open = obstacle == null && site.caughtUp() && site.flowing();
+            waiting.removeIf(ask -> ask.settled || dispose(ask, open, obstacle, nowMs));
+        }
+        if (!inherited.isEmpty() && site.caughtUp()) {
+            inherited.forEach(first -> answerInherited(first.session, nowMs));
+            inherited.clear();
+        }
+        lateAnswers.advance(nowMs);
+        if (nowMs >= pendingCheckMs) {
+            pendingCheckMs = nowMs + PENDING_AFTER_MS / 2;
+            waiting.forEach(ask -> tellPendingIfLate(ask, nowMs));
+            underWay.forEach(ask -> tellPendingIfLate(ask, nowMs));
+        }
+    }
+
+    /**
+     * Gives each join and channel change under way a second sequence number, at which it is then settled. The answer to a
+     * fallback may withdraw its admission, and the leader judges it anew right behind that answer. If the admission stands,
+     * the repeat changes nothing.
+     */
+    void repeatUnderWay(long nowMs) {
+        for (PendingRequest first : List.copyOf(underWay)) {
+            if (!first.settled && !first.isOurs() && !first.isLeave() && underWay.size() < MAX_UNDER_WAY) {
+                first.settled = true;
+                start(first.repeat(), nowMs);
+            }
+        }
+    }
+
+    /** Answers the requests that the installed ledger has settled. */
+    void onInstalled(Ledger ledger, List<SiteRecord> records, long nowMs) {
+        if (underWay.isEmpty()) {
+            return;
+        }
+        Long2ObjectMap<Refusal> refusals = new Long2ObjectOpenHashMap<>(0);
+        records.forEach(record -> record.getRefusalsList().forEach(no -> refusals.put(no.getViewer(), no)));
+        while (!underWay.isEmpty() && underWay.getFirst().seq <= ledger.throughSeq()) {
+            PendingRequest ask = underWay.removeFirst();
+            if (ask.settled) {
+                continue; // its repeat has taken its place
+            }
+            ask.session.requests.underWay = null;
+            ask.session.onRequest(false);
+            settle(ask, outcome(ask, ledger, refusals.get(ask.session.viewer)), nowMs);
+        }
+    }
+
+    void settle(PendingRequest ask, Answer.Builder outcome, long nowMs) {
+        ask.settled = true;
+        RequestHistory history = ask.session.requests;
+        if (ask.equals(history.waiting)) {
+            history.waiting = null;
+        }
+        if (!ask.isOurs()) {
+            Answer answer = outcome.build();
+            history.remember(answer);
+            if (ask.seq == 0 && answer.getOutcome() == Answer.Outcome.REFUSED) {
+                localRefusals.add(ask, answer.getReason(), nowMs);
+            }
+            reply(ask.session, answer, nowMs);
+            if (nowMs - ask.arrivedMs >= LateAnswers.LATE_MS) {
+                lateAnswers.add(ask.session, answer, nowMs);
+            }
+        }
+    }
+
+    /**
+     * The clock has changed, so these are now an earlier agent's requests. A viewer that has heard "pending" retries
+     * seldom, so each is prompted to ask again.
+     */
+    void clear() {
+        for (PendingRequest ask : waiting) {
+            if (!ask.settled && !ViewerClock.ofAnOwner(ask.madeUnder)) {
+                settle(ask, ask.refused(Reason.AGENT_CHANGED), ask.arrivedMs);
+            }
+        }
+        Redirect toUs = site.whereabouts().toUs();
+        for (PendingRequest ask : inherited) {
+            ViewerEndpoint to = ask.session.endpoint();
+            if (toUs != null && to != null) {
+                to.send(ToViewer.newBuilder().setRedirect(toUs).build());
+            }
+        }
+        waiting.clear();
+        underWay.clear();
+        inherited.clear();
+        lastSeq = 0;
+    }
+
+    /** Returns whether the request has stopped waiting. A leave is never refused: its viewer may not ask twice. */
+    private boolean dispose(PendingRequest ask, boolean open, @Nullable Reason obstacle, long nowMs) {
+        RequestHistory history = ask.session.requests;
+        if (open && !ask.isOurs() && addresses.refused().containsKey(ask.channel)) {
+            settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
+        } else if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
+            history.waiting = null;
+            start(ask, nowMs);
+        } else if (ask.isOurs()) {
+            settle(ask, ask.pending(), nowMs); // it is made again later, if it is still called for
+        } else if (!ask.isLeave() && (obstacle != null || nowMs - ask.arrivedMs > MAX_WAIT_MS)) {
+            settle(ask, ask.refused(obstacle != null ? obstacle : Reason.OVERLOAD), nowMs);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void start(PendingRequest ask, long nowMs) {
+        ask.session.requests.underWay = ask;
+        ask.session.onRequest(true);
+        ask.seq = ++lastSeq;
+        ask.sentMs = nowMs;
+        underWay.add(ask);
+    }
+
+    /** A refusal that reached us only inside a snapshot has lost its reason. */
+    private static Answer.Builder outcome(PendingRequest ask, Ledger ledger, @Nullable Refusal refusal) {
+        int slot = ledger.slotOf(ask.session.viewer);
+        if (ask.isLeave() ? slot == Ledger.NONE : slot != Ledger.NONE && ledger.requestKey(slot) == ask.key()) {
+            return ask.admitted();
+        }
+        if (refusal == null) {
+            return ask.refused(Reason.OVERLOAD);
+        }
+        return ask.refused(refusal.getReason())
+                .setNeededKbps(refusal.getNeededKbps())
+                .setFreeKbps(refusal.getFreeKbps());
+    }
+
+    private void answerInherited(Session session, long nowMs) {
+        PendingRequest ask = session.requests.inherited;
+        session.requests.inherited = null;
+        if (ask != null) {
+            Answer answer = verdictOnInherited(ask).build();
+            reply(session, answer, nowMs);
+            lateAnswers.add(session, answer, nowMs);
+        }
+    }
+
+    private Answer.Builder verdictOnInherited(PendingRequest ask) {
+        if (!ViewerClock.ofAnOwner(ask.madeUnder)) {
+            return ask.refused(Reason.AGENT_CHANGED);
+        }
+        // Another clock of our own epoch is an earlier owner's, whose grant was lost in a restore and with the
+        // forwarder's disk.
+        if (ViewerClock.isEarlier(site.clockId(), ask.madeUnder)) {
+            return ask.pending(); // we have been replaced, and do not know it yet
+        }
+        RequestHistory history = ask.session.requests;
+        long lastKey = history.inheritedKey != 0 || ask.session.isMember()
+                ? history.inheritedKey
+                : site.departures().keyOf(ask.session.viewer);
+        if (ask.key() == lastKey) {
+            return ask.admitted();
+        }
+        // A later request may have wiped out the trace of this one. Its viewer is then not waiting for it any more.
+        boolean movedOn = history.newestId != 0 || ViewerClock.isLaterRequest(lastKey, ask.madeUnder, ask.id);
+        if (movedOn && history.judgedInheritedKey != ask.key()) {
+            // Or its ids went back when it set its clock. It then still waits, for a request that had no effect.
+            return ask.pending().setReason(history.newestId == 0 ? Reason.AGENT_CHANGED : Reason.TOO_OLD);
+        }
+        if (ask.isLeave() && history.inheritedKey == 0 && (site.departures().isFull() || hasLeftNoTrace(ask.session))) {
+            return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been done, and forgotten
+        }
+        history.judgedInheritedKey = ask.key();
+        return ask.refused(Reason.AGENT_CHANGED);
+    }
+
+    /** Whether the viewer has had a session, and the ledger no longer shows how that ended. */
+    private boolean hasLeftNoTrace(Session session) {
+        return session.requests.hasWatched
+                && !session.isMember()
+                && site.departures().keyOf(session.viewer) == 0;
+    }
+
+    private static boolean isLate(PendingRequest ask, long nowMs) {
+        return nowMs - ask.arrivedMs >= PENDING_AFTER_MS;
+    }
+
+    private void tellPendingIfLate(PendingRequest ask, long nowMs) {
+        if (isLate(ask, nowMs)) {
+            tellPending(ask, nowMs);
+        }
+    }
+
+    private void tellPending(PendingRequest ask, long nowMs) {
+        if (!ask.toldPending && !ask.settled && !ask.isOurs()) {
+            ask.toldPending = true;
+            reply(ask.session, ask.pending().build(), nowMs);
+        }
+    }
+
+    private void reply(Session session, Answer answer, long nowMs) {
+        ViewerEndpoint to = session.endpoint();
+        if (to != null) {
+            announcer.send(session, to, ToViewer.newBuilder().setAnswer(answer), nowMs);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.ToViewer;
+
+/** Tells viewers of their assignments, and again at growing intervals until they confirm. */
+final class AssignmentAnnouncer {
+    static final long FIRST_REPEAT_MS = 50;
+    private static final long UNHURRIED_MS = 1_500;
+    private static final int LONGEST_DOUBLING = 6;
+    private static final int DOUBLINGS_BEHIND = 3;
+
+    /** A viewer whose session has ended may be gone for good. It is still told whenever it speaks. */
+    private static final int TELLINGS_OF_AN_END = 3;
+
+    /** About 2 ms, and all of a usual site. The lane then turns to its other sites. */
+    static final int TELLINGS_PER_TURN = 512;
+
+    /** A viewer that misses an answer asks again by itself, so an answer counts as this many tellings. */
+    private static final int TELLINGS_IN_AN_ANSWER = 4;
+
+    /** Looking at a viewer that has confirmed costs this many times less than telling one. */
+    private static final int LOOKS_PER_TELLING = 8;
+
+    /** A viewer that is away confirms to another agent, so it is told this often at once, and then seldom. */
+    private static final int QUICK_TELLINGS_AWAY = 2;
+
+    /** By then, about 10 s later, the {@link StandbyAnnouncer} should have called it over. */
+    private static final int TELLINGS_BEFORE_SUMMONS = 5;
+
+    private static final int MOST_LISTED = 256;
+
+    /** When to look at a viewer next. It lapses when the viewer is owed something newer. */
+    private record Reminder(long dueMs, long order, Session session) implements Comparable<Reminder> {
+        @Override
+        public int compareTo(Reminder other) {
+            return dueMs != other.dueMs ? Long.compare(dueMs, other.dueMs) : Long.compare(order, other.order);
+        }
+    }
+
+    private final PriorityQueue<Reminder> reminders = new PriorityQueue<>();
+    private final Runnable wake;
+    private final Allowance repeats;
+    private long lastOrder;
+    private @Nullable Redirect summons;
+    private long behindMs = Long.MIN_VALUE;
+
+    AssignmentAnnouncer(Runnable wake, Allowance repeats) {
+        this.repeats = repeats;
+        this.wake = wake;
+    }
+
+    /** As the site's new owner: a reply or a notice to a viewer that is away also calls it here. */
+    void summonWith(@Nullable Redirect toUs) {
+        summons = toUs;
+    }
+
+    /** The viewer must hear of its present assignment. {@link #tell} sends it, unless a reply carries it first. */
+    void owe(Session session) {
+        owe(session, 0);
+    }
+
+    /** The same for news that can wait until the viewer has had time to report. */
+    void oweLater(Session session, long nowMs) {
+        owe(session, nowMs + UNHURRIED_MS);
+    }
+
+    /** As a new owner: the same for a move that we may have told already, as a standby. */
+    void oweStill(Session session) {
+        remind(session, 0);
+    }
+
+    private void owe(Session session, long dueMs) {
+        session.tellings = 0;
+        remind(session, dueMs);
+    }
+
+    private void remind(Session session, long dueMs) {
+        boolean oursToTell = !session.away || summons != null;
+        if (oursToTell && session.endpoint() != null && session.heldNumber() < session.number()) {
+            session.reminderOrder = ++lastOrder;
+            reminders.add(new Reminder(dueMs, lastOrder, session));
+        }
+    }
+
+    /** Confirmations may be waiting in the lane's socket, and a repeat would only draw another. */
+    void onBehind(long nowMs) {
+        behindMs = nowMs;
+    }
+
+    /** Sends a message with the present assignment on it. */
+    void send(Session session, ViewerEndpoint to, ToViewer.Builder message, long nowMs) {
+        send(session, to, message, true, nowMs);
+    }
+
+    private void send(Session session, ViewerEndpoint to, ToViewer.Builder message, boolean mayCall, long nowMs) {
+        if (session.number() != 0) {
+            message.setAssignment(session.assignment());
+        }
+        if (mayCall && session.away && summons != null) {
+            message.setRedirect(summons);
+        }
+        to.send(message.build());
+        if (to.equals(session.endpoint())) {
+            session.toldMs = nowMs;
+            session.tellings += settles(message) ? TELLINGS_IN_AN_ANSWER : 1;
+        }
+    }
+
+    /** Sends what is due, or one turn's worth of it. The site is then woken for the rest. */
+    void tell(long nowMs) {
+        for (int looks = 0; !reminders.isEmpty() && reminders.element().dueMs <= nowMs; ) {
+            if (looks >= TELLINGS_PER_TURN * LOOKS_PER_TELLING) {
+                wake.run();
+                return;
+            }
+            Reminder reminder = reminders.remove();
+            Session session = reminder.session;
+            ViewerEndpoint to = session.endpoint();
+            boolean owed = session.reminderOrder == reminder.order && isOwed(session);
+            boolean due = owed && nowMs >= dueMs(session);
+            if (due && session.tellings > 0 && !repeats.draw(1, nowMs)) {
+                reminders.add(reminder);
+                return;
+            }
+            looks += due ? LOOKS_PER_TELLING : 1;
+            if (owed && to != null) {
+                if (due) {
+                    // A storm's viewers, all called at once, would drown the requests in their Hellos.
+                    // A web player sends none, and any notice ends its wait, so it is called with the first.
+                    boolean mayCall = to.isLossless() || session.tellings >= TELLINGS_BEFORE_SUMMONS;
+                    send(session, to, ToViewer.newBuilder(), mayCall, nowMs);
+                }
+                reminders.add(new Reminder(dueMs(session), reminder.order, session));
+            }
+        }
+    }
+
+    long nextDueMs() {
+        return reminders.isEmpty() ? Long.MAX_VALUE : reminders.element().dueMs;
+    }
+
+    /** Lists the members that have confirmed none of several tellings. */
+    void listUntold(Digest.Builder digest) {
+        for (Reminder reminder : reminders) {
+            Session session = reminder.session;
+            if (session.reminderOrder == reminder.order
+                    && session.tellings > TELLINGS_IN_AN_ANSWER
+                    && isOwed(session)
+                    && digest.getUntoldCount() < MOST_LISTED) {
+                digest.addUntold(session.viewer);
+            }
+        }
+    }
+
+    /** For a site that another agent now speaks for. */
+    void clear() {
+        summons = null;
+        reminders.clear();
+    }
+
+    private static boolean isOwed(Session session) {
+        return session.heldNumber() < session.number() && (session.isMember() || session.tellings < TELLINGS_OF_AN_END);
+    }
+
+    private static boolean settles(ToViewer.Builder message) {
+        return message.hasAnswer() && message.getAnswer().getOutcome() == Answer.Outcome.ADMITTED;
+    }
+
+    private long dueMs(Session session) {
+        if (session.tellings == 0) {
+            return 0;
+        }
+        if (session.away && session.tellings >= QUICK_TELLINGS_AWAY) {
+            return session.toldMs + pauseMs(LONGEST_DOUBLING);
+        }
+        // While the lane is behind, a repeat is put off in steps, so that it goes soon after the lane has caught up.
+        long latestMs = session.toldMs + pauseMs(session.tellings + DOUBLINGS_BEHIND);
+        return Math.max(session.toldMs + pauseMs(session.tellings - 1), Math.min(behindMs + FIRST_REPEAT_MS, latestMs));
+    }
+
+    private static long pauseMs(int doublings) {
+        return FIRST_REPEAT_MS << Math.min(doublings, LONGEST_DOUBLING);
+    }
+}

@@ -1,0 +1,233 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.ArrayList;
+import java.util.List;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.viewer.ToViewer;
+
+/** The viewers' side of one site, as the rest of the site sees it. */
+public final class Audience {
+    private final AssignmentAnnouncer announcer;
+    private final Sessions sessions;
+    private final FallbackTelling fallback;
+    private final AgentRequestQueue queue;
+    private final ViewerMessageHandler reception;
+    private final Surveyor surveyor;
+    private final PriorityKeeper priorities;
+    private final StandbyAnnouncer standbyAnnouncer;
+    private final ViewerBriefs briefs;
+    private final SilenceWatch silence;
+    private final LossWatch loss;
+    private final AddressGuard addresses;
+
+    public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
+        announcer = new AssignmentAnnouncer(site::wake, lane.repeats());
+        sessions = new Sessions(announcer);
+        fallback = new FallbackTelling(sessions, announcer, lane.bursts());
+        loss = new LossWatch(sessions.table);
+        addresses = new AddressGuard(lane.ladders());
+        queue = new AgentRequestQueue(announcer, site, addresses);
+        standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, site.whereabouts(), lane.notices());
+        briefs = new ViewerBriefs(id, sessions, lane);
+        silence = new SilenceWatch(sessions, site.whereabouts(), keyring.members);
+        sessions.onExpiry(silence::onExpiry);
+        reception = new ViewerMessageHandler(
+                sessions,
+                new RequestDesk(sessions, queue, announcer, keyring, site),
+                announcer,
+                standbyAnnouncer,
+                keyring,
+                site);
+        priorities = new PriorityKeeper(sessions, queue, keyring);
+        surveyor = new Surveyor(lane, briefs::repeat);
+    }
+
+    public ViewerMessageHandler reception() {
+        return reception;
+    }
+
+    public ViewerBriefs briefs() {
+        return briefs;
+    }
+
+    public LossWatch loss() {
+        return loss;
+    }
+
+    public AddressGuard addresses() {
+        return addresses;
+    }
+
+    public SilenceWatch silence() {
+        return silence;
+    }
+
+    /**
+     * Answers the viewers whom these records concern, and begins to tell those that they move.
+     *
+     * @param fromDisk the ledger before came from a disk that may be old, so these need not be moves that anyone makes now
+     */
+    public void onInstalled(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
+        SealedMoves told = fallback.onDelivered(ledger, nowMs);
+        reception.onInstalled(ledger.version());
+        sessions.follow(ledger, records, whole, fromDisk, nowMs);
+        if (told != null) {
+            told.countAsTold(nowMs);
+        }
+        queue.onInstalled(ledger, records, nowMs);
+        announcer.tell(nowMs);
+    }
+
+    /** Makes the datagrams that {@link #onInstalled} will send if it is given this very ledger. */
+    public void prepareToTell(Ledger fallen) {
+        fallback.prepare(fallen);
+    }
+
+    /** As a standby: tells the viewers above this number once. They confirm to the owner, so repeats are left to it or to its successor. */
+    public void tellInOwnersPlace(Ledger fallen, long aboveNumber, long nowMs) {
+        for (int slot = 0; slot < fallen.size(); slot++) {
+            Session session = fallen.number(slot) > aboveNumber ? sessions.find(fallen.viewer(slot)) : null;
+            ViewerEndpoint to = session == null ? null : session.endpoint();
+            if (session != null && to != null && session.tellings == 0) {
+                announcer.send(session, to, ToViewer.newBuilder(), nowMs);
+            }
+        }
+    }
+
+    /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
+    public void onCaughtUp(Ledger ledger) {
+        priorities.onCaughtUp();
+        for (Session session : sessions.all()) {
+            int slot = ledger.slotOf(session.viewer);
+            session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
+            if (session.isMember()) {
+                silence.resume(session);
+            }
+        }
+    }
+
+    /** Drops all that belongs to the old clock. */
+    public void onNewClock() {
+        boolean asked = queue.lastSeq() > 0 || queue.hasUnsent();
+        queue.clear();
+        announcer.clear();
+        if (!reception.takeHadRequests() && !asked) {
+            return; // as on a standby
+        }
+        for (Session session : sessions.all()) {
+            session.requests.clear();
+            session.setRequestUnderWay(false);
+        }
+    }
+
+    /** Calls the viewers over from the owner before us, which was at this address. Call it after {@link #onNewClock}. */
+    public void onGained(String lastAgent, long nowMs) {
+        silence.onGained(lastAgent);
+        standbyAnnouncer.onGained(nowMs);
+    }
+
+    public void listUntold(Digest.Builder digest) {
+        announcer.listUntold(digest);
+    }
+
+    public LocalRefusals localRefusals() {
+        return queue.localRefusals;
+    }
+
+    /** Asks for a new priority for the members that are due one. Call it only while requests can go out. */
+    public void keepPriorities(Ledger ledger, long nowMs) {
+        priorities.advance(ledger, nowMs);
+    }
+
+    public boolean hasUnsentRequests() {
+        return queue.hasUnsent();
+    }
+
+    public boolean hasOpenRequests() {
+        return queue.hasUnsent() || !queue.underWay().isEmpty();
+    }
+
+    /** Call it when the leader is asked to take a fallback in, as its answer may withdraw admissions. */
+    public void repeatRequests(long nowMs) {
+        queue.repeatUnderWay(nowMs);
+    }
+
+    /** Moves requests along. */
+    public void advance(long nowMs) {
+        queue.advance(nowMs);
+    }
+
+    /** Tells viewers of their assignments, and repeats what is unconfirmed. */
+    public void tell(long nowMs) {
+        fallback.advance(nowMs);
+        announcer.tell(nowMs);
+        standbyAnnouncer.advance(nowMs);
+    }
+
+    /** When there is next something to tell or ask, if no event comes first. */
+    public long nextChoreMs() {
+        return queue.isIdle() && briefs.isIdle() ? Math.min(announcer.nextDueMs(), standbyAnnouncer.nextDueMs()) : 0;
+    }
+
+    /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
+    public void run(long elapsedMs, long nowMs) {
+        surveyor.countPeriod(elapsedMs);
+        silence.look(elapsedMs);
+        sessions.run(elapsedMs, silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
+    }
+
+    /** Counts time as a standby, which forgets viewers that have left and expires nobody. */
+    public void standBy(long elapsedMs) {
+        sessions.run(elapsedMs, sessions::restartSilence);
+    }
+
+    /** The sequence number of the newest request under way. */
+    public long lastSeq() {
+        return queue.lastSeq();
+    }
+
+    /** The requests under way after {@code seq}, in order. */
+    public List<SiteRequest> requestsAfter(long seq, long nowMs) {
+        List<SiteRequest> requests = new ArrayList<>();
+        for (PendingRequest ask : queue.underWay()) {
+            if (ask.seq > seq) {
+                requests.add(surveyor.describe(ask, nowMs));
+            }
+        }
+        return requests;
+    }
+
+    /** When the request after {@code seq} was first sent; {@link Long#MAX_VALUE} if there is none. */
+    public long sentMsAfter(long seq) {
+        for (PendingRequest ask : queue.underWay()) {
+            if (ask.seq > seq) {
+                return ask.sentMs;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** The uplink may be dropping packets now, so what viewers lose says nothing about their own links. */
+    public void doubtUplink(long nowMs) {
+        surveyor.doubtUplink(nowMs);
+        loss.doubtUplink(nowMs);
+    }
+
+    /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */
+    public boolean noticeSleep() {
+        return surveyor.noticeSleep(sessions.all());
+    }
+
+    /** Surveys every viewer, and lists those whose state has changed. */
+    public void listChanges(boolean blind, long nowMs, Digest.Builder digest) {
+        surveyor.listChanges(sessions.table, blind, nowMs, digest);
+    }
+
+    /** Makes the digest a full one. */
+    public void listAll(Digest.Builder digest) {
+        Surveyor.listAll(sessions.all(), digest);
+    }
+}

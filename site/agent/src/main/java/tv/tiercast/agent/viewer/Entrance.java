@@ -1,0 +1,25 @@
+package tv.tiercast.agent.viewer;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Loop;
+
+/** A lane, as a transport for viewers sees it. Call {@link #reception} and all that it leads to on {@link #loop}. */
+public interface Entrance {
+    Loop loop();
+
+    /** Where the lane's UDP port is bound. */
+    Address address();
+
+    long siteTimeUs();
+
+    /** The site time at which this machine last woke from a sleep; 0 if it never has. */
+    long sleptUntilMs();
+
+    /** Whether this agent is the one that the site's viewers should talk to. */
+    boolean serves(int site);
+
+    /** Null if the lane does not have the site. */
+    @Nullable
+    ViewerMessageHandler reception(int site);
+}

@@ -1,0 +1,42 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.ArrayDeque;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.LocalRefusal;
+
+/** The newest requests that the agent refused by itself. No record holds them, so digests take them to {@code why}. */
+public final class LocalRefusals {
+    private static final int KEPT = 1024;
+
+    private final ArrayDeque<LocalRefusal> kept = new ArrayDeque<>(0);
+    private long newest;
+    private long listed;
+
+    void add(PendingRequest ask, Reason reason, long nowMs) {
+        if (kept.size() == KEPT) {
+            kept.removeFirst();
+        }
+        kept.add(LocalRefusal.newBuilder()
+                .setNumber(++newest)
+                .setAtMs(nowMs)
+                .setRefusal(Refusal.newBuilder()
+                        .setViewer(ask.session.viewer)
+                        .setChannel(ask.channel)
+                        .setReason(reason))
+                .build());
+    }
+
+    /** Lists those that no digest has listed yet. */
+    public void listNew(Digest.Builder digest) {
+        if (listed < newest) {
+            kept.stream().filter(refusal -> refusal.getNumber() > listed).forEach(digest::addLocalRefusals);
+            listed = newest;
+        }
+    }
+
+    public void listAll(Digest.Builder digest) {
+        digest.clearLocalRefusals().addAllLocalRefusals(kept);
+    }
+}

@@ -1,0 +1,94 @@
+package tv.tiercast.agent.viewer;
+
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Request;
+
+/** A request that has no final answer yet: a viewer's own, or the agent's for its expiry or a new priority. */
+final class PendingRequest {
+    final Session session;
+    final long madeUnder;
+    final long id;
+    final int channel;
+    final String device;
+    final Priority priority;
+    final long arrivedMs;
+
+    long seq;
+    long sentMs;
+    boolean toldPending;
+    boolean settled;
+
+    PendingRequest(Session session, Request request, Priority priority, long arrivedMs) {
+        this.session = session;
+        this.madeUnder = request.getMadeUnder();
+        this.id = request.getId();
+        this.channel = request.getChannel();
+        this.device = request.getDevice();
+        this.priority = priority;
+        this.arrivedMs = arrivedMs;
+    }
+
+    static PendingRequest expiry(Session session, long nowMs) {
+        return new PendingRequest(session, Request.getDefaultInstance(), Priority.PRIORITY_UNSPECIFIED, nowMs);
+    }
+
+    /** It bears the key of the viewer's last request, by which a later agent can tell that that one was admitted. */
+    static PendingRequest newPriority(Session member, Ledger ledger, Priority priority, long nowMs) {
+        int slot = ledger.slotOf(member.viewer);
+        Request request = Request.newBuilder()
+                .setMadeUnder(ledger.requestKey(slot))
+                .setChannel(ledger.channel(slot))
+                .setDevice(ledger.device(slot))
+                .build();
+        return new PendingRequest(member, request, priority, nowMs);
+    }
+
+    /** The same request, to be sent under another sequence number. */
+    PendingRequest repeat() {
+        Request request = Request.newBuilder()
+                .setMadeUnder(madeUnder)
+                .setId(id)
+                .setChannel(channel)
+                .setDevice(device)
+                .build();
+        PendingRequest repeat = new PendingRequest(session, request, priority, arrivedMs);
+        repeat.toldPending = toldPending;
+        return repeat;
+    }
+
+    long key() {
+        return madeUnder ^ id;
+    }
+
+    boolean isLeave() {
+        return channel == 0;
+    }
+
+    /** Whether the agent made it, so that no viewer waits for its answer. */
+    boolean isOurs() {
+        return id == 0;
+    }
+
+    boolean isExpiry() {
+        return isOurs() && isLeave();
+    }
+
+    Answer.Builder admitted() {
+        return answer(Answer.Outcome.ADMITTED);
+    }
+
+    Answer.Builder pending() {
+        return answer(Answer.Outcome.PENDING);
+    }
+
+    Answer.Builder refused(Reason reason) {
+        return answer(Answer.Outcome.REFUSED).setReason(reason);
+    }
+
+    private Answer.Builder answer(Answer.Outcome outcome) {
+        return Answer.newBuilder().setMadeUnder(madeUnder).setId(id).setOutcome(outcome);
+    }
+}

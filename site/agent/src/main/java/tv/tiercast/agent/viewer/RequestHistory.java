@@ -1,0 +1,82 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.Answer;
+
+/** One viewer's requests under this agent's clock: the unsettled ones, and the last few final answers. */
+final class RequestHistory {
+    static final int REMEMBERED = 8;
+    private static final Answer[] NONE = {};
+
+    /** Sent to the controllers. */
+    @Nullable
+    PendingRequest underWay;
+
+    /** Not sent yet, so it can still be refused. */
+    @Nullable
+    PendingRequest waiting;
+
+    /** Made under an earlier agent, and to be answered once we know. */
+    @Nullable
+    PendingRequest inherited;
+
+    /** The key of its last admitted request, if it was a member when this agent took the site. */
+    long inheritedKey;
+
+    /** The key of the last request of an earlier agent that this one has given a final answer. */
+    long judgedInheritedKey;
+
+    /** Whether a leave of its has shown that it has held an assignment, which that leave may have ended. */
+    boolean hasWatched;
+
+    long newestId;
+    private long forgottenId;
+    private Answer[] answers = NONE;
+
+    boolean idle() {
+        return underWay == null && waiting == null && inherited == null;
+    }
+
+    @Nullable
+    PendingRequest unsettled(long id) {
+        if (underWay != null && underWay.id == id) {
+            return underWay;
+        }
+        return waiting != null && waiting.id == id ? waiting : null;
+    }
+
+    @Nullable
+    Answer answer(long madeUnder, long id) {
+        for (Answer answer : answers) {
+            if (answer.getId() == id && answer.getMadeUnder() == madeUnder) {
+                return answer;
+            }
+        }
+        return null;
+    }
+
+    /** Whether this id may have had an answer that is no longer kept. */
+    boolean mayHaveForgotten(long id) {
+        return id <= forgottenId;
+    }
+
+    void remember(Answer answer) {
+        if (answers.length < REMEMBERED) {
+            answers = Arrays.copyOf(answers, answers.length + 1);
+        } else {
+            forgottenId = Math.max(forgottenId, answers[0].getId());
+            System.arraycopy(answers, 1, answers, 0, REMEMBERED - 1);
+        }
+        answers[answers.length - 1] = answer;
+    }
+
+    void clear() {
+        underWay = null;
+        waiting = null;
+        inherited = null;
+        newestId = 0;
+        forgottenId = 0;
+        answers = NONE;
+    }
+}

@@ -1,0 +1,145 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.datagram.DatagramKey;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Assignment;
+
+/** All that the agent knows of one viewer: one that has said Hello, or that is in the ledger, or both. */
+public final class Session extends SessionRow {
+    final long viewer;
+    final RequestHistory requests = new RequestHistory();
+
+    // Who it is, and where.
+    private @Nullable Credential credential;
+    private @Nullable Credential offered;
+    private final Consumer<Session> onNewTicket;
+    private @Nullable ViewerEndpoint endpoint;
+
+    // What it holds, beside its tier.
+    long address;
+    int source;
+    Reason reason = Reason.REASON_UNSPECIFIED;
+
+    // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
+    boolean away;
+    byte standbyNotices;
+    long checkInClockId;
+    long checkInMs;
+    long checkInHeardMs;
+
+    /** The agent that it may still be writing to, if it has not been heard since a takeover. */
+    @Nullable
+    String lastAgent;
+
+    /** A number that it has from a fallback which the site has lost, and that its next assignment must outdo; or 0. */
+    long strayNumber;
+
+    long toldMs;
+    int tellings;
+    long reminderOrder;
+
+    // For the division of a shared line. The port is its ticket's, if that names one.
+    @Nullable
+    String port;
+
+    String device = "";
+    int askedChannel;
+    int askedKbps;
+
+    Session(long viewer, long runningMs, Consumer<Session> onNewTicket) {
+        super(viewer);
+        this.onNewTicket = onNewTicket;
+        this.viewer = viewer;
+        setHeardAtRunningMs(runningMs);
+    }
+
+    /** The ticket under which this datagram was sealed, or null if it was none that the viewer has shown. */
+    public @Nullable Credential sealerOf(byte[] datagram, int length) {
+        if (credential != null && hasSealed(datagram, length)) {
+            return credential;
+        }
+        return offered != null && Datagrams.verify(offered.key(), datagram, length) ? offered : null;
+    }
+
+    /** The ticket with this secret, if it is the one in use. */
+    public @Nullable Credential holderOf(DatagramKey secret) {
+        return credential != null && credential.hasKey(secret) ? credential : null;
+    }
+
+    /** Whether it should read the site's clock again. */
+    public boolean isOutOfStep() {
+        return clock().needsHello();
+    }
+
+    @Nullable
+    Credential credential() {
+        return credential;
+    }
+
+    /** The ticket in use, once more than a Hello has shown it. */
+    @Nullable
+    Credential provenTicket() {
+        return proven() ? credential : null;
+    }
+
+    /** Whether a slot keeps it, for the budget's sake, in the group that it has. */
+    boolean keepsPlace(Ledger ledger, int slot) {
+        return ledger.reason(slot) == Reason.BUDGET
+                && channel() == ledger.channel(slot)
+                && kbps() == ledger.kbps(slot)
+                && address == ledger.address(slot)
+                && source == ledger.source(slot);
+    }
+
+    @Nullable
+    ViewerEndpoint endpoint() {
+        return endpoint;
+    }
+
+    /** A Hello can be replayed, so it only offers its ticket. The first new message under it makes the change. */
+    void offer(Credential ticket, ViewerEndpoint from) {
+        if (credential == null) {
+            settleAt(ticket, from);
+            setProven(false);
+        } else if (!credential.equals(ticket)) {
+            offered = ticket;
+        }
+    }
+
+    /** Call only for a message that is newer than all before it. */
+    @SuppressWarnings("ReferenceEquality")
+    void settleAt(Credential ticket, ViewerEndpoint from) {
+        boolean newTicket = ticket != credential;
+        if (newTicket || !proven()) {
+            setProven(true);
+            onNewTicket.accept(this);
+        }
+        if (newTicket) {
+            offered = credential;
+            credential = ticket;
+            port = ticket.port().isEmpty() ? null : ticket.port();
+            setTicket(ticket.key(), port != null);
+        }
+        if (newTicket || from.fingerprint() != fingerprint()) {
+            toldMs = 0; // what was sent to the last address may never arrive
+            endpoint = from;
+            setContactChanged(true);
+            setFingerprint(from.fingerprint());
+        }
+    }
+
+    Assignment assignment() {
+        return Assignment.newBuilder()
+                .setNumber(number())
+                .setChannel(channel())
+                .setKbps(kbps())
+                .setAddress(address)
+                .setSource(source)
+                .setReason(reason)
+                .build();
+    }
+}

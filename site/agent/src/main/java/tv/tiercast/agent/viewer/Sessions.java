@@ -1,0 +1,270 @@
+package tv.tiercast.agent.viewer;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** One site's sessions. They follow the installed ledger, and end after too long a silence. */
+final class Sessions {
+    /** Viewers in the ledger always have a session. */
+    static final int MAX_SESSIONS = 100_000;
+
+    /** Past the limit, so many of the latest newcomers are kept, only to be refused. */
+    static final int MAX_TURNED_AWAY = 4_096;
+
+    /** The promise's 260 s, and the coarseness of the running clock. */
+    static final long SILENCE_MS = 261_500;
+
+    /** Three rounds of briefs. An older one may have been overtaken by a sign of life that we never heard of. */
+    private static final long BRIEF_LASTS_MS = 15_000;
+
+    /** It leaves a viewer that has just woken the time to find us. */
+    private static final long MAX_CARRIED_MS = SILENCE_MS - 10_000;
+
+    final SessionTable table = new SessionTable();
+
+    private final Long2ObjectLinkedOpenHashMap<Session> turnedAway = new Long2ObjectLinkedOpenHashMap<>(0);
+    private final AssignmentAnnouncer announcer;
+    private final Consumer<Session> onNewTicket = this::doubtPriority;
+
+    /** Those whose priority may be out of date, each with when {@link PriorityKeeper} should next look. */
+    final Map<Session, Long> doubted = new LinkedHashMap<>();
+
+    private Consumer<Session> onContactChange = session -> {};
+    private Consumer<Session> onHeardAgain = session -> {};
+    private Runnable onExpiry = () -> {};
+    private ObjLongConsumer<Session> onMove = (session, nowMs) -> {};
+
+    /** Time for which the site has been running. It stands still in an outage, an overload or a pause. */
+    private long runningMs;
+
+    private boolean behind;
+    private long forgottenRequestId;
+    private long sweepAtMs = SILENCE_MS;
+
+    Sessions(AssignmentAnnouncer announcer) {
+        this.announcer = announcer;
+    }
+
+    /** The listener hears of a viewer that has spoken from a new address, with a new ticket, or after a silence. */
+    void onContactChange(Consumer<Session> listener) {
+        onContactChange = listener;
+    }
+
+    /** The same, but the listener does not also hear that a silence goes on. */
+    void onHeardAgain(Consumer<Session> listener) {
+        onHeardAgain = listener;
+    }
+
+    void onMove(ObjLongConsumer<Session> listener) {
+        onMove = listener;
+    }
+
+    void onExpiry(Runnable listener) {
+        onExpiry = listener;
+    }
+
+    long runningMs() {
+        return runningMs;
+    }
+
+    /** Whether this viewer would be one too many. */
+    boolean isFullFor(long viewer) {
+        return table.size() >= MAX_SESSIONS && table.slotOf(viewer) == SessionTable.NONE;
+    }
+
+    List<Session> all() {
+        return table.all();
+    }
+
+    @Nullable
+    Session find(long viewer) {
+        Session session = table.find(viewer);
+        return session != null ? session : turnedAway.get(viewer);
+    }
+
+    /** The session of a viewer that has said Hello or makes a request. A full site keeps it only for a while. */
+    Session open(long viewer) {
+        if (!isFullFor(viewer)) {
+            return findOrAdd(viewer);
+        }
+        if (turnedAway.size() == MAX_TURNED_AWAY && !turnedAway.containsKey(viewer)) {
+            Session oldest = turnedAway.removeFirst();
+            doubted.remove(oldest);
+            forgottenRequestId = Math.max(forgottenRequestId, oldest.requests.newestId);
+        }
+        return turnedAway.computeIfAbsent(viewer, unused -> new Session(viewer, runningMs, onNewTicket));
+    }
+
+    /** Whether a request with this id may have been refused in a session that is no longer kept. */
+    boolean mayHaveTurnedAway(Session session, long requestId) {
+        return requestId <= forgottenRequestId && !session.isMember();
+    }
+
+    Session findOrAdd(long viewer) {
+        Session session = table.find(viewer);
+        if (session == null) {
+            session = turnedAway.containsKey(viewer)
+                    ? turnedAway.remove(viewer)
+                    : new Session(viewer, runningMs, onNewTicket);
+            restartSilence(session);
+            table.add(session);
+        }
+        return session;
+    }
+
+    void doubtPriority(Session session) {
+        doubted.put(session, Long.MIN_VALUE);
+    }
+
+    void heard(Session session) {
+        restartSilence(session);
+        if (session.contactChanged()) {
+            session.setContactChanged(false);
+            session.lastAgent = null;
+            onHeardAgain.accept(session);
+            onContactChange.accept(session);
+        }
+    }
+
+    void restartSilence(SessionRow session) {
+        session.setHeardAtRunningMs(runningMs);
+        session.setBriefedSilenceMs(0);
+    }
+
+    long silentMs(SessionRow session) {
+        return runningMs - session.heardAtRunningMs();
+    }
+
+    /** Tells the standbys of a member's silence, and again when it ends. */
+    void passOnSilence(Session member) {
+        member.setContactChanged(true);
+        onContactChange.accept(member);
+    }
+
+    /** As the new owner: a member's silence goes on from where the last owner had just counted it to. */
+    void resumeSilence(Session member) {
+        long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs());
+        restartSilence(member);
+        member.setHeardAtRunningMs(member.heardAtRunningMs() - carriedMs);
+        sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs() + SILENCE_MS);
+    }
+
+    /** The time that {@link #run} is next told of does not count. */
+    void onBehind() {
+        behind = true;
+    }
+
+    /** Counts running time. Silent members go to {@code expire}; other silent sessions are forgotten. */
+    void run(long elapsedMs, Consumer<Session> expire) {
+        runningMs += behind ? 0 : elapsedMs;
+        behind = false;
+        if (runningMs < sweepAtMs) {
+            return;
+        }
+        table.removeIf(session -> {
+            boolean forgotten = isSilent(session) && !session.isMember();
+            if (forgotten) {
+                doubted.remove(session);
+            }
+            return forgotten;
+        });
+        long oldestMs = runningMs;
+        for (Session session : all()) {
+            if (isSilent(session)) {
+                expire.accept(session);
+            }
+            oldestMs = Math.min(oldestMs, session.heardAtRunningMs());
+        }
+        sweepAtMs = Math.max(oldestMs + SILENCE_MS, runningMs + 2_000);
+    }
+
+    private boolean isSilent(Session session) {
+        return silentMs(session) >= SILENCE_MS && session.requests.idle();
+    }
+
+    /** Brings sessions up to the ledger, which these records have changed. Only their net effect is announced. */
+    void follow(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
+        for (SiteRecord record : records) {
+            for (int slot = 0; record.hasCohorts() && slot < ledger.size(); slot++) {
+                if (ledger.number(slot) == record.getVersion()) {
+                    place(ledger, slot, fromDisk, nowMs);
+                }
+            }
+            for (Change change : record.getChangesList()) {
+                int slot = ledger.slotOf(change.getViewer());
+                if (slot != Ledger.NONE) {
+                    place(ledger, slot, fromDisk, nowMs);
+                } else if (change.getGone() && !record.getWithdrawnList().contains(change.getViewer())) {
+                    // It may have heard a fallback's number, which is above this record's.
+                    end(findOrAdd(change.getViewer()), ledger.version(), change.getReason());
+                }
+            }
+        }
+        if (whole) {
+            for (int slot = 0; slot < ledger.size(); slot++) {
+                place(ledger, slot, fromDisk, nowMs);
+            }
+            for (Session session : all()) {
+                if (session.isMember() && !ledger.contains(session.viewer)) {
+                    PendingRequest asked = session.requests.underWay;
+                    end(session, ledger.version(), asked != null && asked.isExpiry() ? Reason.EXPIRED : Reason.LEFT);
+                }
+            }
+        }
+    }
+
+    private void place(Ledger ledger, int slot, boolean fromDisk, long nowMs) {
+        Session session = findOrAdd(ledger.viewer(slot));
+        session.setRank(ledger.rank(slot));
+        session.device = ledger.device(slot);
+        if (session.number() == ledger.number(slot)) {
+            return;
+        }
+        if (!session.isMember()) {
+            doubtPriority(session);
+        }
+        if (session.keepsPlace(ledger, slot)) {
+            // The controllers have taken a fallback in. Only the number is new, so its next report may fetch it.
+            boolean confirmed = session.heldNumber() >= session.number();
+            session.reason = Reason.BUDGET;
+            session.setNumber(Math.max(session.number(), ledger.number(slot)));
+            if (confirmed) {
+                announcer.oweLater(session, nowMs);
+            }
+            return;
+        }
+        // Only a move from a tier of this channel that the viewer really had can be a try, or start a hold-down.
+        boolean arrives = session.channel() != ledger.channel(slot);
+        int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : session.kbps();
+        session.filter().moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
+        session.setTier(ledger.channel(slot), ledger.kbps(slot));
+        session.address = ledger.address(slot);
+        session.source = ledger.source(slot);
+        session.setNumber(ledger.number(slot));
+        session.reason = ledger.reason(slot);
+        onMove.accept(session, nowMs);
+        announcer.owe(session);
+    }
+
+    private void end(Session session, long number, Reason reason) {
+        session.setTier(0, 0);
+        session.address = 0;
+        session.source = 0;
+        session.setNumber(number);
+        session.reason = reason;
+        doubtPriority(session);
+        if (reason == Reason.EXPIRED) {
+            onExpiry.run();
+        }
+        announcer.owe(session);
+    }
+}

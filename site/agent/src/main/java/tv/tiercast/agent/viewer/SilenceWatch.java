@@ -1,0 +1,128 @@
+package tv.tiercast.agent.viewer;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts a site's silent and expired viewers for the alarms. It also stops the clock of a <em>stranded</em> viewer: one
+ * that may still be writing to a failed agent's address, and has no way to learn of ours.
+ */
+public final class SilenceWatch {
+    public static final long SILENT_AFTER_MS = 15_000;
+    private static final long COUNT_EVERY_MS = 5_000;
+    /** Expiries within this time of the first are counted together. */
+    private static final long WAVE_MS = 30_000;
+
+    private final Sessions sessions;
+    private final AgentAddresses agents;
+    private final MemberFacts facts;
+    private final List<Session> stranded = new ArrayList<>();
+    private @Nullable String lastOwner;
+    private long gainedAtMs;
+    private long countAtMs;
+    private int members;
+    private int silent;
+    private int expired;
+    private long waveEndsMs;
+
+    SilenceWatch(Sessions sessions, AgentAddresses agents, MemberFacts facts) {
+        this.sessions = sessions;
+        this.agents = agents;
+        this.facts = facts;
+        sessions.onHeardAgain(session -> facts.onHeard(session.viewer));
+    }
+
+    /** Admitted viewers, at the last count. */
+    public int members() {
+        return members;
+    }
+
+    public int silent() {
+        return silent;
+    }
+
+    /** In a recent half minute. */
+    public int expired() {
+        return expired;
+    }
+
+    /** @param lastAgent the address of the owner before us */
+    void onGained(String lastAgent) {
+        lastOwner = lastAgent;
+        gainedAtMs = sessions.runningMs();
+        silent = 0;
+    }
+
+    /** As the new owner: goes on from the last owner's brief or, for a member that we know nothing of, from its note. */
+    void resume(Session member) {
+        if (member.endpoint() == null && member.briefedSilenceMs() == 0) {
+            sessions.restartSilence(member);
+            member.setBriefedSilenceMs(facts.silentMs(member.viewer));
+        }
+        sessions.resumeSilence(member);
+    }
+
+    void onExpiry() {
+        waveEndsMs = expired++ == 0 ? sessions.runningMs() + WAVE_MS : waveEndsMs;
+    }
+
+    /** Call it as the owner, before the sessions' clock runs on. */
+    void look(long elapsedMs) {
+        long nowMs = sessions.runningMs();
+        if (lastOwner != null) {
+            findStranded(lastOwner);
+            lastOwner = null;
+        }
+        stranded.removeIf(session -> session.lastAgent == null || !session.isMember());
+        for (Session session : stranded) {
+            if (session.lastAgent != null && !agents.answersAt(session.lastAgent)) {
+                session.setHeardAtRunningMs(Math.min(nowMs, session.heardAtRunningMs()) + elapsedMs);
+            }
+        }
+        expired = nowMs >= waveEndsMs ? 0 : expired;
+        if (nowMs >= countAtMs) {
+            countAtMs = nowMs + COUNT_EVERY_MS;
+            count(nowMs);
+        }
+    }
+
+    private void findStranded(String lastAgent) {
+        stranded.clear();
+        for (Session session : sessions.all()) {
+            boolean saidHello = !session.away && session.endpoint() != null;
+            // One that was told of another standby since may have forgotten us.
+            boolean knowsUs = session.checkInClockId != 0 && session.checkInHeardMs > agents.passedOverMs();
+            if (saidHello || knowsUs || !session.isMember()) {
+                session.lastAgent = null;
+            } else if (session.lastAgent != null || !lastAgent.isEmpty()) {
+                session.lastAgent = session.lastAgent == null ? lastAgent : session.lastAgent;
+                session.setContactChanged(true);
+                stranded.add(session);
+            }
+        }
+    }
+
+    private void count(long nowMs) {
+        members = 0;
+        silent = 0;
+        boolean alone = agents.standby() == null;
+        Map<Long, Integer> toNote = new LinkedHashMap<>();
+        for (Session session : sessions.all()) {
+            if (session.isMember()) {
+                long heardMs = session.lastAgent == null ? session.heardAtRunningMs() : gainedAtMs;
+                members++;
+                silent += nowMs - heardMs >= SILENT_AFTER_MS ? 1 : 0;
+                if (sessions.silentMs(session) >= SILENT_AFTER_MS) {
+                    sessions.passOnSilence(session);
+                    if (alone || session.endpoint() == null) { // a note costs a write, and briefs do not
+                        toNote.put(session.viewer, (int) (sessions.silentMs(session) / 1_000));
+                    }
+                }
+            }
+        }
+        facts.noteSilences(toNote);
+    }
+}

@@ -1,0 +1,212 @@
+package tv.tiercast.agent.viewer;
+
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.CheckIn;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.Standby;
+import tv.tiercast.protocol.viewer.ToViewer;
+
+/**
+ * Keeps viewers in touch with the right agents: it names the standby, takes check-ins, and after a takeover calls every
+ * viewer over. It goes round at the lane's pace, so that their Hellos do not hold up those who wait for something.
+ */
+final class StandbyAnnouncer {
+    /** A notice is not confirmed, so it is sent twice. */
+    private static final int STANDBY_NOTICES = 2;
+
+    /** A viewer that changes agent says Hello, confirms and checks in, so calling it counts as this many notices. */
+    private static final int NOTICES_IN_A_CALL = 4;
+
+    private static final int ROUNDS = 6;
+    private static final long FIRST_PAUSE_MS = 1_000;
+    /** A storm's moves go first. */
+    private static final long AFTER_TAKEOVER_MS = 300;
+    /** The last owner may not have told the viewers that it moved this shortly before its end. */
+    private static final long UNTOLD_MS = 1_000;
+
+    /** A viewer that waits for an answer is called this often, for so long after it has said so. */
+    private static final long WAITING_CALL_MS = 100;
+
+    private static final long WAITING_MS = 2_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private record Move(Session session, long atMs) {}
+
+    private final ArrayDeque<Move> lastMoves = new ArrayDeque<>(0);
+    /** Those that wait for an answer from another agent, each with when it said so, oldest first. */
+    private final Object2LongLinkedOpenHashMap<Session> waiting = new Object2LongLinkedOpenHashMap<>(0);
+
+    private final Sessions sessions;
+    private final AssignmentAnnouncer announcer;
+    private final AgentAddresses agents;
+    private final Allowance notices;
+    private @Nullable Standby standby;
+    private @Nullable Redirect owner;
+    private boolean standingIn;
+    private long lastStandbyId;
+    private long dueMs = NEVER;
+    private long callWaitingMs;
+    private int round;
+    private int next;
+
+    StandbyAnnouncer(Sessions sessions, AssignmentAnnouncer announcer, AgentAddresses agents, Allowance notices) {
+        this.sessions = sessions;
+        this.announcer = announcer;
+        this.agents = agents;
+        this.notices = notices;
+        sessions.onMove(this::onMove);
+    }
+
+    /** Tells at once the viewers that may not know their place, and calls those that wait. The round calls the rest. */
+    void onGained(long nowMs) {
+        announcer.summonWith(agents.toUs());
+        callWaitingMs = nowMs;
+        callWaiting(nowMs);
+        lastMoves.forEach(move -> announcer.oweStill(move.session));
+        lastMoves.clear();
+        begin(nowMs + AFTER_TAKEOVER_MS);
+    }
+
+    private void onMove(Session session, long nowMs) {
+        if (agents.toUs() == null) {
+            lastMoves.add(new Move(session, nowMs));
+            while (lastMoves.element().atMs < nowMs - UNTOLD_MS) {
+                lastMoves.remove();
+            }
+        }
+    }
+
+    /** The viewer has said Hello here. It repeats that until the reply comes, so one notice is enough. */
+    void onHello(Session session, ToViewer.Builder reply) {
+        Redirect toUs = agents.toUs();
+        reply.getWelcomeBuilder().setEpoch(toUs == null ? 0 : toUs.getEpoch());
+        session.away = false;
+        session.checkInClockId = 0;
+        session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);
+        if (standby != null) {
+            reply.setStandby(standby);
+        }
+    }
+
+    /** Whether one more viewer, which waits for nothing, may be sent elsewhere now. */
+    boolean mayNotify(long nowMs) {
+        return notices.draw(NOTICES_IN_A_CALL, nowMs);
+    }
+
+    /** @param clockId that of the viewer's agent; 0 if it names none */
+    ToViewer answer(@Nullable Session session, long clockId, CheckIn checkIn, long nowMs) {
+        if (session != null && checkIn.getWaiting()) {
+            waiting.putAndMoveToLast(session, nowMs);
+        }
+        Redirect toUs = agents.toUs();
+        if (toUs != null) {
+            return ToViewer.newBuilder().setRedirect(toUs).build();
+        }
+        ToViewer.Builder answer = ToViewer.newBuilder()
+                .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(agents.standsIn(nowMs)));
+        Redirect onwards = redirectFrom(clockId);
+        return (onwards == null ? answer : answer.setRedirect(onwards)).build();
+    }
+
+    /** Whether {@link #answer} would only name this agent. */
+    boolean answersAsStandby(long clockId, long nowMs) {
+        return agents.toUs() == null && !agents.standsIn(nowMs) && redirectFrom(clockId) == null;
+    }
+
+    /** For a viewer that is still with a replaced agent. The owner cannot call it if they have never met. */
+    private @Nullable Redirect redirectFrom(long clockId) {
+        Redirect toOwner = agents.toOwner();
+        return toOwner != null && clockId != 0 && ViewerClock.predates(clockId, toOwner.getEpoch()) ? toOwner : null;
+    }
+
+    long nextDueMs() {
+        return waiting.isEmpty() ? dueMs : Math.min(dueMs, callWaitingMs);
+    }
+
+    void advance(long nowMs) {
+        noteNews(nowMs);
+        callWaiting(nowMs);
+        if (nowMs < dueMs) {
+            return;
+        }
+        for (List<Session> all = sessions.all(); next < all.size(); next++) {
+            Session session = all.get(next);
+            ViewerEndpoint to = session.endpoint();
+            if (to != null && needsNotice(session)) {
+                if (!notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
+                    return;
+                }
+                notify(session, to, nowMs);
+            }
+        }
+        next = 0;
+        dueMs = ++round < ROUNDS ? nowMs + (FIRST_PAUSE_MS << (round - 1)) : NEVER;
+    }
+
+    private void callWaiting(long nowMs) {
+        if (waiting.isEmpty() || nowMs < callWaitingMs) {
+            return;
+        }
+        callWaitingMs = nowMs + WAITING_CALL_MS;
+        waiting.object2LongEntrySet()
+                .removeIf(since -> !since.getKey().away || nowMs - since.getLongValue() > WAITING_MS);
+        Redirect toUs = agents.toUs();
+        for (Session session : waiting.keySet()) {
+            ViewerEndpoint to = session.endpoint();
+            if (toUs != null && to != null) {
+                to.send(ToViewer.newBuilder().setRedirect(toUs).build());
+            }
+        }
+    }
+
+    private void noteNews(long nowMs) {
+        Standby newStandby = agents.toUs() == null ? null : agents.standby();
+        Redirect newOwner = agents.toOwner();
+        boolean standsIn = agents.standsIn(nowMs);
+        if (newStandby != null && newStandby.getId() != lastStandbyId) {
+            lastStandbyId = newStandby.getId();
+            sessions.all().forEach(session -> session.standbyNotices = 0);
+            standby = null;
+        }
+        if ((newStandby != null && standby == null)
+                || (newOwner != null && owner == null)
+                || (standsIn && !standingIn)) {
+            begin(nowMs);
+        }
+        standby = newStandby;
+        owner = newOwner;
+        standingIn = standsIn;
+    }
+
+    private void begin(long atMs) {
+        dueMs = atMs;
+        round = 0;
+        next = 0;
+    }
+
+    private boolean needsNotice(Session session) {
+        return session.away
+                ? agents.toUs() != null || standingIn
+                : owner != null || (standby != null && session.standbyNotices < STANDBY_NOTICES);
+    }
+
+    private void notify(Session session, ViewerEndpoint to, long nowMs) {
+        ToViewer.Builder notice = ToViewer.newBuilder();
+        if (session.away && standingIn) {
+            // We have no epoch to redirect with. A new id has the viewer check in, and it trusts the answer to that.
+            to.send(notice.setStandby(agents.self().setId(nowMs)).build());
+        } else if (session.away) {
+            announcer.send(session, to, notice, nowMs);
+        } else if (owner != null) {
+            session.away = true;
+            to.send(notice.setRedirect(owner).build());
+        } else if (standby != null) {
+            session.standbyNotices++;
+            to.send(notice.setStandby(standby).build());
+        }
+    }
+}

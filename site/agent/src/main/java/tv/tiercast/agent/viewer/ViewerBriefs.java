@@ -1,0 +1,145 @@
+package tv.tiercast.agent.viewer;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import tv.tiercast.protocol.datagram.DatagramKey;
+import tv.tiercast.protocol.standby.ViewerBrief;
+
+/**
+ * What a site's owner tells its standbys of each viewer: its hold-downs, and how to reach it in case it is a client that
+ * never checks in. A standby hears of every viewer once, and afterwards only of those whose address or ticket changes,
+ * and of those that are silent.
+ */
+public final class ViewerBriefs {
+    private static final int PER_BRIEFING = 256;
+    private static final int MAX_PORT = 65_535;
+
+    private final int site;
+    private final Sessions sessions;
+    private final ViewerLane lane;
+    private final ArrayDeque<Session> due = new ArrayDeque<>(0);
+    private boolean listenedTo;
+
+    ViewerBriefs(int site, Sessions sessions, ViewerLane lane) {
+        this.site = site;
+        this.sessions = sessions;
+        this.lane = lane;
+        sessions.onContactChange(this::repeat);
+    }
+
+    void repeat(Session session) {
+        if (listenedTo) {
+            due.add(session);
+        }
+    }
+
+    boolean isIdle() {
+        return due.isEmpty();
+    }
+
+    /** Starts again with every viewer, or stops if nobody listens. */
+    public void restart(boolean anyListener) {
+        listenedTo = anyListener;
+        due.clear();
+        if (!anyListener) {
+            return;
+        }
+        for (Session session : sessions.all()) {
+            if (session.isMember() || sessions.silentMs(session) < SilenceWatch.SILENT_AFTER_MS) {
+                due.add(session);
+            } else {
+                session.setContactChanged(true); // it has probably gone, and agents must not hand it on for ever
+            }
+        }
+    }
+
+    /** As many of the waiting briefs as may go now. */
+    public List<ViewerBrief> next(long nowMs) {
+        int count = Math.min(PER_BRIEFING, due.size());
+        if (count == 0 || !lane.briefs().draw(count, nowMs)) {
+            return List.of();
+        }
+        List<ViewerBrief> briefs = new ArrayList<>(count);
+        while (briefs.size() < count) {
+            briefs.add(describe(due.remove(), nowMs));
+        }
+        return briefs;
+    }
+
+    /** For a standby. */
+    public void take(ViewerBrief brief, long nowMs) {
+        if (sessions.isFullFor(brief.getViewer())) {
+            return;
+        }
+        Session session = sessions.findOrAdd(brief.getViewer());
+        session.lastAgent =
+                brief.getLastAgent().isEmpty() ? null : brief.getLastAgent().intern();
+        if (session.isMember()) {
+            sessions.restartSilence(session);
+            session.setBriefedSilenceMs(Math.max(0, brief.getSilentMs()));
+        }
+        session.filter().restoreSilence(brief.getUnmeasuredMs());
+        // Otherwise a move has overtaken the brief, and the filter has already seen that.
+        if (session.number() == brief.getNumber()) {
+            session.filter().restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
+        }
+        // Behind a NAT, only the address from which it checked in here is of any use.
+        if (brief.hasContact() && session.checkInClockId == 0) {
+            settle(session, brief.getContact());
+        }
+    }
+
+    private void settle(Session session, ViewerBrief.Contact contact) {
+        InetSocketAddress address;
+        try {
+            address = new InetSocketAddress(
+                    InetAddress.getByAddress(contact.getIp().toByteArray()), contact.getPort() & MAX_PORT);
+        } catch (UnknownHostException wrongLength) {
+            return;
+        }
+        Credential ticket = new Credential(
+                new DatagramKey(contact.getKey0(), contact.getKey1()),
+                contact.getPriority(),
+                contact.getKeyId(),
+                contact.getExpiresS(),
+                contact.getTicketPort());
+        session.settleAt(ticket, lane.door().endpoint(address, site, session.viewer, ticket));
+        session.away = true;
+    }
+
+    private ViewerBrief describe(Session session, long nowMs) {
+        ViewerBrief.Builder brief = ViewerBrief.newBuilder()
+                .setViewer(session.viewer)
+                .setNumber(session.number())
+                .setUnmeasuredMs(session.filter().silentMs())
+                .addAllHolds(Longs.asList(session.filter().saveHolds(nowMs)));
+        if (session.contactChanged() && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
+            brief.setSilentMs(Ints.saturatedCast(sessions.silentMs(session)));
+        }
+        if (session.lastAgent != null) {
+            brief.setLastAgent(session.lastAgent);
+        }
+        Credential ticket = session.credential();
+        ViewerEndpoint endpoint = session.endpoint();
+        InetSocketAddress address = endpoint == null ? null : endpoint.datagramAddress();
+        if (ticket != null && address != null) {
+            brief.getContactBuilder()
+                    .setIp(ByteString.copyFrom(address.getAddress().getAddress()))
+                    .setPort(address.getPort())
+                    .setKey0(ticket.key().k0())
+                    .setKey1(ticket.key().k1())
+                    .setPriority(ticket.priority())
+                    .setKeyId(ticket.keyId())
+                    .setExpiresS(ticket.expiresS())
+                    .setTicketPort(ticket.port());
+        }
+        return brief.build();
+    }
+}

@@ -1,0 +1,30 @@
+package tv.tiercast.agent.viewer;
+
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.BurstSender.Datagram;
+
+/** Where one viewer's message came from, and so the way back to it, over whichever transport. */
+public interface ViewerEndpoint {
+    /** May lose the message. Called on the lane's loop. */
+    void send(ToViewer message);
+
+    /** The message as a datagram, to be sent later; null if the viewer speaks in none. */
+    default @Nullable Datagram seal(ToViewer message) {
+        return null;
+    }
+
+    /** Differs when the viewer has changed address. Comparing it touches no other object. */
+    long fingerprint();
+
+    /** Whether messages come and go on a connection, so that none is lost, overtaken or replayed. */
+    default boolean isLossless() {
+        return false;
+    }
+
+    /** Null unless the viewer speaks in datagrams. */
+    default @Nullable InetSocketAddress datagramAddress() {
+        return null;
+    }
+}

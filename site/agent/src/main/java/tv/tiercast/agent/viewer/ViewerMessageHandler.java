@@ -1,0 +1,347 @@
+package tv.tiercast.agent.viewer;
+
+import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.CheckIn;
+import tv.tiercast.protocol.viewer.FromViewer;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.Standby;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.viewer.Welcome;
+
+/**
+ * Takes one site's authenticated viewer messages, from any transport. A message changes something only if it is newer,
+ * in site time, than the viewer's others of its kind, so a repeated, late or replayed one is harmless.
+ */
+public final class ViewerMessageHandler {
+    /** A report this soon after a telling may have crossed it. */
+    private static final long CROSSING_MS = 250;
+
+    final SessionTable table;
+
+    private final Sessions sessions;
+    private final RequestDesk desk;
+    private final AssignmentAnnouncer announcer;
+    private final StandbyAnnouncer standbyAnnouncer;
+    private final Keyring keyring;
+    private final Standing site;
+    private final FlatMessage scratch = new FlatMessage();
+    private long firstVersion;
+    private long installedVersion;
+    private boolean hadRequests;
+
+    ViewerMessageHandler(
+            Sessions sessions,
+            RequestDesk desk,
+            AssignmentAnnouncer announcer,
+            StandbyAnnouncer standbyAnnouncer,
+            Keyring keyring,
+            Standing site) {
+        this.table = sessions.table;
+        this.sessions = sessions;
+        this.desk = desk;
+        this.announcer = announcer;
+        this.standbyAnnouncer = standbyAnnouncer;
+        this.keyring = keyring;
+        this.site = site;
+    }
+
+    public Keyring keyring() {
+        return keyring;
+    }
+
+    /** The clock id that this viewer should use. */
+    public long clockId(Session session) {
+        return session.clock().clockId(site.clockId());
+    }
+
+    public @Nullable Session find(long viewer) {
+        return sessions.find(viewer);
+    }
+
+    /** Whether a ticket is of any use. A lapsed one may only go on watching, and leave. */
+    public boolean honours(long viewer, Credential ticket) {
+        Session session = sessions.find(viewer);
+        return !keyring.lapsed(viewer, ticket) || (session != null && (session.isMember() || !session.requests.idle()));
+    }
+
+    /** Opens or resumes a session, and answers with the clock. */
+    public void onHello(long viewer, Credential ticket, long nonce, ViewerEndpoint from, long nowMs) {
+        Session session = sessions.open(viewer);
+        session.offer(ticket, from);
+        if (redirected(from)) {
+            session.away = true;
+            return;
+        }
+        if (from.isLossless()) {
+            session.clock().onTold(nowMs);
+        } else {
+            session.clock().onHello(nowMs);
+        }
+        ToViewer.Builder reply = ToViewer.newBuilder()
+                .setWelcome(Welcome.newBuilder()
+                        .setNonce(nonce)
+                        .setClockId(clockId(session))
+                        .setNowMs(nowMs));
+        standbyAnnouncer.onHello(session, reply);
+        announcer.send(session, from, reply, nowMs);
+    }
+
+    /**
+     * Notes where a viewer can be reached if we take the site over.
+     *
+     * @param clockId the owner's, on which the check-in is dated
+     */
+    public void onCheckIn(
+            long viewer, Credential ticket, long clockId, CheckIn checkIn, ViewerEndpoint from, long nowMs) {
+        if (site.whereabouts().toUs() == null && !sessions.isFullFor(viewer)) {
+            Session session = sessions.findOrAdd(viewer);
+            // One that came over a connection cannot be a recording.
+            if (from.isLossless() || isNewestCheckIn(session, clockId, checkIn.getSentMs())) {
+                session.settleAt(ticket, from);
+                noteCheckIn(session, clockId, checkIn.getSentMs(), nowMs);
+            }
+        }
+        from.send(standbyAnnouncer.answer(sessions.find(viewer), clockId, checkIn, nowMs));
+    }
+
+    /** For one from the viewer's known address. Does nothing, and returns false, unless {@link #self} is all the answer. */
+    boolean onRoutineCheckIn(int slot, FlatMessage checkIn, long nowMs) {
+        if (!standbyAnnouncer.answersAsStandby(checkIn.clockId, nowMs)) {
+            return false;
+        }
+        Session session = table.all().get(slot);
+        if (isNewestCheckIn(session, checkIn.clockId, checkIn.stampMs)) {
+            noteCheckIn(session, checkIn.clockId, checkIn.stampMs, nowMs);
+        }
+        return true;
+    }
+
+    /** This agent, as a standby. */
+    Standby.Builder self() {
+        return site.whereabouts().self();
+    }
+
+    private void noteCheckIn(Session session, long clockId, long sentMs, long nowMs) {
+        session.checkInClockId = clockId | 1;
+        session.checkInMs = sentMs;
+        session.checkInHeardMs = nowMs;
+        session.away = true;
+        sessions.restartSilence(session);
+    }
+
+    private static boolean isNewestCheckIn(Session session, long clockId, long sentMs) {
+        if (!ViewerClock.ofAnOwner(session.checkInClockId) || !ViewerClock.ofAnOwner(clockId)) {
+            return !ViewerClock.ofAnOwner(session.checkInClockId);
+        }
+        return ViewerClock.isEarlier(session.checkInClockId, clockId)
+                || (!ViewerClock.isEarlier(clockId, session.checkInClockId) && sentMs > session.checkInMs);
+    }
+
+    /** The lane is behind with its datagrams, so a viewer that seems silent may not be. */
+    void onBehind(long nowMs) {
+        announcer.onBehind(nowMs);
+        sessions.onBehind();
+    }
+
+    /** Any message but a Hello. Returns false if it is dated on another clock, or ahead of ours. */
+    public boolean onMessage(Session session, Credential ticket, FromViewer message, ViewerEndpoint from, long nowMs) {
+        if (message.hasReport()) {
+            return onReport(session, ticket, scratch.set(message, message.getReport()), from, nowMs);
+        }
+        if (redirected(from)) {
+            return true;
+        }
+        Request request = message.getRequest();
+        long stampMs = request.getMadeUnder() == clockId(session)
+                ? Long.divideUnsigned(request.getId(), 1_000)
+                : message.getConfirm().getSentMs();
+        if (!session.clock().admits(site.clockId(), message.getClockId(), stampMs, nowMs)) {
+            return false;
+        }
+        noteHeld(session, message.getHeldNumber());
+        if (message.hasRequest()) {
+            onRequest(session, ticket, message, from, nowMs);
+        } else if (locate(session, ticket, stampMs, from)) {
+            onSignOfLife(session, message.getHeldNumber(), from, nowMs);
+        }
+        return true;
+    }
+
+    /** Returns false if it is dated on another clock, or ahead of ours. */
+    boolean onReport(Session session, Credential ticket, FlatMessage report, ViewerEndpoint from, long nowMs) {
+        if (site.whereabouts().toOwner() != null) {
+            if (standbyAnnouncer.mayNotify(nowMs)) {
+                redirected(from);
+            }
+            return true;
+        }
+        if (!session.clock().admitsReport(site.clockId(), report.clockId, report.stampMs, nowMs)) {
+            return false;
+        }
+        noteHeld(session, report.heldNumber);
+        if (measure(session, report, nowMs)) {
+            locate(session, ticket, report.stampMs, from);
+            noteUnseenEnd(session, report.heldNumber, false);
+            onSignOfLife(session, report.heldNumber, from, nowMs);
+        }
+        return true;
+    }
+
+    /** Whether a report or Confirm from the viewer's known address would need no reply, and tell nobody anything. */
+    boolean expects(SessionRow row, FlatMessage message) {
+        return message.heldNumber == row.number()
+                && !row.contactChanged()
+                && site.whereabouts().toOwner() == null;
+    }
+
+    /** As {@link #onReport}, for one that it {@link #expects}. */
+    boolean onExpectedReport(SessionRow row, FlatMessage report, long nowMs) {
+        if (!row.clock().admitsReport(site.clockId(), report.clockId, report.stampMs, nowMs)) {
+            return false;
+        }
+        noteHeard(row, report, measure(row, report, nowMs));
+        return true;
+    }
+
+    /** As {@link #onMessage}, for a Confirm that it {@link #expects}. */
+    boolean onExpectedConfirm(SessionRow row, FlatMessage confirm, long nowMs) {
+        if (!row.clock().admits(site.clockId(), confirm.clockId, confirm.stampMs, nowMs)) {
+            return false;
+        }
+        noteHeard(row, confirm, confirm.stampMs > row.newestMessageMs());
+        return true;
+    }
+
+    private void noteHeard(SessionRow row, FlatMessage message, boolean isNew) {
+        row.setHeldNumber(Math.max(row.heldNumber(), message.heldNumber));
+        if (isNew) {
+            row.setNewestMessageMs(Math.max(row.newestMessageMs(), message.stampMs));
+            sessions.restartSilence(row);
+        }
+    }
+
+    /** Whether the viewer has been moved since this agent first read the site's table, and does not know it. */
+    boolean hasNewsFor(@Nullable Session session) {
+        return session != null && session.number() > Math.max(firstVersion, session.heldNumber());
+    }
+
+    /** False while the agent is about to gain the site, when a Hello would soon have to be said again. */
+    boolean hasLastingClock(long nowMs) {
+        return ViewerClock.ofAnOwner(site.clockId())
+                || site.whereabouts().toOwner() != null
+                || site.obstacle(nowMs) != null;
+    }
+
+    /** The numbers that seemed stray may have come from the agent that has replaced us. */
+    public void onReplaced() {
+        sessions.all().forEach(session -> session.strayNumber = 0);
+    }
+
+    /** Whether any viewer has made a request here since the last call. */
+    boolean takeHadRequests() {
+        boolean had = hadRequests;
+        hadRequests = false;
+        return had;
+    }
+
+    void onInstalled(long version) {
+        firstVersion = firstVersion == 0 ? version : firstVersion;
+        installedVersion = version;
+    }
+
+    private void onRequest(Session session, Credential ticket, FromViewer message, ViewerEndpoint from, long nowMs) {
+        hadRequests = true;
+        Request request = message.getRequest();
+        // A retry from before this clock may still bear a report that is dated on the old one.
+        boolean datedHere = request.getMadeUnder() == clockId(session);
+        if (datedHere && request.hasReport() && request.getReport().getMeasuredMs() <= nowMs + MAX_LEAD_MS) {
+            measure(session, scratch.set(message, request.getReport()), nowMs);
+        }
+        if (desk.isOverdue(session, request, nowMs)) {
+            session.clock().doubt(nowMs);
+            if (!from.isLossless() && session.clock().wasJustDoubted(nowMs)) {
+                return; // after a Hello its viewer will make it anew, which is better than a refusal
+            }
+        }
+        if (request.getChannel() == 0) {
+            session.requests.hasWatched |= message.getHeldNumber() != 0;
+            noteUnseenEnd(session, message.getHeldNumber(), true);
+        }
+        if (desk.isNew(session, request, nowMs)) {
+            session.setNewestMessageMs(Math.max(session.newestMessageMs(), request.getId() / 1_000));
+            session.settleAt(ticket, from);
+            sessions.heard(session);
+            desk.onNew(session, ticket, request, nowMs);
+        } else {
+            desk.onOld(session, ticket, request, from, nowMs);
+        }
+    }
+
+    private void onSignOfLife(Session session, long heldNumber, ViewerEndpoint from, long nowMs) {
+        sessions.heard(session);
+        if (heldNumber < session.number() && nowMs - session.toldMs > CROSSING_MS) {
+            announcer.send(session, from, ToViewer.newBuilder(), nowMs);
+        }
+    }
+
+    /** The viewer may think that it is watching, in a session that began and ended where this agent did not see it. */
+    private void noteUnseenEnd(Session session, long heldNumber, boolean leaving) {
+        if (heldNumber > session.number() && !session.isMember() && site.caughtUp() && session.requests.idle()) {
+            session.setNumber(installedVersion);
+            session.reason = leaving || site.departures().keyOf(session.viewer) != 0 ? Reason.LEFT : Reason.EXPIRED;
+        }
+    }
+
+    private void noteHeld(Session session, long heldNumber) {
+        if (heldNumber > session.number()
+                && session.strayNumber == 0
+                && session.isMember()
+                && site.caughtUp()
+                && heldNumber <= installedVersion + FallbackOverlay.MAX_RECORDS) {
+            session.strayNumber = heldNumber;
+            sessions.doubtPriority(session);
+        }
+        session.setHeldNumber(Math.max(session.heldNumber(), Math.min(heldNumber, session.number())));
+    }
+
+    /** The newest message says where the viewer is. Returns whether this is it. */
+    private static boolean locate(Session session, Credential ticket, long stampMs, ViewerEndpoint from) {
+        if (stampMs <= session.newestMessageMs()) {
+            return false;
+        }
+        session.setNewestMessageMs(stampMs);
+        session.settleAt(ticket, from);
+        return true;
+    }
+
+    /** Returns whether it is the newest report. One that is too old for the filter is still a sign of life. */
+    private boolean measure(SessionRow session, FlatMessage report, long nowMs) {
+        if (report.stampMs <= session.newestReportMs()) {
+            return false;
+        }
+        session.setNewestReportMs(report.stampMs);
+        session.filter()
+                .report(
+                        session.clock()
+                                .date(report.clockId == session.clock().clockId(site.clockId()), report.stampMs, nowMs),
+                        nowMs,
+                        report.bandwidthKbps,
+                        report.receivedKbps,
+                        report.lossPpm,
+                        report.burstPackets);
+        return true;
+    }
+
+    private boolean redirected(ViewerEndpoint from) {
+        Redirect redirect = site.whereabouts().toOwner();
+        if (redirect != null) {
+            from.send(ToViewer.newBuilder().setRedirect(redirect).build());
+        }
+        return redirect != null;
+    }
+}

@@ -1,0 +1,187 @@
+package tv.tiercast.agent.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ticket.Ticket;
+
+/** Turns one connection's HTTP requests into calls. It takes them one at a time, and does not support pipelining. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
+final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private static final String BEARER = "Bearer ";
+    private static final String CMCD_PATH = "/v1/cmcd";
+    private static final String READY_PATH = "/v1/ready/";
+
+    private final WebProtocolAdapter door;
+    private final String scheme;
+    private @Nullable HttpExchange exchange;
+
+    HttpCalls(WebProtocolAdapter door, String scheme) {
+        this.door = door;
+        this.scheme = scheme;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        if (exchange != null) {
+            context.close();
+        } else if (request.decoderResult().isFailure()) {
+            Rejection malformed = Rejection.badRequest(
+                    "malformed HTTP: " + request.decoderResult().cause().getMessage());
+            context.writeAndFlush(Responses.of(malformed)).addListener(ChannelFutureListener.CLOSE);
+        } else if (request.method().equals(HttpMethod.OPTIONS)) {
+            respond(context, Responses.preflight());
+        } else {
+            try {
+                exchange = start(context, request);
+            } catch (Rejection rejection) {
+                respond(context, Responses.of(rejection));
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (exchange != null) {
+            exchange.abandon();
+        }
+        context.fireChannelInactive();
+    }
+
+    /** Null for a request that is no viewer's. */
+    private @Nullable HttpExchange start(ChannelHandlerContext context, FullHttpRequest request) {
+        String uri = request.uri();
+        String path;
+        Map<String, List<String>> query;
+        try {
+            QueryStringDecoder decoder = new QueryStringDecoder(uri, UTF_8, true, 64, true);
+            path = decoder.path();
+            query = decoder.parameters();
+        } catch (IllegalArgumentException e) {
+            throw Rejection.badRequest("the URL has a malformed percent escape");
+        }
+        if (path.startsWith(READY_PATH)) {
+            answerReadiness(context, Ints.tryParse(path.substring(READY_PATH.length())));
+            return null;
+        }
+        Call call = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/")
+                ? cmcd(request, query)
+                : route(path, request);
+        long after =
+                call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
+        Ticket ticket = ticket(request, query);
+        return new HttpExchange(
+                door,
+                ticket,
+                request.headers().contains(WebProtocolAdapter.PROXY_HEADER),
+                call,
+                after,
+                context.channel(),
+                agent -> scheme + "://" + agent + withTicket(uri, query, ticket),
+                response -> respond(context, response));
+    }
+
+    private void answerReadiness(ChannelHandlerContext context, @Nullable Integer site) {
+        if (site == null) {
+            throw Rejection.badRequest("ask for " + READY_PATH + "SITE, with the site's number");
+        }
+        door.askReadiness(
+                site,
+                ready -> context.writeAndFlush(Responses.json(
+                        ready ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        PlayerJson.object().put("site", site).put("ready", ready))));
+    }
+
+    /** Browsers and most libraries drop {@code Authorization} when a redirect leads to another origin. */
+    private static String withTicket(String uri, Map<String, List<String>> query, Ticket ticket) {
+        return query.containsKey("ticket") ? uri : uri + (uri.contains("?") ? "&" : "?") + "ticket=" + ticket.toText();
+    }
+
+    private static Call route(String path, FullHttpRequest request) {
+        return switch (path) {
+            case "/v1/tune" -> PlayerJson.tune(posted(request));
+            case "/v1/report" -> PlayerJson.report(posted(request));
+            case "/v1/leave" -> PlayerJson.leave(posted(request));
+            case "/v1/assignment" -> Call.PING;
+            case "/v1/check_in" -> Call.CHECK_IN;
+            default ->
+                throw new Rejection(
+                        HttpResponseStatus.NOT_FOUND,
+                        "no such path; there are /v1/tune, /v1/report, /v1/leave, /v1/assignment, /v1/check_in, /v1/cmcd,"
+                                + " /v1/ready/SITE and /v1/socket");
+        };
+    }
+
+    private static ObjectNode posted(FullHttpRequest request) {
+        if (!request.method().equals(HttpMethod.POST)) {
+            throw new Rejection(HttpResponseStatus.METHOD_NOT_ALLOWED, "use POST");
+        }
+        if (request.content().readableBytes() > WebGateway.MAX_MESSAGE_BYTES) {
+            throw WebGateway.tooLarge();
+        }
+        return PlayerJson.parse(request.content().toString(UTF_8));
+    }
+
+    private static Call cmcd(FullHttpRequest request, Map<String, List<String>> query) {
+        List<String> parts = new ArrayList<>(query.getOrDefault(Cmcd.QUERY, List.of()));
+        Cmcd.HEADERS.forEach(name -> parts.addAll(request.headers().getAll(name)));
+        Long sentWallMs = query.containsKey("sent")
+                ? Longs.tryParse(query.get("sent").get(0))
+                : Long.valueOf(System.currentTimeMillis());
+        if (sentWallMs == null || sentWallMs < 0) {
+            throw Rejection.badRequest("'sent' must be the player's Unix time in milliseconds");
+        }
+        return Call.of(Cmcd.read(parts, request.content().toString(UTF_8), sentWallMs));
+    }
+
+    private static long after(Map<String, List<String>> query) {
+        List<String> given = query.get("after");
+        if (given == null) {
+            return HttpExchange.NO_WAIT;
+        }
+        Long number = Longs.tryParse(given.get(0));
+        if (number == null || number < 0) {
+            throw Rejection.badRequest("'after' must be the number of an assignment, or 0");
+        }
+        return number;
+    }
+
+    /** An application may put a header of its own on every request, so one that holds no ticket yields to the URL. */
+    private static Ticket ticket(FullHttpRequest request, Map<String, List<String>> query) {
+        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        List<String> given = query.get("ticket");
+        if (header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            try {
+                return PlayerJson.ticket(header.substring(BEARER.length()));
+            } catch (Rejection notATicket) {
+                if (given == null) {
+                    throw notATicket;
+                }
+            }
+        }
+        if (given == null) {
+            throw new Rejection(HttpResponseStatus.UNAUTHORIZED, "send 'Authorization: Bearer TICKET', or ?ticket=");
+        }
+        return PlayerJson.ticket(given.get(0));
+    }
+
+    private void respond(ChannelHandlerContext context, FullHttpResponse response) {
+        exchange = null;
+        context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+}

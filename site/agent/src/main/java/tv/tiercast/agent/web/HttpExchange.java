@@ -1,0 +1,168 @@
+package tv.tiercast.agent.web;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.protocol.viewer.Standby;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.viewer.Welcome;
+
+/** One HTTP request, from its call to its response. Every response shows the clock and the present assignment. */
+final class HttpExchange implements WebProtocolAdapter.Visitor {
+    /** For a call that waits for no assignment. */
+    static final long NO_WAIT = -1;
+
+    private static final long ANSWER_WITHIN_MS = 1_500;
+    private static final long LONG_POLL_MS = 25_000;
+
+    private final WebProtocolAdapter door;
+    private final WebProtocolAdapter.Visit visit;
+    private final Call call;
+    private final long afterNumber;
+    private final UnaryOperator<String> urlAt;
+    private final Consumer<FullHttpResponse> respond;
+    private final Future<?> timeout;
+    private @Nullable Welcome welcome;
+    private @Nullable Assignment assignment;
+    private @Nullable Answer answer;
+    private Standby standby = Standby.getDefaultInstance();
+    private boolean taken;
+    private boolean over;
+
+    /**
+     * Starts the call.
+     *
+     * @param afterNumber respond only once the viewer has an assignment above this, or after a long wait
+     * @param urlAt this request's URL at another agent's address
+     */
+    HttpExchange(
+            WebProtocolAdapter door,
+            Ticket ticket,
+            boolean proxied,
+            Call call,
+            long afterNumber,
+            Channel channel,
+            UnaryOperator<String> urlAt,
+            Consumer<FullHttpResponse> respond) {
+        this.door = door;
+        this.visit = new WebProtocolAdapter.Visit(ticket, this, channel, proxied);
+        this.call = call;
+        this.afterNumber = afterNumber;
+        this.urlAt = urlAt;
+        this.respond = respond;
+        timeout = channel.eventLoop()
+                .schedule(this::conclude, afterNumber == NO_WAIT ? ANSWER_WITHIN_MS : LONG_POLL_MS, MILLISECONDS);
+        door.call(visit, call, Math.max(0, afterNumber));
+    }
+
+    @Override
+    public void onMessage(ToViewer message) {
+        if (call.checksIn()) {
+            onNewsAtStandby(message);
+            return;
+        }
+        if (message.hasRedirect()) {
+            String agent = message.getRedirect().getAddress();
+            FullHttpResponse moved = Responses.json(
+                    HttpResponseStatus.TEMPORARY_REDIRECT, PlayerJson.object().put("agent", agent));
+            moved.headers().set(HttpHeaderNames.LOCATION, urlAt.apply(agent));
+            finish(moved);
+            return;
+        }
+        welcome = message.hasWelcome() ? message.getWelcome() : welcome;
+        standby = message.hasStandby() ? message.getStandby() : standby;
+        assignment = message.hasAssignment() ? message.getAssignment() : assignment;
+        if (answer != null && RequestId.of(message.getAnswer()).equals(RequestId.of(answer))) {
+            answer = message.getAnswer();
+        }
+        if (answer != null && answer.getOutcome() != Answer.Outcome.PENDING) {
+            conclude();
+        }
+        concludeIfAssigned();
+    }
+
+    @Override
+    public void onRequest(RequestId id) {
+        answer = id.pending();
+    }
+
+    @Override
+    public void onTaken() {
+        taken = true;
+        concludeIfAssigned();
+    }
+
+    @Override
+    public void onRejected(Rejection rejection) {
+        finish(Responses.of(rejection));
+    }
+
+    /** The connection has closed. */
+    void abandon() {
+        over = true;
+        timeout.cancel(false);
+        door.end(visit);
+    }
+
+    /** Anything but the receipt ends the wait. The player checks in again unless it is sent somewhere. */
+    private void onNewsAtStandby(ToViewer message) {
+        String destination = PlayerJson.destination(message);
+        if (destination != null || message.getStandby().getNonce() == 0) {
+            ObjectNode body = PlayerJson.object().put("agent", destination);
+            body.set("assignment", message.hasAssignment() ? PlayerJson.of(message.getAssignment()) : body.nullNode());
+            finish(Responses.json(HttpResponseStatus.OK, body));
+        }
+    }
+
+    private void concludeIfAssigned() {
+        if (taken && call.wish() == null && (assignment == null ? 0 : assignment.getNumber()) > afterNumber) {
+            conclude();
+        }
+    }
+
+    private void conclude() {
+        if (call.checksIn()) {
+            onNewsAtStandby(ToViewer.getDefaultInstance());
+            return;
+        }
+        if (welcome == null) {
+            onRejected(new Rejection(HttpResponseStatus.SERVICE_UNAVAILABLE, "the agent is overloaded; ask again"));
+            return;
+        }
+        ObjectNode body = answer == null ? PlayerJson.object() : PlayerJson.of(answer);
+        body.set("assignment", assignment == null ? body.nullNode() : PlayerJson.of(assignment));
+        body.setAll(PlayerJson.of(welcome));
+        body.put("standby", Strings.emptyToNull(standby.getAddress()));
+        standby.getOthersList().forEach(body.putArray("other_standbys")::add);
+        HttpResponseStatus status = switch (answer == null ? Answer.Outcome.ADMITTED : answer.getOutcome()) {
+            case ADMITTED -> HttpResponseStatus.OK;
+            case REFUSED -> HttpResponseStatus.CONFLICT;
+            default -> HttpResponseStatus.ACCEPTED;
+        };
+        Cmcd.Unmeasured unmeasured = call.unmeasured();
+        if (unmeasured != null) {
+            // Not by its status: dash.js sends an event that got any error again with each later one, for ever.
+            body.put("unmeasured", unmeasured.why());
+        }
+        finish(Responses.json(status, body));
+    }
+
+    private void finish(FullHttpResponse response) {
+        if (!over) {
+            abandon();
+            respond.accept(response);
+        }
+    }
+}

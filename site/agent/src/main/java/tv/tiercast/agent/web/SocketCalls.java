@@ -1,0 +1,169 @@
+package tv.tiercast.agent.web;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.Standby;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.viewer.Welcome;
+
+/** One player's WebSocket: JSON messages in, and answers and assignments out as they happen. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
+final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> implements WebProtocolAdapter.Visitor {
+    static final int MAX_MESSAGES_PER_S = 50;
+
+    private final WebProtocolAdapter door;
+    private final Channel channel;
+    private WebProtocolAdapter.@Nullable Visit visit;
+    private boolean proxied;
+    private boolean welcomeOwed;
+    private boolean welcomed;
+    private Welcome welcome = Welcome.getDefaultInstance();
+    private long heldNumber;
+    private long standbyId;
+    private long second;
+    private int messagesInSecond;
+
+    SocketCalls(WebProtocolAdapter door, Channel channel) {
+        this.door = door;
+        this.channel = channel;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        try {
+            countMessage();
+            if (!(frame instanceof TextWebSocketFrame text)) {
+                throw Rejection.badRequest("messages must be text");
+            }
+            take(PlayerJson.parse(text.text()));
+        } catch (Rejection rejection) {
+            onRejected(rejection);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof HandshakeComplete handshake) {
+            proxied = handshake.requestHeaders().contains(WebProtocolAdapter.PROXY_HEADER);
+        }
+        context.fireUserEventTriggered(event);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (visit != null) {
+            door.end(visit);
+        }
+        context.fireChannelInactive();
+    }
+
+    @Override
+    public void onMessage(ToViewer message) {
+        if (message.hasWelcome()) {
+            boolean news = welcomeOwed || message.getWelcome().getClockId() != welcome.getClockId();
+            welcome = message.getWelcome();
+            if (news) {
+                welcomeOwed = false;
+                welcomed = true;
+                send("welcome", PlayerJson.of(welcome));
+            }
+        }
+        if (message.getAssignment().getNumber() > heldNumber) {
+            heldNumber = message.getAssignment().getNumber();
+            send("assignment", PlayerJson.of(message.getAssignment()));
+        }
+        if (message.hasAnswer()) {
+            send("answer", PlayerJson.of(message.getAnswer()));
+        }
+        String destination = PlayerJson.destination(message);
+        Standby standby = message.getStandby();
+        if (destination != null) {
+            send("redirect", PlayerJson.object().put("agent", destination));
+            channel.close();
+        } else if (standby.getNonce() != 0) {
+            send("checked_in", PlayerJson.object());
+        } else if (message.hasStandby() && standby.getId() != standbyId) {
+            standbyId = standby.getId();
+            ObjectNode notice = PlayerJson.object().put("agent", standby.getAddress());
+            standby.getOthersList().forEach(notice.putArray("others")::add);
+            send("standby", notice);
+        }
+    }
+
+    @Override
+    public void onRequest(RequestId id) {
+        send("answer", PlayerJson.of(id.pending()));
+    }
+
+    @Override
+    public void onOutOfStep() {
+        send("welcome", PlayerJson.of(welcome));
+    }
+
+    /** A slip in one message is reported and forgiven, unless the sender is a stranger or a flood, or cannot be served here. */
+    @Override
+    public void onRejected(Rejection rejection) {
+        send("error", PlayerJson.of(rejection).put("status", rejection.status().code()));
+        if (!welcomed
+                || rejection.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+                || rejection.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            channel.close();
+        }
+    }
+
+    private void take(ObjectNode message) {
+        String type = PlayerJson.text(message, "type");
+        message.remove("type");
+        if (type.equals("hello") || type.equals("check_in")) {
+            WebProtocolAdapter.Visit next = new WebProtocolAdapter.Visit(
+                    PlayerJson.ticket(PlayerJson.text(message, "ticket")), this, channel, proxied);
+            if (visit != null && !sameViewer(visit, next)) {
+                throw Rejection.badRequest("a socket serves one viewer");
+            }
+            if (visit != null) {
+                door.end(visit);
+            }
+            visit = next;
+            welcomeOwed = true;
+        }
+        if (visit == null) {
+            throw Rejection.badRequest("the first message must be a hello");
+        }
+        Call call = switch (type) {
+            case "hello" -> Call.PING;
+            case "check_in" -> Call.CHECK_IN;
+            case "tune" -> PlayerJson.tune(message);
+            case "report" -> PlayerJson.report(message);
+            case "leave" -> PlayerJson.leave(message);
+            default -> throw Rejection.badRequest("'type' must be hello, check_in, tune, report or leave");
+        };
+        door.call(visit, call, heldNumber);
+    }
+
+    private static boolean sameViewer(WebProtocolAdapter.Visit one, WebProtocolAdapter.Visit other) {
+        return one.ticket().viewer() == other.ticket().viewer()
+                && one.ticket().site() == other.ticket().site();
+    }
+
+    private void countMessage() {
+        long now = System.nanoTime() / 1_000_000_000;
+        messagesInSecond = now == second ? messagesInSecond + 1 : 1;
+        second = now;
+        if (messagesInSecond > MAX_MESSAGES_PER_S) {
+            throw new Rejection(
+                    HttpResponseStatus.TOO_MANY_REQUESTS, "over " + MAX_MESSAGES_PER_S + " messages a second");
+        }
+    }
+
+    private void send(String type, ObjectNode body) {
+        channel.writeAndFlush(new TextWebSocketFrame(
+                PlayerJson.object().put("type", type).setAll(body).toString()));
+    }
+}

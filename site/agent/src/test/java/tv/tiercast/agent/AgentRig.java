@@ -1,0 +1,199 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.SITE;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import tv.tiercast.forwarder.ForwarderNode;
+import tv.tiercast.forwarder.ForwarderSettings;
+import tv.tiercast.forwarder.plane.ByteCounters;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkHandler;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.simulator.World;
+
+/** One simulated site: a real agent and forwarder, scripted controllers, and a monitor that sees what is delivered. */
+final class AgentRig {
+    static final Address AGENT = Address.loopback(7500);
+    static final SiteSet SITES = SiteSet.parse("" + SITE);
+    private static final Address FORWARDER = Address.loopback(7400);
+
+    final World world;
+    final TicketKey master;
+    final Machine cluster;
+    final Machine forwarder;
+    final Machine homes;
+    final Platform home;
+    final Loop homeLoop;
+    final ScriptedControllers controllers;
+    final Machine agent;
+
+    /** What each viewer holds now, and every rate that it has held. */
+    final Map<Long, Holding> holdings = new HashMap<>();
+
+    final Map<Long, List<Integer>> ratesHeld = new HashMap<>();
+    private final Redialer monitor;
+
+    AgentRig() {
+        this(1);
+    }
+
+    AgentRig(long seed) {
+        this(seed, ByteCounters.FACTORY);
+    }
+
+    AgentRig(long seed, DataPlane.Factory planes) {
+        world = new World(seed);
+        master = MasterKeys.generate(1, world.random()::nextLong);
+        cluster = machine("controllers", Role.CONTROLLER);
+        forwarder = machine("forwarder", Role.FORWARDER);
+        homes = world.machine("home");
+        home = homes.boot();
+        homeLoop = home.newLoop("viewers");
+        List<Address> ports =
+                IntStream.range(7000, 7004).mapToObj(Address::loopback).toList();
+        controllers = cluster.start(platform -> new ScriptedControllers(platform, master, ports));
+        forwarder.start(
+                platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES), planes));
+        agent = startAgent("agent", AGENT, StartingRole.ANY);
+        Platform watching = machine("monitor", Role.MONITOR).boot();
+        Loop loop = watching.newLoop("monitor");
+        monitor = new Redialer(watching.network(), FORWARDER, loop, 60_000, new Monitor());
+        loop.every(
+                1,
+                TimeUnit.SECONDS,
+                () -> toForwarder(ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance())));
+        run(500);
+    }
+
+    /** An agent that takes the site from a healthy owner. */
+    Machine startRival(String name, Address listen) {
+        return startAgent(name, listen, StartingRole.TAKE_OVER);
+    }
+
+    Machine startStandby(String name, Address listen) {
+        return startAgent(name, listen, StartingRole.ANY);
+    }
+
+    Machine startAgent(String name, Address listen, StartingRole role) {
+        Machine machine = machine(name, Role.AGENT);
+        world.network().setRoundTrip(machine, cluster, Duration.ofMillis(10));
+        AgentSettings settings = new AgentSettings(
+                controllers.addresses.subList(0, 3), List.of(new LaneSettings(SITES, listen, FORWARDER)), role);
+        machine.start(platform -> new AgentNode(platform, settings));
+        return machine;
+    }
+
+    Ticket ticket(long viewer) {
+        return SiteKey.derive(master, SITE).issue(viewer, Priority.STANDARD, 0);
+    }
+
+    Player player(long viewer) {
+        return new Player(this, ticket(viewer));
+    }
+
+    /** A viewer that has been admitted, and whose link has been measured. */
+    Player watching(long viewer, int channel) {
+        Player player = player(viewer);
+        assertThat(player.tune(channel).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        run(4_000);
+        return player;
+    }
+
+    SimNetwork.Partition cutOff() {
+        return world.network().partition(agent, cluster);
+    }
+
+    void setCapacity(long kbps) {
+        toForwarder(ForwarderCall.newBuilder()
+                .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)));
+    }
+
+    void run(long ms) {
+        world.runFor(Duration.ofMillis(ms));
+    }
+
+    void await(String what, long limitMs, BooleanSupplier condition) {
+        world.runUntil(what, Duration.ofMillis(limitMs), condition);
+    }
+
+    private Machine machine(String name, Role role) {
+        return world.machine(name, new Identity(role, name, SiteSet.ALL));
+    }
+
+    private void toForwarder(ForwarderCall.Builder call) {
+        if (monitor.link() != null) {
+            monitor.link()
+                    .send(ToForwarder.newBuilder()
+                            .addCalls(call.setSite(SITE))
+                            .build()
+                            .toByteArray());
+        }
+    }
+
+    private final class Monitor implements LinkHandler {
+        @Override
+        public void onOpen(Link link) {
+            toForwarder(ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
+        }
+
+        @Override
+        public void onFrame(Link link, byte[] frame) {
+            try {
+                FromForwarder.parseFrom(frame).getEventsList().stream()
+                        .filter(ForwarderEvent::hasDelivery)
+                        .forEach(event -> note(event.getDelivery()));
+            } catch (InvalidProtocolBufferException e) {
+                throw new AssertionError(e);
+            }
+        }
+
+        @Override
+        public void onClose(Link link) {
+            holdings.clear();
+        }
+
+        private void note(Delivery delivery) {
+            for (Holding holding : delivery.getHoldingsList()) {
+                List<Integer> rates = ratesHeld.computeIfAbsent(holding.getViewer(), viewer -> new ArrayList<>());
+                if (rates.isEmpty() || rates.get(rates.size() - 1) != holding.getKbps()) {
+                    rates.add(holding.getKbps());
+                }
+                holdings.put(holding.getViewer(), holding);
+            }
+            holdings.values().removeIf(holding -> holding.getChannel() == 0);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.FromViewer;
+import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.simulator.Machine;
+
+/** Clocks that are slewed, or that stand still while their machine sleeps. */
+class ClocksTest {
+    private static final int FASTEST_SLEW_PPM = 83_333;
+
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = rig.watching(1, 5);
+    private final Machine home = rig.world.machines().stream()
+            .filter(machine -> machine.name().equals("home"))
+            .findFirst()
+            .orElseThrow();
+
+    @ParameterizedTest
+    @ValueSource(ints = {-FASTEST_SLEW_PPM, -5_000, FASTEST_SLEW_PPM})
+    void aViewerIsMeasuredAndServedWhileTheAgentsClockIsSlewed(int ppm) {
+        viewer.sent.clear();
+        rig.agent.setClockRatePpm(ppm);
+        for (int i = 0; i < 10; i++) {
+            rig.run(5_900);
+            assertThat(isMeasured()).isTrue();
+            assertThat(viewer.tune(6 + i).getOutcome()).isEqualTo(ADMITTED);
+        }
+        rig.agent.setClockRatePpm(0);
+        rig.run(300_000);
+
+        assertThat(rig.holdings).containsKey(1L);
+        assertThat(viewer.sent).as("datagrams in 360 s").hasSizeLessThan(600);
+    }
+
+    /** A client of 0.1.0 never sets its estimate back under one clock id. */
+    @Test
+    void aCrowdWhoseReportsAreNoLongerLateIsSoonMeasuredAgain() {
+        List<Player> crowd = new ArrayList<>();
+        for (int id = 2; id < 3_002; id++) {
+            crowd.add(rig.player(id));
+            crowd.get(id - 2).ask(5);
+            rig.run(id % 3 == 0 ? 1 : 0);
+        }
+        rig.run(1_000);
+        crowd.forEach(player -> player.reportDelayMs = 1_500);
+        rig.run(17_000);
+        crowd.forEach(player -> {
+            player.reportDelayMs = 0;
+            player.hints.clear();
+        });
+        rig.run(2_100);
+        assertThat(crowd.stream().filter(player -> player.hints.isEmpty()).count())
+                .as("not yet asked for a Hello")
+                .isZero();
+    }
+
+    @Test
+    void aViewerThatIsAheadIsWelcomedUnderAnotherClockId() {
+        long before = clockIdInUse();
+        rig.agent.setClockRatePpm(-FASTEST_SLEW_PPM);
+        rig.run(3_600);
+        rig.agent.setClockRatePpm(0);
+        rig.run(3_000);
+        long after = clockIdInUse();
+        viewer.hints.clear();
+        rig.run(30_000);
+
+        assertThat(after).isNotEqualTo(before);
+        assertThat(clockIdInUse()).isEqualTo(after);
+        assertThat(viewer.hints).isEmpty();
+    }
+
+    /** A new reading sets the viewer's estimate back, so an id can come twice. */
+    @Test
+    void aRequestMadeUnderAnotherClockOfTheSameEpochIsSettled() {
+        rig.agent.restart();
+        rig.run(3_000);
+        long clockId = clockIdInUse();
+        viewer.answers.clear();
+
+        viewer.sendSealed(FromViewer.newBuilder()
+                .setClockId(clockId)
+                .setRequest(Request.newBuilder().setMadeUnder(clockId ^ 1 << 20).setId(1L << 40))
+                .build());
+        rig.run(100);
+
+        assertThat(viewer.answers).extracting(Answer::getReason).containsExactly(Reason.AGENT_CHANGED);
+    }
+
+    @Test
+    void aRequestDoesNotGetTheAnswerToItsIdUnderAnotherReading() {
+        Answer first = viewer.tune(6);
+        sleep(rig.agent, 5);
+        rig.run(3_000);
+        long reading = clockIdInUse();
+        assertThat(reading).isNotEqualTo(first.getMadeUnder());
+
+        viewer.answers.clear();
+        Request.Builder request = Request.newBuilder()
+                .setMadeUnder(reading)
+                .setId(first.getId())
+                .setChannel(7)
+                .setDevice("tv");
+        viewer.sendSealed(
+                FromViewer.newBuilder().setClockId(reading).setRequest(request).build());
+        rig.run(100);
+
+        assertThat(viewer.answers).singleElement().satisfies(answer -> {
+            assertThat(answer.getMadeUnder()).isEqualTo(reading);
+            assertThat(answer.getOutcome()).isEqualTo(REFUSED);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40, 200})
+    void aDeviceThatHasSleptChangesChannelAtOnceAndIsMeasuredAgain(int seconds) {
+        sleep(home, seconds);
+
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(5_000);
+        assertThat(rig.controllers.siteNowMs() - rig.controllers.lastDigest.getOldestMeasurementMs())
+                .as("a full window")
+                .isGreaterThan(2_800);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1)))
+                .isGreaterThan(ScriptedControllers.JOIN_KBPS);
+    }
+
+    @Test
+    void aMeasurementFromBeforeASleepIsNotUsedAfterIt() {
+        viewer.reporting = false;
+        sleep(home, 40);
+
+        viewer.tune(6);
+        viewer.tune(7);
+        rig.run(600);
+
+        assertThat(isMeasured()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40})
+    void anAgentThatHasSleptPassesOnNoEarlierMeasurement(int seconds) {
+        rig.run(4_000);
+        assertThat(isMeasured()).isTrue();
+        viewer.reporting = false;
+        sleep(rig.agent, seconds);
+        rig.run(1_000);
+
+        assertThat(isMeasured()).isFalse();
+    }
+
+    @Test
+    void viewersFindTheClockAgainAfterTheAgentHasSlept() {
+        sleep(rig.agent, 40);
+        rig.run(3_000);
+
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(600);
+        assertThat(isMeasured()).isTrue();
+    }
+
+    /** Unchecked, the viewer's lead would after a minute make them look prompt. */
+    @Test
+    void lateReportsCannotHideBehindASlew() {
+        viewer.reportDelayMs = 5_200;
+        rig.agent.setClockRatePpm(-FASTEST_SLEW_PPM);
+        rig.run(6_000);
+        for (int i = 0; i < 400; i++) {
+            assertThat(isMeasured()).isFalse();
+            rig.run(250);
+        }
+    }
+
+    @Test
+    void aViewerOnACongestedPathIsSeldomAskedForAHello() {
+        viewer.hints.clear();
+        viewer.reportDelayMs = 2_000;
+        rig.run(160_000);
+
+        assertThat(viewer.hints).hasSizeLessThan(15);
+    }
+
+    @Test
+    void butACallForAHelloThatIsLostIsSoonRepeated() {
+        viewer.reportDelayMs = 2_000;
+        rig.run(40_000);
+        viewer.hints.clear();
+        rig.await("a call", 20_000, () -> !viewer.hints.isEmpty());
+        rig.run(15_000);
+        var loss = rig.world.network().blockOneWay(List.of(rig.agent), List.of(rig.homes));
+        rig.run(4_000);
+        loss.heal();
+        viewer.hints.clear();
+
+        rig.run(3_100);
+
+        assertThat(viewer.hints).hasSize(1);
+    }
+
+    @Test
+    void lateReportsCannotHideBehindTheAgentsSleep() {
+        viewer.reportDelayMs = 9_000;
+        rig.run(6_000);
+        sleep(rig.agent, 9);
+        for (int i = 0; i < 80; i++) {
+            rig.run(250);
+            assertThat(isMeasured()).isFalse();
+        }
+    }
+
+    private void sleep(Machine machine, int seconds) {
+        machine.sleep();
+        rig.run(seconds * 1_000L);
+        machine.wake();
+    }
+
+    private boolean isMeasured() {
+        return LinkState.isFresh(rig.controllers.measurements.link(1));
+    }
+
+    private long clockIdInUse() {
+        byte[] newest = viewer.sent.get(viewer.sent.size() - 1);
+        return Datagrams.readFromViewer(newest, newest.length).getClockId();
+    }
+}

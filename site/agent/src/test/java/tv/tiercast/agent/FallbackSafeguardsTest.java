@@ -1,0 +1,162 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.runtime.Address;
+
+/** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
+class FallbackSafeguardsTest {
+    private final AgentRig rig = new AgentRig();
+    private final ScriptedControllers controllers = rig.controllers;
+    private final Player viewer = rig.watching(1, 5);
+
+    FallbackSafeguardsTest() {
+        controllers.answersMends = false;
+        controllers.allowFallbacks();
+        rig.run(300);
+    }
+
+    @Test
+    void aNewAgentMakesNoneOverATableFromAnOldDisk() {
+        var oldDisk = rig.forwarder.disk().copy();
+        controllers.move(1, 4_500, 0);
+        rig.run(100);
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.forwarder.disk().restore(oldDisk);
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(6_000);
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+
+        rig.setCapacity(1_000);
+        rig.run(500);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+    }
+
+    /** The rig's monitor says nothing unless a test makes it. */
+    @Test
+    void noneIsMadeForAReadingFromAnOldDiskUntilAMonitorRepeatsIt() {
+        commitReading(3_000);
+        var oldDisk = rig.forwarder.disk().copy();
+        commitReading(9_000);
+        controllers.move(1, 4_500, 0);
+        rig.run(100);
+        rig.forwarder.kill();
+        rig.forwarder.disk().restore(oldDisk);
+        rig.forwarder.restart();
+        rig.run(3_000);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(4_500);
+        assertThat(controllers.lastDigest.getLinkCapacityKbps()).isEqualTo(9_000);
+
+        rig.setCapacity(3_000);
+
+        rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == JOIN_KBPS);
+    }
+
+    private void commitReading(long kbps) {
+        rig.setCapacity(kbps);
+        controllers.commit(SiteRecord.newBuilder()
+                .setBudget(Budgets.withLink(controllers.ledger.budget(), OptionalLong.of(kbps))));
+        rig.run(100);
+    }
+
+    @Test
+    void aStandbyMakesNoneOverATableWhoseLastMomentsItMayHaveMissed() {
+        rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        controllers.withholding = true;
+        rig.agent.pause();
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.run(3_000);
+
+        rig.setCapacity(1_000);
+        rig.run(500);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+    }
+
+    @Test
+    void aStandbyThatAwaitsTheTableKeepsOneThatIsSavedMeanwhile() {
+        rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(400));
+        rig.setCapacity(1_000);
+        rig.run(5);
+        // The standby is granted the site, and its fence waits behind the fallback for the disk.
+        rig.agent.kill();
+        rig.await("the fallback", 1_000, () -> rig.holdings.get(1L).getKbps() == 800);
+        rig.run(5);
+        rig.forwarder.powerLoss();
+        rig.forwarder.disk().erase();
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(1));
+        rig.forwarder.restart();
+        rig.run(3_000);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 800", "true, " + JOIN_KBPS})
+    void oneThatWasNotConfirmedIsPutBackWithALostTableUnlessTheSiteIsCutOff(boolean cutOff, int kbps) {
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(100));
+        rig.setCapacity(1_000);
+        rig.run(5);
+        var deafness = rig.world.network().blockOneWay(List.of(rig.forwarder), List.of(rig.agent));
+        rig.await("the fallback", 1_000, () -> rig.holdings.get(1L).getKbps() == 800);
+        rig.forwarder.powerLoss();
+        rig.forwarder.disk().erase();
+        rig.forwarder.restart();
+        if (cutOff) {
+            rig.cutOff();
+        }
+        rig.run(6_000);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(JOIN_KBPS);
+
+        deafness.heal();
+        rig.run(3_000);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(kbps);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(kbps);
+    }
+
+    @Test
+    void aCutThatWasPlannedWithoutItDoesNotEndIt() {
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(100));
+        rig.setCapacity(1_000);
+        rig.run(5);
+
+        // They arrive while the fallback is being saved, and the second is numbered above it.
+        controllers.commitTogether(
+                SiteRecord.newBuilder(), controllers.moveOf(1, 400).setBudget(Budgets.of(900)));
+        rig.run(1_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+    }
+
+    @Test
+    void noLinkIsSurveyedUnderIt() {
+        rig.setCapacity(1_000);
+        rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == 800);
+        int before = controllers.measurements.link(1);
+        assertThat(LinkState.isFresh(before)).isTrue();
+
+        viewer.bandwidthKbps = 900;
+        rig.run(5_000);
+
+        assertThat(controllers.measurements.link(1)).isEqualTo(before);
+    }
+}

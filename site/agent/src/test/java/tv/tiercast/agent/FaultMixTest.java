@@ -1,0 +1,156 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork;
+
+/** Two agents, a forwarder and the network fail at random while viewers zap. More seeds: -Dagent.seeds=N. */
+class FaultMixTest {
+    /** Only moves that have already expired use this rate. */
+    private static final int STALE_KBPS = 9_000;
+
+    private AgentRig rig;
+    private SplittableRandom random;
+    private List<Machine> agents;
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("agent.seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void answersMatchTheLedgerAndAllAgreeOnceTheFaultsHeal(long seed) {
+        rig = new AgentRig(seed);
+        random = rig.world.random();
+        agents = List.of(rig.agent, rig.startRival("second", Address.loopback(7501)));
+        List<Player> viewers = IntStream.rangeClosed(1, 6).mapToObj(rig::player).toList();
+        rig.world.network().setDatagramFaults(new SimNetwork.DatagramFaults(0.05, 0.05, 0.05, Duration.ofSeconds(3)));
+        for (int step = 0; step < 300; step++) {
+            act(viewers.get(random.nextInt(viewers.size())));
+            if (random.nextInt(6) == 0) {
+                fail();
+            }
+            rig.run(random.nextBoolean() ? random.nextInt(15) : random.nextInt(400));
+        }
+        heal();
+        viewers.forEach(this::checkAnswers);
+        viewers.forEach(this::checkAgreement);
+    }
+
+    private void act(Player viewer) {
+        Ledger ledger = rig.controllers.ledger;
+        if (ledger.size() > 0 && random.nextInt(3) == 0) {
+            boolean stale = random.nextInt(3) == 0;
+            long moved = ledger.viewer(random.nextInt(ledger.size()));
+            rig.controllers.move(
+                    moved, stale ? STALE_KBPS : 400 * random.nextInt(1, 3), stale ? 60_000 : random.nextInt(4_900));
+        } else if (!viewer.session.busy()) {
+            viewer.ask(random.nextInt(8));
+            rig.run(2);
+        }
+    }
+
+    private void fail() {
+        Machine agent = agents.get(random.nextInt(2));
+        Machine victim = random.nextInt(3) == 0 ? rig.forwarder : agent;
+        Duration lasting = Duration.ofMillis(random.nextBoolean() ? random.nextInt(200) : random.nextInt(6_000));
+        switch (random.nextInt(7)) {
+            case 0 -> victim.restart();
+            case 1 -> {
+                victim.pause();
+                rig.world.after(lasting, victim::resume);
+            }
+            case 2 -> rig.world.after(lasting, rig.world.network().partition(agent, rig.cluster)::heal);
+            case 3 -> rig.world.after(lasting, rig.world.network().partition(agent, rig.forwarder)::heal);
+            case 4 -> rig.world.network().resetLinks(agent, random.nextBoolean() ? rig.cluster : rig.forwarder);
+            case 5 -> {
+                rig.forwarder.kill();
+                rig.forwarder.disk().erase();
+                rig.forwarder.restart();
+            }
+            default -> {
+                rig.controllers.leader = random.nextInt(3);
+                rig.controllers.term++;
+                rig.controllers.snapshotsOnly = random.nextInt(4) == 0;
+            }
+        }
+    }
+
+    private void heal() {
+        rig.world.network().setDatagramFaults(SimNetwork.DatagramFaults.NONE);
+        rig.run(25_000);
+    }
+
+    private void checkAnswers(Player viewer) {
+        List<Long> carriedOut = carriedOut(viewer);
+        assertThat(carriedOut).doesNotHaveDuplicates();
+        Map<Long, Set<Answer.Outcome>> outcomes = viewer.answers.stream()
+                .filter(answer -> answer.getOutcome() != Answer.Outcome.PENDING)
+                .collect(Collectors.groupingBy(
+                        answer -> answer.getMadeUnder() ^ answer.getId(),
+                        Collectors.mapping(Answer::getOutcome, Collectors.toSet())));
+        outcomes.forEach((key, heard) -> {
+            if (!viewer.leaves.contains(key)) {
+                assertThat(heard)
+                        .containsExactly(carriedOut.contains(key) ? Answer.Outcome.ADMITTED : Answer.Outcome.REFUSED);
+            }
+        });
+    }
+
+    /**
+     * The keys of its requests in the log. An owner that hears a number from a viewer before it has told it must take that
+     * for a lost fallback's. It then places the viewer once more, under the same key, and that is not counted.
+     */
+    private List<Long> carriedOut(Player viewer) {
+        List<Long> keys = new ArrayList<>();
+        int ownersPort = 0;
+        long strayKey = 0;
+        for (SiteRecord record : rig.controllers.log) {
+            ownersPort = record.hasOwner()
+                    ? Address.parse(record.getOwner().getViewerAddress()).port()
+                    : ownersPort;
+            for (Change change : record.getChangesList()) {
+                long key = change.getViewer() == viewer.id ? change.getRequestKey() : 0;
+                if (key != 0 && key == strayKey) {
+                    strayKey = 0;
+                } else if (key != 0) {
+                    keys.add(key);
+                    strayKey = viewer.firstToldFromPort.getOrDefault(record.getVersion(), ownersPort) == ownersPort
+                            ? 0
+                            : key;
+                }
+            }
+        }
+        return keys;
+    }
+
+    private void checkAgreement(Player viewer) {
+        Ledger ledger = rig.controllers.ledger;
+        int slot = ledger.slotOf(viewer.id);
+        assertThat(viewer.session.busy()).as("viewer %d still waits", viewer.id).isFalse();
+        assertThat(rig.ratesHeld.getOrDefault(viewer.id, List.of())).doesNotContain(STALE_KBPS);
+        assertThat(viewer.assignment.getChannel()).isEqualTo(slot == Ledger.NONE ? 0 : ledger.channel(slot));
+        assertThat(rig.holdings.containsKey(viewer.id)).isEqualTo(slot != Ledger.NONE);
+        if (slot != Ledger.NONE) {
+            assertThat(viewer.assignment.getNumber()).isEqualTo(ledger.number(slot));
+            assertThat(rig.holdings.get(viewer.id).getNumber()).isEqualTo(ledger.number(slot));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.SimNetwork;
+
+/** The agent says when a viewer has been unmeasured for too long to keep a claim. */
+class LapsedClaimsTest {
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = rig.watching(1, 5);
+
+    @Test
+    void aClaimLapsesAfterFifteenSecondsWithoutAStateUntilTheViewerIsMeasuredAgain() {
+        fallSilent();
+        rig.run(16_000);
+        assertThat(link()).isEqualTo(LinkState.NONE);
+        rig.run(3_500);
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
+
+        viewer.reporting = true;
+        rig.run(3_000);
+        assertThat(LinkState.showsGoal(link())).isTrue();
+    }
+
+    @Test
+    void timeInWhichTheSiteIsCutOffIsNoSilence() {
+        fallSilent();
+        SimNetwork.Partition cut = rig.cutOff();
+        rig.run(30_000);
+        cut.heal();
+
+        rig.run(10_000);
+        assertThat(link()).isEqualTo(LinkState.NONE);
+        rig.run(15_000);
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
+    }
+
+    @Test
+    void aStandbyGoesOnFromTheOwnersCount() {
+        rig.startStandby("standby", Address.loopback(7501));
+        fallSilent();
+        rig.run(14_500);
+        rig.agent.kill();
+
+        rig.run(3_000);
+        assertThat(link()).isEqualTo(LinkState.NONE);
+        rig.run(4_000);
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
+    }
+
+    @Test
+    void aStandbyHearsThatASilenceHasEnded() {
+        rig.startStandby("standby", Address.loopback(7501));
+        fallSilent();
+        rig.run(25_000);
+        viewer.reporting = true;
+        fallSilent();
+        rig.agent.kill();
+
+        rig.run(10_000);
+        assertThat(link()).isEqualTo(LinkState.NONE);
+    }
+
+    private void fallSilent() {
+        rig.run(5_000);
+        viewer.reporting = false;
+    }
+
+    private int link() {
+        return rig.controllers.measurements.link(1);
+    }
+}

@@ -1,0 +1,61 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.simulator.Machine;
+
+/** A peer's frames are made to look like those of 0.1.0. */
+class OldPeersTest {
+    private interface Ageing {
+        byte[] apply(byte[] frame) throws InvalidProtocolBufferException;
+    }
+
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = rig.watching(1, 5);
+
+    @Test
+    void aForwarderThatKeepsNoRosterIsRefused() {
+        restartBeside(rig.forwarder, bytes -> {
+            FromForwarder frame = FromForwarder.parseFrom(bytes);
+            FromForwarder.Builder old = frame.toBuilder().clearEvents();
+            frame.getEventsList().stream()
+                    .filter(event -> event.getBodyCase() != ForwarderEvent.BodyCase.ROSTER)
+                    .forEach(old::addEvents);
+            return old.build().toByteArray();
+        });
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.FORWARDER_DOWN);
+    }
+
+    @Test
+    void aControllerThatKnowsNoOverridesIsRefused() {
+        restartBeside(rig.cluster, bytes -> {
+            ControllerFrame.Builder frame = ControllerFrame.parseFrom(bytes).toBuilder();
+            frame.getMessagesBuilderList().stream()
+                    .filter(ToSite.Builder::hasKeys)
+                    .forEach(message -> message.getKeysBuilder().clearOverrides());
+            return frame.build().toByteArray();
+        });
+        rig.controllers.move(1, 800, 0);
+        rig.run(1_000);
+        assertThat(rig.ratesHeld.get(1L)).doesNotContain(800);
+    }
+
+    private void restartBeside(Machine old, Ageing ageing) {
+        rig.world.network().tapFrames((from, to, bytes) -> {
+            try {
+                return from.equals(old) && to.equals(rig.agent) ? ageing.apply(bytes) : bytes;
+            } catch (InvalidProtocolBufferException e) {
+                throw new AssertionError(e);
+            }
+        });
+        rig.agent.restart();
+        rig.run(8_000);
+    }
+}

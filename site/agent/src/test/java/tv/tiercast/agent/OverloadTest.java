@@ -1,0 +1,134 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.viewer.Answer;
+
+/** A lane that is given more datagrams than it can read. Short pauses of the agent let them pile up. */
+class OverloadTest {
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = rig.watching(1, 5);
+    private final Player noisy = rig.watching(2, 5);
+    private final byte[] hello = noisy.sent.get(0);
+
+    @Test
+    void oneViewersHellosAreAnsweredAtTwentyASecond() {
+        noisy.received = 0;
+        for (int ms = 0; ms < 2_000; ms++) {
+            IntStream.range(0, 10).forEach(i -> noisy.sendRaw(hello));
+            rig.run(1);
+        }
+
+        assertThat(noisy.received).isBetween(40, 52);
+        assertThat(rig.player(3).tune(5).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void oneAddressHasOnlySoManyBadTicketsChecked() {
+        noisy.received = 0;
+        for (int i = 0; i < 2_000; i++) {
+            byte[] forged = Arrays.copyOf(hello, hello.length);
+            Datagrams.writeHeader(forged, Datagrams.FROM_VIEWER, ScriptedControllers.SITE, 100 + i);
+            noisy.sendRaw(forged);
+        }
+        rig.run(20);
+
+        assertThat(noisy.received).isBetween(500, 530);
+        assertThat(rig.player(3).tune(5).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aLaneThatIsBehindServesRequestsAndKeepsViewersMeasured() {
+        stayBehind(6_000);
+        viewer.ask(6);
+        rig.controllers.move(2, 800, 0);
+        for (int i = 0; i < 30; i++) {
+            stayBehind(200);
+            assertThat(LinkState.isFresh(rig.controllers.measurements.link(1))).isTrue();
+        }
+
+        assertThat(viewer.settled.getOutcome()).isEqualTo(ADMITTED);
+        assertThat(noisy.assignment.getKbps()).isEqualTo(800);
+    }
+
+    @Test
+    void aRequestBehindALateOneIsToldAtOnceAndIsNotRepeated() {
+        rig.controllers.withholding = true;
+        noisy.ask(6);
+        rig.run(600);
+        viewer.reporting = false;
+        viewer.sent.clear();
+        viewer.answers.clear();
+        viewer.ask(6);
+        rig.run(400);
+
+        assertThat(viewer.answers).map(Answer::getOutcome).containsExactly(PENDING);
+        assertThat(viewer.sent)
+                .filteredOn(sent -> Datagrams.readFromViewer(sent, sent.length).hasRequest())
+                .hasSize(1);
+    }
+
+    @Test
+    void aRequestThatIsAboutToBeRefusedIsNotCalledPending() {
+        rig.cutOff();
+        noisy.ask(0);
+        rig.run(3_000);
+        viewer.answers.clear();
+        viewer.tune(6);
+
+        assertThat(viewer.answers).map(Answer::getOutcome).containsExactly(Answer.Outcome.REFUSED);
+    }
+
+    @Test
+    void aLaneThatIsBehindAnswersOneOfTheHellosThatPiledUp() {
+        stayBehind(200);
+        viewer.received = 0;
+        List.of(1, 2, 3, 4, 5).forEach(retry -> viewer.sendRaw(viewer.sent.get(0)));
+        stayBehind(200);
+
+        assertThat(viewer.received).isEqualTo(1);
+    }
+
+    @Test
+    void aLaneThatIsBehindAsksForNoHelloBecauseAReportIsLate() {
+        stayBehind(400);
+        viewer.hints.clear();
+        viewer.reportDelayMs = 1_100;
+        stayBehind(10_000);
+
+        assertThat(viewer.hints).isEmpty();
+    }
+
+    @Test
+    void timeSpentBehindIsNotSilence() {
+        viewer.reporting = false;
+        rig.run(250_000);
+        stayBehind(20_000);
+        assertThat(rig.holdings).containsKey(1L);
+
+        rig.run(15_000);
+        assertThat(rig.holdings).doesNotContainKey(1L);
+    }
+
+    private void stayBehind(long ms) {
+        byte[] report = noisy.sent.stream()
+                .filter(sent -> Datagrams.readFromViewer(sent, sent.length).hasReport())
+                .findFirst()
+                .orElseThrow();
+        for (long spentMs = 0; spentMs < ms; spentMs += 200) {
+            rig.agent.pause();
+            IntStream.range(0, 2_100).forEach(i -> noisy.sendRaw(report));
+            rig.run(20);
+            rig.agent.resume();
+            rig.run(180);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Identify;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
+
+/** Several failures at one site, together or in turn. The viewer sits behind a NAT. */
+class OwnerSuccessionTest {
+    private static final Address SECOND = Address.loopback(7501);
+    private static final Address THIRD = Address.loopback(7502);
+
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = rig.watching(1, 5);
+    private final Machine second = rig.startStandby("second", SECOND);
+
+    OwnerSuccessionTest() {
+        viewer.behindNat = true;
+        rig.run(3_000);
+    }
+
+    @Test
+    void aThirdAgentReachesTheViewersWhenTheOtherTwoFailTogether() {
+        rig.startStandby("third", THIRD);
+        rig.run(100_000);
+        rig.controllers.move(1, 800, 0);
+        rig.agent.kill();
+        second.kill();
+        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+        assertThat(viewer.checkIns).hasSizeLessThan(8);
+    }
+
+    @Test
+    void aViewerFindsAnAgentThatReturnsAfterTheOnesThatItWasLastToldOf() {
+        Machine third = rig.startStandby("third", THIRD);
+        rig.run(3_000);
+        rig.agent.kill();
+        rig.run(60_000);
+        second.kill();
+        third.kill();
+        rig.agent.restart();
+        rig.await("its return", 45_000, () -> viewer.agent.equals(AgentRig.AGENT.resolve()));
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aViewerThatOnceCheckedInButHasForgottenTheAgentDoesNotExpire() {
+        viewer.knowsOneStandby = true;
+        Machine third = rig.startStandby("third", THIRD);
+        rig.run(3_000);
+        for (Machine stalled : List.of(second, third)) {
+            stalled.pause();
+            rig.run(5_000);
+            stalled.resume();
+            rig.run(5_000);
+        }
+        rig.run(40_000);
+        rig.agent.kill();
+        second.kill();
+        rig.run(300_000);
+        assertThat(viewer.agent).isEqualTo(AgentRig.AGENT.resolve());
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void aViewersSilenceAddsUpOverTakeovers() {
+        viewer.reporting = false;
+        viewer.deaf = true;
+        takeTurns(4, 64_000);
+        assertThat(rig.holdings).containsKey(1L);
+        rig.run(45_000);
+        assertThat(rig.holdings).isEmpty();
+    }
+
+    @Test
+    void aSilenceThatHasEndedIsNotHandedOn() {
+        viewer.checksIn = false;
+        viewer.behindNat = false;
+        viewer.reporting = false;
+        rig.run(240_000);
+        viewer.reporting = true;
+        rig.run(1_100);
+        viewer.reporting = false;
+        viewer.deaf = true;
+        rig.agent.restart();
+        rig.run(255_000);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void aViewerThatHasLeftIsForgottenDespiteTakeovers() {
+        viewer.tune(0);
+        viewer.reporting = false;
+        takeTurns(1, 50_000);
+        viewer.deaf = true;
+        takeTurns(6, 50_000);
+        viewer.deaf = false;
+        viewer.hints.clear();
+        viewer.agent =
+                Address.parse(rig.controllers.ledger.owner().getViewerAddress()).resolve();
+        viewer.ask(5);
+        rig.run(20);
+        assertThat(viewer.hints).startsWith(Identify.Cause.UNKNOWN_VIEWER);
+    }
+
+    @Test
+    void onlyOneAgentStandsInAtACutOffSite() {
+        rig.world.network().partition(List.of(rig.agent, second), List.of(rig.cluster));
+        rig.agent.kill();
+        rig.run(3_000);
+        rig.agent.restart();
+        for (int seconds = 0; seconds < 60; seconds++) {
+            rig.run(1_000);
+            assertThat(viewer.agent).isEqualTo(SECOND.resolve());
+        }
+    }
+
+    @Test
+    void aStandInKeepsItsViewersWhenTheForwarderFailsToo() {
+        rig.world.network().partition(List.of(rig.agent, second), List.of(rig.cluster));
+        rig.agent.kill();
+        rig.run(4_000);
+        rig.forwarder.kill();
+        rig.run(4_000);
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    /** The owner is killed, and comes back to stand by, after each pause. */
+    private void takeTurns(int takeovers, long pauseMs) {
+        for (int turn = 0; turn < takeovers; turn++) {
+            rig.run(pauseMs - 500);
+            boolean secondOwns =
+                    rig.controllers.ledger.owner().getViewerAddress().equals(SECOND.toString());
+            Machine owner = secondOwns ? second : rig.agent;
+            owner.kill();
+            rig.run(500);
+            owner.restart();
+        }
+        rig.run(1_000);
+    }
+}

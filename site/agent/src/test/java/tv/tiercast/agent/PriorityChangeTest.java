@@ -1,0 +1,137 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+import static tv.tiercast.agent.ScriptedControllers.SITE;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.SiteKey;
+
+/** The scripted controllers' own keys bear no overrides, as those of version 0.1 do not. */
+class PriorityChangeTest {
+    private final AgentRig rig = new AgentRig();
+    private final Ledger ledger = rig.controllers.ledger;
+    private final Player viewer = rig.watching(1, 5);
+    private long version = 10;
+
+    @Test
+    void aClearedOverrideEndsForASilentViewerThatNoRunningAgentHasHeard() {
+        rule(CRITICAL);
+        viewer.reporting = false;
+        viewer.deaf = true;
+        rig.agent.restart();
+        rig.run(2_000);
+        assertThat(held()).isEqualTo(CRITICAL);
+        rule(null);
+        assertThat(held()).isEqualTo(STANDARD);
+    }
+
+    @Test
+    void aRevokedViewerThatIsNotWatchingIsRefusedByTheNextAgentToo() {
+        viewer.tune(0);
+        rule(PriorityOverrides.REVOKED);
+        rig.agent.restart();
+        rig.run(1_000);
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
+    }
+
+    @Test
+    void anOverrideTakesEffectUnaskedAndOutlastsTheTicketUntilItIsCleared() {
+        long key = ledger.requestKey(ledger.slotOf(1));
+        int answers = viewer.answers.size();
+        rule(CRITICAL);
+        assertThat(held()).isEqualTo(CRITICAL);
+        assertThat(ledger.requestKey(ledger.slotOf(1))).isEqualTo(key);
+        assertThat(viewer.answers).hasSize(answers);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+
+        viewer.tune(6);
+        rig.run(5_000);
+        assertThat(held()).isEqualTo(CRITICAL);
+        assertThat(ledger.throughSeq()).isEqualTo(3);
+
+        rule(null);
+        assertThat(held()).isEqualTo(STANDARD);
+    }
+
+    @Test
+    void aRevokedViewerWatchesOnAsBasicAndCanOnlyLeave() {
+        rule(PriorityOverrides.REVOKED);
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
+        rig.run(300_000);
+        assertThat(held()).isEqualTo(BASIC);
+        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(5);
+        assertThat(viewer.tune(0).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void anOverrideThatCrossesARequestStillCounts() {
+        rig.controllers.withholding = true;
+        viewer.ask(6);
+        rig.run(20);
+        rig.controllers.withholding = false;
+        rule(BASIC);
+        assertThat(viewer.outcome(5_000).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(1_000);
+        assertThat(held()).isEqualTo(BASIC);
+        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(6);
+    }
+
+    @Test
+    void theNextAgentFindsTheOverrideAtTheForwarder() {
+        rule(BASIC);
+        rig.agent.kill();
+        rig.agent.restart();
+        rig.run(8_000);
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(1_000);
+        assertThat(held()).isEqualTo(BASIC);
+    }
+
+    @Test
+    void aNewTicketCountsWithoutARetuneUnlessItHasExpired() {
+        viewer.reporting = false;
+        SiteKey key = SiteKey.derive(rig.master, SITE);
+        Player expired = new Player(rig, key.issue(1, CRITICAL, 1));
+        assertThat(expired.tune(5).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
+        rig.run(4_000);
+        assertThat(held()).isEqualTo(STANDARD);
+
+        expired.reporting = false;
+        // Only to make it say Hello: this request never leaves the agent.
+        assertThat(new Player(rig, key.issue(1, PREMIUM, 0))
+                        .tune(Ledger.MAX_CHANNEL + 1)
+                        .getReason())
+                .isEqualTo(Reason.UNKNOWN_CHANNEL);
+        rig.run(4_000);
+        assertThat(held()).isEqualTo(PREMIUM);
+    }
+
+    private void rule(Priority priority) {
+        SiteKeys keys = MasterKeys.forSite(rig.controllers.masters, version++, SITE).toBuilder()
+                .setOverrides(PriorityOverrides.NONE
+                        .with(9, PREMIUM)
+                        .with(1, priority)
+                        .columns())
+                .build();
+        rig.controllers.overrides = keys.getOverrides();
+        rig.controllers.toOwner(ToSite.newBuilder().setKeys(keys));
+        rig.run(100);
+    }
+
+    private Priority held() {
+        return rig.holdings.get(1L).getPriority();
+    }
+}

@@ -1,0 +1,127 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.SharedLoss;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.Feed;
+import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.LossSpell;
+
+class SiteConcernsTest {
+    private AgentRig rig = new AgentRig();
+
+    @Test
+    void lossThatMostViewersShareIsRememberedAfterItEnds() {
+        List<Player> viewers = gather(1, 2, 3, 4);
+        viewers.get(0).lossPpm = 300_000;
+        viewers.get(1).lossPpm = 300_000;
+        rig.run(10_000);
+        assertThat(concerns("shared_loss")).as("half of them").isEmpty();
+
+        // With too little room for its tier, a viewer's loss is no part of its link state.
+        viewers.get(2).bandwidthKbps = 100;
+        rig.run(3_000);
+        viewers.forEach(viewer -> viewer.lossPpm = 0);
+        rig.run(120_000);
+        assertThat(concerns("shared_loss")).singleElement().satisfies(concern -> {
+            assertThat(concern.getDetail()).contains("lost packets together", "uplink");
+            assertThat(concern.getSpellsList())
+                    .extracting(LossSpell::getChannel)
+                    .containsExactly(0);
+        });
+        rig.run(SharedLoss.KEPT_MS);
+        assertThat(concerns("shared_loss")).isEmpty();
+    }
+
+    @Test
+    void lossOnOneChannelIsItsFeeds() {
+        gather(7, 7, 7, 1, 2, 3).subList(0, 3).forEach(viewer -> viewer.lossPpm = 10_000);
+        rig.run(10_000);
+        assertThat(concerns("shared_loss"))
+                .singleElement()
+                .extracting(Concern::getDetail)
+                .asString()
+                .contains("channel 7 are losing");
+    }
+
+    @Test
+    void theScreensOfOneHouseholdShareOnlyItsLine() {
+        for (int viewer = 1; viewer <= 4; viewer++) {
+            Player screen = new Player(
+                    rig,
+                    SiteKey.derive(rig.master, ScriptedControllers.SITE).issue(viewer, Priority.STANDARD, 0, "line1"));
+            screen.lossPpm = 10_000;
+            assertThat(screen.tune(7).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        }
+        rig.run(15_000);
+        assertThat(concerns("shared_loss")).isEmpty();
+    }
+
+    @Test
+    void aCutThatTheMonitorReportsIsNoNews() {
+        List<Player> viewers = gather(1, 2, 3, 4);
+        rig.setCapacity(100);
+        viewers.forEach(viewer -> viewer.lossPpm = 600_000);
+        rig.run(10_000);
+        assertThat(concerns("shared_loss")).isEmpty();
+    }
+
+    @Test
+    void aChannelWithAnInventedAddressIsRefusedOnlyWhereVideoIsReal() {
+        rig.watching(1, 120);
+        assertThat(concerns("no_address")).isEmpty();
+
+        rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
+        Player viewer = rig.watching(1, 119);
+        assertThat(viewer.tune(120).getReason()).isEqualTo(Reason.NO_ADDRESS);
+        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(119);
+        assertThat(concerns("no_address"))
+                .singleElement()
+                .extracting(Concern::getDetail)
+                .asString()
+                .contains("ch120 at 400 kbit/s");
+    }
+
+    private List<Player> gather(int... channels) {
+        return IntStream.range(0, channels.length)
+                .mapToObj(i -> rig.watching(i + 1, channels[i]))
+                .toList();
+    }
+
+    private List<Concern> concerns(String name) {
+        return rig.controllers.vitals.stream()
+                .flatMap(node -> node.getConcernsList().stream())
+                .filter(concern -> concern.getName().equals(name))
+                .toList();
+    }
+
+    private static final class RealVideo implements DataPlane {
+        @Override
+        public void deliver(Holdings holdings, LongList viewers, long nowUs) {}
+
+        @Override
+        public long handoffUs() {
+            return 1_000_000;
+        }
+
+        @Override
+        public long sentBytes(long nowUs) {
+            return 0;
+        }
+
+        @Override
+        public long sentBytes(Feed feed, long openUs) {
+            return 0;
+        }
+    }
+}

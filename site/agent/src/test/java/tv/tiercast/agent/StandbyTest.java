@@ -1,0 +1,353 @@
+package tv.tiercast.agent;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork;
+
+class StandbyTest {
+    private static final Address STANDBY = Address.loopback(7501);
+
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = behindNat(rig.watching(1, 5));
+    private final Machine standby = rig.startStandby("standby", STANDBY);
+
+    static Stream<Named<Consumer<AgentRig>>> failures() {
+        return Stream.of(
+                Named.of("kill", site -> site.agent.kill()),
+                Named.of("pause", site -> site.agent.pause()),
+                Named.of("power loss", site -> site.agent.powerLoss()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("failures")
+    void aMoveOnItsWayIsHeardInTimeAndIsNotPlannedAgain(Consumer<AgentRig> failure) {
+        rig.run(100_000);
+        rig.controllers.move(1, 800, 3_000);
+        failure.accept(rig);
+
+        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+        assertThat(rig.controllers.mends).isEmpty();
+    }
+
+    @Test
+    void aMovedViewerIsToldAtOnceButCalledOverInItsTurn() {
+        rig.run(5_000);
+        rig.controllers.move(1, 800, 0);
+        rig.agent.kill();
+
+        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+        assertThat(viewer.agent).isEqualTo(AgentRig.AGENT.resolve());
+        rig.await("the call", 500, () -> viewer.agent.equals(STANDBY.resolve()));
+    }
+
+    @Test
+    void aViewerThatWaitsIsCalledAsSoonAsASlowTakeoverEnds() {
+        rig.run(5_000);
+        rig.cluster.pause();
+        rig.agent.kill();
+        viewer.ask(6);
+        rig.run(600);
+        rig.cluster.resume();
+
+        assertThat(viewer.outcome(150).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aViewerThatSeldomReportsStillChecksInBeforeItsNatForgets() {
+        rig.run(2_000);
+        viewer.reporting = false;
+        rig.homeLoop.every(
+                20, SECONDS, () -> viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0));
+        rig.run(40_000);
+
+        for (int round = 0; round < 4; round++) {
+            int before = viewer.checkIns.size();
+            rig.await("a check-in", 29_000, () -> viewer.checkIns.size() > before);
+        }
+    }
+
+    @Test
+    void aPredecessorsMoveThatHasExpiredIsNotDelivered() {
+        rig.run(5_000);
+        rig.controllers.move(1, 9_000, 4_900);
+        rig.agent.pause();
+        rig.run(1_000);
+
+        assertThat(epoch()).isEqualTo(2);
+        assertThat(rig.ratesHeld.get(1L)).doesNotContain(9_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("failures")
+    void aRequestInFlightAtAnyMomentTakesEffectOnce(Consumer<AgentRig> failure) {
+        for (int afterMs = 0; afterMs < 20; afterMs += 2) {
+            AgentRig site = new AgentRig(afterMs);
+            site.startStandby("standby", STANDBY);
+            Player player = behindNat(site.watching(1, 5));
+            player.ask(6);
+            site.run(afterMs);
+            failure.accept(site);
+
+            assertThat(player.outcome(600).getOutcome()).isEqualTo(ADMITTED);
+            assertThat(site.controllers.log)
+                    .filteredOn(r -> r.getChangesCount() > 0)
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void anAgentThatCannotHearTheControllersIsReplaced() {
+        rig.run(5_000);
+        rig.cutOff();
+
+        rig.await("the takeover", 350, () -> epoch() == 2);
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aFaultThatBothAgentsShareChangesNoOwner() {
+        for (long lastsMs : new long[] {120, 170, 300, 800, 1_600, 2_900, 3_300, 8_000}) {
+            rig.run(5_013);
+            SimNetwork.Partition cut = cutOffBoth();
+            rig.run(lastsMs);
+            cut.heal();
+            for (List<Machine> paused :
+                    List.of(List.of(rig.cluster), List.of(rig.forwarder), List.of(rig.agent, standby))) {
+                rig.run(5_013);
+                paused.forEach(Machine::pause);
+                rig.run(lastsMs);
+                paused.forEach(Machine::resume);
+                rig.run(3_000);
+                assertThat(epoch())
+                        .as("after a pause of %s for %d ms", paused, lastsMs)
+                        .isEqualTo(1);
+            }
+            rig.run(5_013);
+            rig.forwarder.kill();
+            rig.run(lastsMs);
+            rig.forwarder.restart();
+            rig.run(5_000);
+            assertThat(epoch()).as("after faults of %d ms", lastsMs).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aReturningAgentStandsByAndTakesOverInItsTurn() {
+        rig.run(3_000);
+        rig.agent.restart();
+        rig.run(30_000);
+        assertThat(epoch()).isEqualTo(2);
+        assertThat(viewer.agent.getPort()).isEqualTo(STANDBY.port());
+
+        rig.controllers.move(1, 800, 0);
+        standby.powerLoss();
+        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+    }
+
+    @Test
+    void anAgentThatMissedItsReplacementCannotCallAViewerBack() {
+        rig.run(3_000);
+        rig.controllers.deafToStrangers = true;
+        rig.world.network().partition(rig.agent, rig.forwarder);
+        rig.run(300);
+        Player newcomer = rig.player(2);
+        newcomer.agent = STANDBY.resolve();
+        newcomer.others = List.of(AgentRig.AGENT.resolve());
+
+        assertThat(newcomer.tune(5).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(1_500);
+        assertThat(newcomer.checkIns).isNotEmpty();
+        assertThat(newcomer.agent.getPort()).isEqualTo(STANDBY.port());
+    }
+
+    @Test
+    void twoStarvedAgentsDoNotKeepTakingTheSiteFromEachOther() {
+        for (int stall = 0; stall < 30; stall++) {
+            rig.run(2_000);
+            Machine starved = stall % 2 == 0 ? rig.agent : standby;
+            starved.pause();
+            rig.run(300);
+            starved.resume();
+        }
+        long settled = epoch();
+        assertThat(settled).isLessThanOrEqualTo(4);
+
+        rig.run(1_500);
+        (viewer.agent.getPort() == STANDBY.port() ? standby : rig.agent).powerLoss();
+        rig.await("a takeover from one that stays silent", 2_300, () -> epoch() > settled);
+    }
+
+    @Test
+    void anOwnerWhosePulsesHaveBeenLateIsGivenLongerForAWhile() {
+        rig.run(3_000);
+        stallOwner(75);
+        stallOwner(400);
+        stallOwner(1_500);
+        assertThat(epoch()).isEqualTo(1);
+
+        rig.run(10_000);
+        rig.agent.pause();
+        rig.await("the takeover", 150, () -> epoch() == 2);
+    }
+
+    @Test
+    void anOwnerThatIsKilledIsReplacedAtOnceHoweverLateItsPulsesHaveBeen() {
+        rig.run(3_000);
+        stallOwner(75);
+        stallOwner(400);
+
+        rig.agent.kill();
+
+        rig.await("the takeover", 50, () -> epoch() == 2);
+    }
+
+    @Test
+    void ofTwoStandbysOneTakesOverAtATime() {
+        rig.startStandby("third", Address.loopback(7502));
+        rig.run(3_000);
+        rig.agent.kill();
+        rig.run(3_000);
+        assertThat(epoch()).isEqualTo(2);
+
+        standby.kill();
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void aStandbyRefusesRequestsWhenTheAgentFailsAtACutOffSite() {
+        rig.run(3_000);
+        SimNetwork.Partition cut = cutOffBoth();
+        rig.agent.kill();
+        rig.run(3_000);
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+
+        cut.heal();
+        rig.run(4_000);
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aHoldDownOutlastsATakeoverByAnAgentThatStartedAfterIt() {
+        standby.kill();
+        rig.controllers.move(1, 800, 0);
+        rig.run(100);
+        standby.restart();
+        rig.run(2_500);
+        rig.agent.kill();
+        rig.run(6_000);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isEqualTo(800);
+
+        rig.run(30_000);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isGreaterThan(800);
+    }
+
+    @Test
+    void aPlaceThatAStartingAgentFindsIsNoTryThatCouldFail() {
+        SiteRecord.Builder cut = rig.controllers.moveOf(1, 1_500);
+        cut.getChangesBuilder(0).setReason(Reason.BUDGET);
+        rig.controllers.commit(cut);
+        rig.run(1_000);
+        standby.kill();
+        standby.restart();
+        rig.run(5_000);
+        rig.controllers.move(1, 800, 0);
+        rig.run(100);
+        rig.agent.kill();
+        rig.run(15_000);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isGreaterThanOrEqualTo(1_500);
+    }
+
+    @Test
+    void aRecordedCheckInCannotSendTheCallElsewhere() {
+        rig.run(40_000);
+        Player elsewhere = rig.player(2);
+        elsewhere.agent = STANDBY.resolve();
+        viewer.checkIns.forEach(elsewhere::sendRaw);
+        rig.run(10);
+
+        rig.controllers.move(1, 800, 0);
+        rig.agent.kill();
+        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+    }
+
+    @Test
+    void aClientThatNeverChecksInIsCalledOver() {
+        Player old = rig.player(2);
+        old.checksIn = false;
+        old.tune(5);
+        rig.run(2_000);
+        rig.controllers.move(2, 800, 0);
+        rig.agent.kill();
+
+        rig.await("the move", 200, () -> old.assignment.getKbps() == 800);
+        assertThat(old.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void viewersThatCannotFindTheNewAgentRaiseAnAlarmAndExpireOnlyOnceTheyCould() {
+        List<Player> old = IntStream.rangeClosed(2, 7).mapToObj(rig::player).toList();
+        old.forEach(player -> {
+            behindNat(player).checksIn = false;
+            player.tune(5);
+        });
+        rig.run(12_000);
+        assertThat(concerns()).isEmpty();
+
+        rig.agent.kill();
+        rig.run(400_000);
+        assertThat(rig.holdings).hasSize(7);
+        assertThat(concerns()).containsExactly("no_standby", "viewers_silent");
+
+        old.subList(1, 6).forEach(player -> player.reporting = false);
+        rig.agent.restart();
+        rig.run(255_000);
+        assertThat(rig.holdings).hasSize(7);
+        rig.run(20_000);
+        assertThat(rig.holdings).containsOnlyKeys(1L, 2L);
+        assertThat(concerns()).containsExactly("mass_expiry");
+    }
+
+    private void stallOwner(long ms) {
+        rig.agent.pause();
+        rig.run(ms);
+        rig.agent.resume();
+        rig.run(500);
+    }
+
+    private List<String> concerns() {
+        rig.await("vitals", 3_000, () -> rig.controllers.lastDigest.getVitalsCount() > 0);
+        return rig.controllers.lastDigest.getVitals(0).getConcernsList().stream()
+                .map(Concern::getName)
+                .toList();
+    }
+
+    private SimNetwork.Partition cutOffBoth() {
+        return rig.world.network().partition(List.of(rig.agent, standby), List.of(rig.cluster));
+    }
+
+    private long epoch() {
+        return rig.controllers.ledger.owner().getEpoch();
+    }
+
+    private static Player behindNat(Player player) {
+        player.behindNat = true;
+        return player;
+    }
+}

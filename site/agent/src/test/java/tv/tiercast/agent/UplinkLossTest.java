@@ -1,0 +1,54 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.simulator.SimNetwork;
+
+/** An overfull uplink drops only the lowest precedences, so its loss need not be shared by a site or a channel. */
+class UplinkLossTest {
+    private static final int LOSS_PPM = 600_000;
+
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = rig.watching(1, 5);
+
+    @Test
+    void lossWhileTheLoadIsOverTheLinkReadingIsNotTheViewersOwn() {
+        rig.setCapacity(100);
+        viewer.lossPpm = LOSS_PPM;
+        expectNoLossFor(10_000);
+
+        rig.setCapacity(1_000_000);
+        rig.run(4_000);
+        assertThat(lossPpm()).as("it goes on, so it is the viewer's").isPositive();
+    }
+
+    @Test
+    void lossWhileCutOffIsNotEither() {
+        SimNetwork.Partition partition = rig.cutOff();
+        viewer.lossPpm = LOSS_PPM;
+        rig.run(10_000);
+        partition.heal();
+        rig.await(
+                "contact",
+                3_000,
+                () -> rig.controllers.measurements.isFresh(
+                        rig.controllers.ledger.owner().getClockId(), rig.controllers.siteNowMs()));
+        expectNoLossFor(700);
+        viewer.lossPpm = 0;
+        expectNoLossFor(5_000);
+    }
+
+    private void expectNoLossFor(long ms) {
+        for (long spentMs = 0; spentMs < ms; spentMs += 50) {
+            assertThat(LinkState.isFresh(rig.controllers.measurements.link(1))).isTrue();
+            assertThat(lossPpm()).isZero();
+            rig.run(50);
+        }
+    }
+
+    private int lossPpm() {
+        return LinkState.lossPpm(rig.controllers.measurements.link(1));
+    }
+}

@@ -1,0 +1,154 @@
+package tv.tiercast.agent.viewer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.viewer.AssignmentAnnouncer.TELLINGS_PER_TURN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.datagram.DatagramKey;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.ToViewer;
+
+class AssignmentAnnouncerTest {
+    private static final long WEB_PLAYER = 7;
+    private static final int VIEWERS = 3 * TELLINGS_PER_TURN + 5;
+
+    private final List<Long> told = new ArrayList<>();
+    private final List<Long> called = new ArrayList<>();
+    private boolean woken;
+    private final Allowance repeats = new Allowance(10_000, 500);
+    private final AssignmentAnnouncer announcer = new AssignmentAnnouncer(() -> woken = true, repeats);
+    private final List<Session> sessions =
+            LongStream.range(0, VIEWERS).mapToObj(this::watching).toList();
+
+    @Test
+    void aLargeMoveIsToldInTurnsAndOnceToEach() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        assertThat(told).hasSize(TELLINGS_PER_TURN);
+        finish(1000);
+        assertThat(told).hasSize(VIEWERS).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aViewerMovedAgainBetweenTurnsIsToldAgain() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        move(sessions.get(0));
+        finish(1000);
+        announcer.tell(1001);
+        assertThat(told).hasSize(VIEWERS + 1).endsWith(0L);
+    }
+
+    @Test
+    void repeatsWaitForTheLanesAllowanceAndNewMovesDoNot() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        finish(1000);
+        repeats.draw(6_000, 2000);
+        told.clear();
+
+        move(sessions.get(9));
+        announcer.tell(2000);
+        finish(2000);
+        assertThat(told).containsExactly(9L);
+
+        announcer.tell(2110);
+        finish(2110);
+        assertThat(told).hasSizeBetween(100, 103);
+    }
+
+    @Test
+    void onlyThoseThatHaveNotConfirmedAreToldAgain() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        finish(1000);
+        for (long nowMs : List.of(2000L, 4000L)) {
+            sessions.stream().filter(each -> each.viewer % 3 == 0).forEach(each -> each.setHeldNumber(each.number()));
+            told.clear();
+            announcer.tell(nowMs);
+            finish(nowMs);
+            assertThat(told)
+                    .containsExactlyElementsOf(LongStream.range(0, VIEWERS)
+                            .filter(viewer -> viewer % 3 != 0)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    @Test
+    void anAssignmentThatWentWithAnAnswerIsRepeatedLater() {
+        Session session = sessions.get(0);
+        move(session);
+        announcer.send(
+                session,
+                session.endpoint(),
+                ToViewer.newBuilder().setAnswer(Answer.newBuilder().setOutcome(Answer.Outcome.ADMITTED)),
+                1000);
+        announcer.tell(1399);
+        assertThat(told).hasSize(1);
+        announcer.tell(1400);
+        assertThat(told).hasSize(2);
+    }
+
+    @Test
+    void aSiteThatIsLostBetweenTurnsTellsNobodyMore() {
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        announcer.clear();
+        finish(1000);
+        assertThat(told).hasSize(TELLINGS_PER_TURN);
+    }
+
+    @Test
+    void aNewOwnerCallsOnlyWebPlayersWithItsFirstNotice() {
+        announcer.summonWith(Redirect.newBuilder().setAddress("here:1").build());
+        sessions.forEach(session -> session.away = true);
+        sessions.forEach(this::move);
+        announcer.tell(1000);
+        finish(1000);
+        assertThat(told).hasSize(VIEWERS);
+        assertThat(called).containsExactly(WEB_PLAYER);
+    }
+
+    private void finish(long nowMs) {
+        while (woken) {
+            woken = false;
+            announcer.tell(nowMs);
+        }
+    }
+
+    private void move(Session session) {
+        session.setNumber(session.number() + 1);
+        announcer.owe(session);
+    }
+
+    private Session watching(long viewer) {
+        Session session = new Session(viewer, 0, ticketed -> {});
+        session.setTier(1, 0);
+        session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, ""), new ViewerEndpoint() {
+            @Override
+            public void send(ToViewer message) {
+                told.add(viewer);
+                if (message.hasRedirect()) {
+                    called.add(viewer);
+                }
+            }
+
+            @Override
+            public boolean isLossless() {
+                return viewer == WEB_PLAYER;
+            }
+
+            @Override
+            public long fingerprint() {
+                return viewer;
+            }
+        });
+        return session;
+    }
+}

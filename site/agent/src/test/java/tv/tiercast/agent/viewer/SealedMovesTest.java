@@ -1,0 +1,82 @@
+package tv.tiercast.agent.viewer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.datagram.DatagramKey;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.BurstSender.Datagram;
+
+class SealedMovesTest {
+    private final Sessions sessions = new Sessions(new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)));
+    private int sealed;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, SealedMoves.MOVES_PER_BURST, 2 * SealedMoves.MOVES_PER_BURST + 1})
+    void everyMoveIsSentOnceAndEachBurstLeavesBeforeTheNextIsSealed(int viewers) {
+        SealedMoves moves = new SealedMoves(ledgerOf(viewers), sessions);
+        List<Long> told = new ArrayList<>();
+        List<Runnable> underWay = new ArrayList<>();
+
+        moves.send((burst, whenSent) -> {
+            burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes())));
+            assertThat(burst).hasSizeLessThanOrEqualTo(SealedMoves.MOVES_PER_BURST);
+            assertThat(told).hasSize(sealed);
+            underWay.add(whenSent);
+        });
+
+        assertThat(told).isEqualTo(LongStream.rangeClosed(1, viewers).boxed().toList());
+        for (Runnable whenSent : underWay) {
+            assertThat(moves.areSent()).isFalse();
+            whenSent.run();
+        }
+        assertThat(moves.areSent()).isTrue();
+    }
+
+    private Ledger ledgerOf(int viewers) {
+        SiteRecord.Builder record = SiteRecord.newBuilder().setVersion(1);
+        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, "");
+        for (long viewer = 1; viewer <= viewers; viewer++) {
+            record.addChanges(
+                    Change.newBuilder().setViewer(viewer).setChannel(1).setPriority(Priority.BASIC));
+            sessions.findOrAdd(viewer).offer(ticket, new Sealer(viewer));
+        }
+        Ledger ledger = new Ledger(0);
+        ledger.apply(record.build());
+        return ledger;
+    }
+
+    private final class Sealer implements ViewerEndpoint {
+        private final long viewer;
+
+        Sealer(long viewer) {
+            this.viewer = viewer;
+        }
+
+        @Override
+        public void send(ToViewer message) {
+            throw new AssertionError("viewer " + viewer + " was told outside a burst");
+        }
+
+        @Override
+        public Datagram seal(ToViewer message) {
+            sealed++;
+            return new Datagram(null, new InetSocketAddress(0), Longs.toByteArray(viewer));
+        }
+
+        @Override
+        public long fingerprint() {
+            return viewer;
+        }
+    }
+}

@@ -1,0 +1,279 @@
+package tv.tiercast.forwarder;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongLists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Groups;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.forwarder.Handoffs.Handoff;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.Feed;
+import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * What one site delivers: the saved table, and on top of it the handoffs that there is room for.
+ * Each operation ends by telling the data plane, and returns the viewers for whom something changed, perhaps some of
+ * them twice.
+ */
+final class Fanout implements Holdings {
+    private final OpenGroups traffic = new OpenGroups();
+    private final Handoffs handoffs = new Handoffs();
+    private final DataPlane plane;
+    private Ledger ledger;
+    private OptionalLong capacityKbps = OptionalLong.empty();
+    private boolean capacityIsAssumed = true;
+
+    Fanout(Ledger saved, DataPlane plane, long nowUs) {
+        this.plane = plane;
+        ledger = new Ledger(saved.site());
+        replace(saved, nowUs);
+    }
+
+    /** Swaps in a whole table, with no handoffs. */
+    LongList replace(Ledger next, long nowUs) {
+        traffic.advance(nowUs);
+        LongList changed = new LongArrayList();
+        Ledger old = ledger;
+        ledger = next;
+        // Until the link monitor speaks, the table's reading stands. One from an old disk goes with its table.
+        if (capacityIsAssumed) {
+            capacityKbps =
+                    next.budget().hasLinkKbps() ? OptionalLong.of(next.budget().getLinkKbps()) : OptionalLong.empty();
+        }
+        for (int slot = 0; slot < old.size(); slot++) {
+            if (next.slotOf(old, slot) == Ledger.NONE) {
+                changed.add(old.viewer(slot));
+            }
+        }
+        for (int slot = 0; slot < next.size(); slot++) {
+            int was = old.slotOf(next, slot);
+            if (GroupKey.ofSlot(old, was) != GroupKey.ofSlot(next, slot) || old.number(was) != next.number(slot)) {
+                changed.add(next.viewer(slot));
+            }
+        }
+        handoffs.all().forEach(handoff -> end(handoff, changed));
+        recountAll();
+        return deliver(changed, nowUs);
+    }
+
+    /** Applies records that have been checked. Only their net effect is delivered. */
+    LongList apply(List<SiteRecord> records, long nowUs) {
+        traffic.advance(nowUs);
+        Long2LongOpenHashMap groupBefore = new Long2LongOpenHashMap(4);
+        LongList touched = new LongArrayList();
+        List<Handoff> wanted = new ArrayList<>();
+        for (SiteRecord record : records) {
+            for (Change change : record.getChangesList()) {
+                if (!groupBefore.containsKey(change.getViewer())) {
+                    touched.add(change.getViewer());
+                    groupBefore.put(change.getViewer(), release(change.getViewer(), nowUs, wanted));
+                }
+            }
+        }
+        records.forEach(ledger::apply);
+
+        LongList changed = new LongArrayList(touched.size());
+        for (int i = 0; i < touched.size(); i++) {
+            long viewer = touched.getLong(i);
+            long before = groupBefore.get(viewer);
+            long after = GroupKey.ofSlot(ledger, ledger.slotOf(viewer));
+            recount(before);
+            traffic.setCarried(after, true);
+            if (before != GroupKey.NONE || after != GroupKey.NONE) {
+                changed.add(viewer);
+            }
+        }
+        makeRoom(changed);
+        wanted.sort(Comparator.comparingInt(Handoff::rank));
+        wanted.forEach(this::grantIfItHelps);
+        return deliver(changed, nowUs);
+    }
+
+    /** Swaps in what a fallback makes of the present ledger. It starts no handoffs, as the link has just run short. */
+    LongList fallBack(Ledger lowered, long nowUs) {
+        traffic.advance(nowUs);
+        long versionBefore = ledger.version();
+        ledger = lowered;
+        LongList changed = new LongArrayList(lowered.size());
+        for (int slot = 0; slot < lowered.size(); slot++) {
+            if (lowered.number(slot) > versionBefore) {
+                changed.add(lowered.viewer(slot));
+            }
+        }
+        for (Handoff handoff : handoffs.all()) {
+            if (lowered.number(lowered.slotOf(handoff.viewer())) > versionBefore) {
+                handoffs.end(handoff);
+            }
+        }
+        recountAll();
+        makeRoom(changed);
+        return deliver(changed, nowUs);
+    }
+
+    LongList setCapacity(OptionalLong kbps, long nowUs) {
+        traffic.advance(nowUs);
+        capacityKbps = kbps;
+        capacityIsAssumed = false;
+        LongList changed = new LongArrayList();
+        makeRoom(changed);
+        return deliver(changed, nowUs);
+    }
+
+    /** Ends the handoffs that are past their deadlines, or have done their work. */
+    LongList endDueHandoffs(long nowUs) {
+        if (handoffs.oldest() == null) {
+            return LongLists.emptyList();
+        }
+        traffic.advance(nowUs);
+        LongList changed = new LongArrayList();
+        for (long viewer : plane.takeFinishedHandoffs()) {
+            Handoff finished = handoffs.of(viewer);
+            if (finished != null) {
+                end(finished, changed);
+            }
+        }
+        for (Handoff due = handoffs.oldest(); due != null && due.endsAtUs() <= nowUs; due = handoffs.oldest()) {
+            end(due, changed);
+        }
+        return changed.isEmpty() ? changed : deliver(changed, nowUs);
+    }
+
+    Ledger ledger() {
+        return ledger;
+    }
+
+    Handoffs handoffs() {
+        return handoffs;
+    }
+
+    OpenGroups traffic() {
+        return traffic;
+    }
+
+    DataPlane plane() {
+        return plane;
+    }
+
+    OptionalLong capacityKbps() {
+        return capacityKbps;
+    }
+
+    boolean isCapacityAssumed() {
+        return capacityIsAssumed;
+    }
+
+    @Override
+    public @Nullable Seat seat(long viewer) {
+        int slot = ledger.slotOf(viewer);
+        if (slot == Ledger.NONE) {
+            return null;
+        }
+        Feed feed = new Feed(ledger.channel(slot), ledger.kbps(slot), ledger.address(slot), ledger.source(slot));
+        return new Seat(feed, handoffs.of(viewer) != null, ledger.reason(slot) != Reason.LOSS, ledger.rank(slot));
+    }
+
+    @Override
+    public boolean isKnown() {
+        return ledger.version() > 0;
+    }
+
+    @Override
+    public long loadKbps() {
+        return traffic.loadKbps();
+    }
+
+    @Override
+    public long roomKbps() {
+        return Math.min(ledger.budgetKbps(), capacityKbps.orElse(Long.MAX_VALUE));
+    }
+
+    private LongList deliver(LongList changed, long nowUs) {
+        plane.deliver(this, changed, nowUs);
+        return changed;
+    }
+
+    /**
+     * Readies a viewer for a change and returns its present group. One that is already in a handoff
+     * gets no second one, so that no chain of moves keeps it in two groups.
+     */
+    private long release(long viewer, long nowUs, List<Handoff> wanted) {
+        int slot = ledger.slotOf(viewer);
+        long group = GroupKey.ofSlot(ledger, slot);
+        Handoff running = handoffs.of(viewer);
+        if (running != null) {
+            handoffs.end(running);
+            recount(running.group());
+        } else if (GroupKey.kbps(group) != 0) {
+            wanted.add(new Handoff(
+                    viewer,
+                    group,
+                    ledger.address(slot),
+                    ledger.source(slot),
+                    ledger.rank(slot),
+                    nowUs + plane.handoffUs()));
+        }
+        return group;
+    }
+
+    private void grantIfItHelps(Handoff handoff) {
+        int slot = ledger.slotOf(handoff.viewer());
+        long group = handoff.group();
+        if (slot == Ledger.NONE
+                || ledger.channel(slot) != GroupKey.channel(group)
+                || ledger.kbps(slot) == GroupKey.kbps(group)
+                || ledger.kbps(slot) == 0
+                // The viewer's own link is the bottleneck, and two streams would only harm it.
+                || ledger.reason(slot) == Reason.OWN_LINK
+                || ledger.reason(slot) == Reason.LOSS
+                || ledger.reason(slot) == Reason.TRIAL) {
+            return;
+        }
+        if (traffic.loadKbps() + (traffic.carries(group) ? 0 : GroupKey.kbps(group)) <= roomKbps()) {
+            handoffs.begin(handoff);
+            traffic.setCarried(group, true);
+        }
+    }
+
+    /** Ends handoffs, oldest first, until the load fits. */
+    private void makeRoom(LongList changed) {
+        if (traffic.loadKbps() <= roomKbps()) {
+            return;
+        }
+        for (Handoff handoff : handoffs.all()) {
+            if (traffic.loadKbps() > roomKbps() && GroupKey.find(ledger, handoff.group()) == Ledger.NONE) {
+                end(handoff, changed);
+            }
+        }
+    }
+
+    private void end(Handoff handoff, LongList changed) {
+        handoffs.end(handoff);
+        recount(handoff.group());
+        changed.add(handoff.viewer());
+    }
+
+    private void recountAll() {
+        for (long group : traffic.unsortedGroups()) {
+            recount(group);
+        }
+        Groups groups = ledger.groups();
+        for (int group = 0; group < groups.limit(); group++) {
+            if (groups.isOpen(group)) {
+                traffic.setCarried(GroupKey.ofSlot(ledger, groups.firstMember(group)), true);
+            }
+        }
+    }
+
+    private void recount(long group) {
+        traffic.setCarried(group, GroupKey.find(ledger, group) != Ledger.NONE || handoffs.leavers(group) > 0);
+    }
+}

@@ -1,0 +1,229 @@
+package tv.tiercast.forwarder;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.CutStage;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.SleepWatch;
+
+/** One loop and the sites that it owns. Answers that depend on the table wait their turn behind the disk. */
+final class ForwarderLane {
+    private static final long TICK_MS = 100;
+    private static final int TICKS_PER_COUNTERS = 10;
+    private static final int CHECKPOINT_BYTES_PER_TURN = 64 << 10;
+    private static final long CHECKPOINT_PAUSE_MS = 2;
+
+    /** Agents take this long to learn that our clock has stood still, and their deadlines are too late until then. */
+    private static final long DEADLINES_VOID_AFTER_SLEEP_MS = 1_500;
+
+    private final Loop loop;
+    private final TableFolder folder;
+    private final DataPlane.Factory planes;
+    private final Pulses pulses;
+    private final LongSupplier clockUs;
+    private final LongSupplier wallMs;
+    private final SleepWatch sleepWatch;
+    private final ForwarderOutbox outbox;
+    private final Int2ObjectOpenHashMap<ForwardedSite> byId = new Int2ObjectOpenHashMap<>();
+    private final List<ForwardedSite> sites = new ArrayList<>();
+    /** The sites of which the present log holds the whole table, so that an install can be saved as it is. */
+    private final IntSet wholeInLog = new IntOpenHashSet();
+
+    private TableLog log;
+    private int batchesAtDisk;
+    private int tick;
+    private final Supplier<NodeVitals> ownVitals;
+    private NodeVitals vitals;
+
+    ForwarderLane(
+            Loop loop,
+            TableFolder folder,
+            DataPlane.Factory planes,
+            Pulses pulses,
+            Supplier<NodeVitals> ownVitals,
+            LongSupplier clockUs,
+            LongSupplier wallMs,
+            SleepWatch sleepWatch,
+            List<SavedTable> saved) {
+        this.loop = loop;
+        this.folder = folder;
+        this.planes = planes;
+        this.pulses = pulses;
+        this.log = folder.log();
+        this.ownVitals = ownVitals;
+        this.vitals = ownVitals.get();
+        this.clockUs = clockUs;
+        this.wallMs = wallMs;
+        this.sleepWatch = sleepWatch;
+        this.outbox = new ForwarderOutbox(clockUs);
+        saved.forEach(table -> wholeInLog.add(add(table).id()));
+        loop.every(TICK_MS, MILLISECONDS, this::onTick);
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    private ForwardedSite add(SavedTable saved) {
+        DataPlane plane = planes.open(saved.ledger().site(), loop, clockUs);
+        ForwardedSite site = new ForwardedSite(saved, plane, outbox, pulses, clockUs.getAsLong());
+        byId.put(site.id(), site);
+        sites.add(site);
+        return site;
+    }
+
+    /** Carries out calls that the link is allowed to make. */
+    void onCalls(Link link, List<ForwarderCall> calls) {
+        followLog();
+        long nowUs = clockUs.getAsLong();
+        List<byte[]> entries = new ArrayList<>();
+        List<Runnable> answers = new ArrayList<>();
+        for (ForwarderCall call : calls) {
+            ForwardedSite known = byId.get(call.getSite());
+            ForwardedSite site = known != null ? known : add(SavedTable.empty(call.getSite()));
+            switch (call.getBodyCase()) {
+                case INSTALL -> answers.add(install(link, site, call, entries));
+                case OPEN -> {
+                    long epoch = site.validator().epoch();
+                    ByteString note = site.validator().note();
+                    answers.add(() -> site.open(link, call.getOpen(), epoch, note));
+                }
+                case WATCH -> site.watch(link, call.getWatch(), nowUs);
+                case ATTEND -> {
+                    if (site.validator().allowsEpoch(call.getAttend().getEpoch(), wallMs.getAsLong())) {
+                        site.colleagues().attend(link, call.getAttend());
+                    }
+                }
+                case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
+                case SET_CAPACITY -> site.setCapacity(link, call.getSetCapacity(), nowUs);
+                case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
+            }
+        }
+        afterSaving(entries, answers);
+    }
+
+    void onPulseChange(long laneId) {
+        sites.forEach(site -> site.colleagues().onPulseChange(laneId));
+        outbox.flush();
+    }
+
+    void onQuiet(Link link, boolean quiet) {
+        sites.forEach(site -> site.monitors().onQuiet(link, quiet));
+    }
+
+    void onClose(Link link) {
+        afterSaving(List.of(), List.of(() -> sites.forEach(site -> site.forget(link, clockUs.getAsLong()))));
+    }
+
+    /** Writes every site's whole table to the log, a few at a time, so that older entries can go. */
+    void checkpoint(int fromIndex, Runnable whenSaved) {
+        followLog();
+        List<byte[]> entries = new ArrayList<>();
+        List<Runnable> answers = new ArrayList<>();
+        int index = fromIndex;
+        for (int bytes = 0; index < sites.size() && bytes < CHECKPOINT_BYTES_PER_TURN; index++) {
+            ForwardedSite site = sites.get(index);
+            byte[] entry = TableLog.entry(site.id(), site.validator().checkpoint());
+            entries.add(entry);
+            answers.add(durability(site));
+            wholeInLog.add(site.id());
+            bytes += entry.length;
+        }
+        int next = index;
+        Runnable more = () -> loop.schedule(CHECKPOINT_PAUSE_MS, MILLISECONDS, () -> checkpoint(next, whenSaved));
+        answers.add(next < sites.size() ? more : whenSaved);
+        afterSaving(entries, answers);
+    }
+
+    private Runnable install(Link link, ForwardedSite site, ForwarderCall call, List<byte[]> entries) {
+        long acceptedUs = clockUs.getAsLong();
+        Install install = call.getInstall();
+
+        boolean deadlinesHold = !sleepWatch.hasSleptWithin(DEADLINES_VOID_AFTER_SLEEP_MS);
+        InstallValidator.Outcome outcome =
+                site.validator().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE, wallMs.getAsLong());
+        if (outcome instanceof InstallValidator.Accepted accepted) {
+            site.mark(CutStage.ACCEPTED, install);
+            // A site's first entry is whole, so that reading the log can always start from a snapshot.
+            entries.add(TableLog.entry(
+                    site.id(), wholeInLog.add(site.id()) ? site.validator().checkpoint() : install));
+            Runnable durability = durability(site);
+            TableLog writtenTo = log;
+            return () -> {
+                if (writtenTo.failure() != null && install.hasFallback() && !install.getRestores()) {
+                    site.onUnsaved(link, accepted);
+                    return;
+                }
+                durability.run();
+                site.onSaved(link, install, accepted, acceptedUs, clockUs.getAsLong());
+            };
+        }
+        Rejected rejected = ((InstallValidator.Refused) outcome).rejected();
+        return () ->
+                outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected));
+    }
+
+    /** To be run once all that the site has accepted so far has been through the present log. */
+    private Runnable durability(ForwardedSite site) {
+        TableLog writtenTo = log;
+        long version = site.validator().version();
+        return () -> {
+            if (writtenTo.failure() == null) {
+                site.onDurable(version);
+            }
+        };
+    }
+
+    private void followLog() {
+        TableLog present = folder.log();
+        if (!present.equals(log)) {
+            log = present;
+            wholeInLog.clear();
+        }
+    }
+
+    private void afterSaving(List<byte[]> entries, List<Runnable> answers) {
+        if (entries.isEmpty() && (batchesAtDisk == 0 || answers.isEmpty())) {
+            answers.forEach(Runnable::run);
+        } else {
+            batchesAtDisk++;
+            log.append(entries, loop, () -> {
+                batchesAtDisk--;
+                answers.forEach(Runnable::run);
+                outbox.flush();
+            });
+        }
+        outbox.flush();
+    }
+
+    private void onTick() {
+        sleepWatch.hasJustWoken();
+        long nowUs = clockUs.getAsLong();
+        tick = (tick + 1) % TICKS_PER_COUNTERS;
+        if (tick == 0) {
+            vitals = ownVitals.get();
+        }
+        for (int i = 0; i < sites.size(); i++) {
+            sites.get(i).endDueHandoffs(nowUs);
+            if (i % TICKS_PER_COUNTERS == tick) {
+                sites.get(i).sendCounters(clockUs, vitals);
+            }
+        }
+        outbox.flushAll();
+    }
+}

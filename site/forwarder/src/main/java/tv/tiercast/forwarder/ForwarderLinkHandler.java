@@ -1,0 +1,185 @@
+package tv.tiercast.forwarder;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkHandler;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.SiteSet;
+
+/** Keeps the links alive, checks each call against its sender's certificate, and passes it to its site's lane. */
+final class ForwarderLinkHandler implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ForwarderLinkHandler.class);
+    private static final long HEARTBEAT_MS = 200;
+    private static final int QUIET_HEARTBEATS = 15;
+    private static final int SILENT_HEARTBEATS = 150;
+
+    private final SiteSet hosted;
+    private final List<ForwarderLane> lanes;
+    private final Pulses pulses;
+    private final SavedRevocations revocations;
+    private final LongSupplier clockUs;
+    private final Map<Link, Heartbeat> heartbeats = new ConcurrentHashMap<>();
+
+    ForwarderLinkHandler(
+            SiteSet hosted,
+            List<ForwarderLane> lanes,
+            Pulses pulses,
+            SavedRevocations revocations,
+            LongSupplier clockUs) {
+        this.hosted = hosted;
+        this.lanes = lanes;
+        this.pulses = pulses;
+        this.revocations = revocations;
+        this.clockUs = clockUs;
+    }
+
+    /** Mixed, because a forwarder often hosts every n-th site. */
+    static int laneOf(int site, int lanes) {
+        return ((site * 0x9E3779B9) >>> 16) % lanes;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        if (link.peer().role() == Role.AGENT || link.peer().role() == Role.MONITOR) {
+            heartbeats.put(link, new Heartbeat(link));
+            if (link.peer().role() == Role.AGENT) {
+                revocations.keepInformed(link, () -> FromForwarder.newBuilder().setNowUs(clockUs.getAsLong()));
+            }
+        } else {
+            LOG.warn(
+                    "Closing the link from {}: only agents and monitors may connect",
+                    link.peer().name());
+            link.close();
+        }
+    }
+
+    @Override
+    public void onFrame(Link link, byte[] frame) {
+        Heartbeat heartbeat = heartbeats.get(link);
+        if (heartbeat == null) {
+            return;
+        }
+        if (heartbeat.silent >= QUIET_HEARTBEATS) {
+            tellQuiet(link, false);
+        }
+        heartbeat.silent = 0;
+        try {
+            ToForwarder parsed = ToForwarder.parseFrom(frame);
+            if (parsed.getPulse() != 0 && link.peer().role() == Role.AGENT) {
+                pulses.onPulse(link, parsed.getPulse());
+                return;
+            }
+            revocations.onHeard(parsed.getRevocationsList());
+            dispatch(link, parsed.getCallsList());
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("Closing the link from {}: {}", link.peer().name(), e.getMessage());
+            link.close();
+        }
+    }
+
+    @Override
+    public void onClose(Link link) {
+        Heartbeat heartbeat = heartbeats.remove(link);
+        if (heartbeat != null) {
+            heartbeat.timer.cancel();
+            pulses.onClose(link);
+            lanes.forEach(lane -> lane.loop().execute(() -> lane.onClose(link)));
+        }
+    }
+
+    private void tellQuiet(Link link, boolean quiet) {
+        lanes.forEach(lane -> lane.loop().execute(() -> lane.onQuiet(link, quiet)));
+    }
+
+    private void dispatch(Link link, List<ForwarderCall> calls) {
+        List<List<ForwarderCall>> byLane = new ArrayList<>();
+        lanes.forEach(lane -> byLane.add(new ArrayList<>()));
+        FromForwarder.Builder refusals = FromForwarder.newBuilder();
+        for (ForwarderCall call : calls) {
+            Rejected.Builder rejected = objection(link.peer(), call);
+            if (rejected == null) {
+                byLane.get(laneOf(call.getSite(), lanes.size())).add(call);
+            } else {
+                refusals.addEvents(
+                        ForwarderEvent.newBuilder().setSite(call.getSite()).setRejected(rejected));
+            }
+        }
+        if (refusals.getEventsCount() > 0) {
+            send(link, refusals);
+        }
+        for (int i = 0; i < lanes.size(); i++) {
+            ForwarderLane lane = lanes.get(i);
+            List<ForwarderCall> share = byLane.get(i);
+            if (share.isEmpty()) {
+                continue;
+            }
+            if (lane.loop() == link.loop()) {
+                lane.onCalls(link, share);
+            } else {
+                lane.loop().execute(() -> lane.onCalls(link, share));
+            }
+        }
+    }
+
+    private Rejected.@Nullable Builder objection(Identity peer, ForwarderCall call) {
+        int site = call.getSite();
+        if (!hosted.contains(site)) {
+            return rejection(Rejected.Cause.NOT_ALLOWED, "this forwarder does not host site " + site);
+        }
+        if (call.getBodyCase() == ForwarderCall.BodyCase.BODY_NOT_SET) {
+            return rejection(Rejected.Cause.MALFORMED, "this forwarder does not know the call");
+        }
+        Role needed = call.hasWatch() || call.hasSetCapacity() ? Role.MONITOR : Role.AGENT;
+        if (peer.is(needed, site) || (call.hasWatch() && peer.is(Role.AGENT, site))) {
+            return null;
+        }
+        return rejection(
+                Rejected.Cause.NOT_ALLOWED,
+                "the certificate of " + peer.name() + " is not that of a " + needed + " of site " + site);
+    }
+
+    private static Rejected.Builder rejection(Rejected.Cause cause, String detail) {
+        return Rejected.newBuilder().setCause(cause).setDetail(detail);
+    }
+
+    private void send(Link link, FromForwarder.Builder frame) {
+        link.send(frame.setNowUs(clockUs.getAsLong()).build().toByteArray());
+    }
+
+    private final class Heartbeat {
+        final Loop.Timer timer;
+        int silent;
+
+        Heartbeat(Link link) {
+            timer = link.loop().every(HEARTBEAT_MS, MILLISECONDS, () -> beat(link));
+        }
+
+        private void beat(Link link) {
+            if (++silent == QUIET_HEARTBEATS) {
+                tellQuiet(link, true);
+            }
+            if (silent > SILENT_HEARTBEATS) {
+                link.close();
+            } else {
+                send(link, FromForwarder.newBuilder());
+            }
+        }
+    }
+}

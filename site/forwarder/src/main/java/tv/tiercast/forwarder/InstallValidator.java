@@ -1,0 +1,227 @@
+package tv.tiercast.forwarder;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.CountLimit;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RejectedRecordException;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * Decides whether a site takes an install. It judges against everything accepted so far, which runs
+ * ahead of what is delivered by the installs that are still on their way to the disk.
+ */
+final class InstallValidator {
+    static final int MAX_UNSAVED_RECORDS = 4_096;
+    static final int MAX_NOTE_BYTES = 64 << 10;
+    private static final int MOST_CHECKED_AGAIN = 12;
+
+    /** An install's fate. */
+    sealed interface Outcome {}
+
+    /**
+     * @param table what the records follow, if that is not what is being delivered
+     * @param fallback what stands after the install
+     * @param result a copy of {@code table} with the records applied, if judging the install took one
+     */
+    record Accepted(
+            @Nullable Ledger table,
+            List<SiteRecord> records,
+            @Nullable Ledger result,
+            @Nullable FallbackOverlay fallback)
+            implements Outcome {}
+
+    record Refused(Rejected rejected) implements Outcome {}
+
+    private final List<SiteRecord> unsaved = new ArrayList<>();
+    private Ledger base;
+    private @Nullable Ledger ahead;
+    private @Nullable FallbackOverlay fallback;
+    private long epoch;
+    private ByteString note;
+
+    /** The ledger is shared with the {@link Fanout}, which applies records to it once they are saved. */
+    InstallValidator(SavedTable saved) {
+        this.base = saved.ledger();
+        this.fallback = saved.fallback();
+        this.epoch = saved.epoch();
+        this.note = saved.note();
+    }
+
+    Outcome offer(Install install, long nowUs, long wallMs) {
+        if (install.getEpoch() < epoch) {
+            return refuse(Rejected.Cause.OLD_EPOCH, "another agent has taken the site");
+        }
+        if (!isPossible(install, wallMs)) {
+            return refuse(Rejected.Cause.MALFORMED, "an epoch or the version is out of range");
+        }
+        if (install.hasDeadlineUs() && install.getDeadlineUs() < nowUs) {
+            return refuse(Rejected.Cause.EXPIRED, (nowUs - install.getDeadlineUs()) + " us past its deadline");
+        }
+        if (unsaved.size() > MAX_UNSAVED_RECORDS) {
+            return refuse(Rejected.Cause.BUSY, unsaved.size() + " records are waiting for the disk");
+        }
+        if (install.getNote().size() > MAX_NOTE_BYTES) {
+            return refuse(Rejected.Cause.MALFORMED, "a note may have " + MAX_NOTE_BYTES + " bytes");
+        }
+        if (install.hasSnapshot() && install.getSnapshot().getSite() != base.site()) {
+            return refuse(Rejected.Cause.MALFORMED, "the snapshot is another site's");
+        }
+        if (install.hasSnapshot() && install.getSnapshot().getVersion() < version()) {
+            return refuse(Rejected.Cause.WRONG_VERSION, "the snapshot is older than the table");
+        }
+        try {
+            return install.hasFallback() ? offerFallback(install) : offerRecords(install);
+        } catch (RejectedRecordException e) {
+            Rejected.Cause cause = switch (e.kind()) {
+                case WRONG_VERSION -> Rejected.Cause.WRONG_VERSION;
+                case OVER_BUDGET -> Rejected.Cause.OVER_BUDGET;
+                case MALFORMED -> Rejected.Cause.MALFORMED;
+            };
+            return refuse(cause, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The install's records have been applied to {@code table}. */
+    void onApplied(Ledger table, Accepted install) {
+        if (table == base && install.result() == null) {
+            unsaved.subList(0, install.records().size()).clear();
+            ahead = unsaved.isEmpty() ? null : ahead;
+        }
+    }
+
+    /** A fallback that was accepted could not be saved, so the one before it stands, if any. */
+    Rejected withdraw(Accepted lost, @Nullable FallbackOverlay before) {
+        fallback = Objects.equals(fallback, lost.fallback()) ? before : fallback;
+        return refuse(Rejected.Cause.UNSAVED, "the disk has failed").rejected();
+    }
+
+    /** One install that stands for all that has been accepted. */
+    Install checkpoint() {
+        Install.Builder install = Install.newBuilder()
+                .setEpoch(epoch)
+                .setNote(note)
+                .setSnapshot(base.snapshot())
+                .addAllRecords(unsaved);
+        return (fallback == null ? install : install.setFallback(fallback.message())).build();
+    }
+
+    boolean allowsEpoch(long named, long wallMs) {
+        return CountLimit.allows(named, epoch, wallMs);
+    }
+
+    long epoch() {
+        return epoch;
+    }
+
+    ByteString note() {
+        return note;
+    }
+
+    /** Agents also learn of epochs from the owners that a table names. */
+    private boolean isPossible(Install install, long wallMs) {
+        for (SiteRecord record : install.getRecordsList()) {
+            if (!allowsEpoch(record.getOwner().getEpoch(), wallMs)) {
+                return false;
+            }
+        }
+        return allowsEpoch(install.getEpoch(), wallMs)
+                && allowsEpoch(install.getSnapshot().getOwner().getEpoch(), wallMs)
+                && CountLimit.allows(install.getSnapshot().getVersion(), version(), wallMs);
+    }
+
+    private Outcome offerFallback(Install install) {
+        if (install.getRecordsCount() > 0 || install.hasSnapshot() != install.getRestores()) {
+            return refuse(Rejected.Cause.MALFORMED, "a fallback comes alone, or with the snapshot that it restores");
+        }
+        Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
+        boolean replaces = fallback != null && !fallback.isExtendedBy(install.getFallback(), base);
+        // A restore that was sent twice must not undo what came between.
+        if (table == null ? replaces || !unsaved.isEmpty() : replaces && table.version() == base.version()) {
+            return refuse(Rejected.Cause.WRONG_VERSION, "the fallback was not planned on what is delivered");
+        }
+        return accept(install, table, new FallbackOverlay(table == null ? base : table, install.getFallback()));
+    }
+
+    private Outcome offerRecords(Install install) {
+        Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
+        if (fallback == null || (table == null && install.getRecordsCount() == 0)) {
+            return accept(install, table, fallback);
+        }
+        Ledger start = table == null ? base : table;
+        Ledger next = new Ledger(start);
+        next.applyAll(install.getRecordsList());
+        if (!(table != null && install.getRestores() && table.version() > base.version())
+                && !fallback.isEndedBy(next)) {
+            return refuse(Rejected.Cause.FALLEN_BACK, "the records do not end fallback " + fallback.number());
+        }
+        startFrom(next);
+        return note(install, new Accepted(start, install.getRecordsList(), next, null));
+    }
+
+    private Accepted accept(Install install, @Nullable Ledger table, @Nullable FallbackOverlay standing) {
+        List<SiteRecord> records = install.getRecordsList();
+        if (table != null) {
+            table.check(records);
+            startFrom(table);
+        } else {
+            checkAfterUnsaved(records);
+        }
+        unsaved.addAll(records);
+        return note(install, new Accepted(table, records, null, standing));
+    }
+
+    private void startFrom(Ledger table) {
+        base = table;
+        unsaved.clear();
+        ahead = null;
+    }
+
+    private Accepted note(Install install, Accepted accepted) {
+        fallback = accepted.fallback();
+        epoch = install.getEpoch();
+        if (install.hasNote()) {
+            note = install.getNote();
+        }
+        return accepted;
+    }
+
+    /**
+     * Usually few records are unsaved, and checking them again is cheaper than a second ledger. Behind a
+     * stalled disk that would cost more with every install, so the site then gets a copy that runs ahead.
+     */
+    private void checkAfterUnsaved(List<SiteRecord> records) {
+        if (ahead == null && unsaved.size() > MOST_CHECKED_AGAIN) {
+            ahead = new Ledger(base);
+            ahead.applyAll(unsaved);
+        }
+        if (ahead != null) {
+            ahead.applyAll(records);
+        } else if (unsaved.isEmpty()) {
+            base.check(records);
+        } else {
+            List<SiteRecord> all = new ArrayList<>(unsaved);
+            all.addAll(records);
+            base.check(all);
+        }
+    }
+
+    long version() {
+        return base.version() + unsaved.size();
+    }
+
+    private Refused refuse(Rejected.Cause cause, String detail) {
+        return new Refused(Rejected.newBuilder()
+                .setCause(cause)
+                .setEpoch(epoch)
+                .setVersion(version())
+                .setDetail(detail)
+                .build());
+    }
+}

@@ -1,0 +1,168 @@
+package tv.tiercast.forwarder;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Groups;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.forwarder.Handoffs.Handoff;
+import tv.tiercast.forwarder.plane.Feed;
+import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Decision;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.GroupCounter;
+import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+/** Puts what a site delivers into the protocol's messages. */
+final class Readouts {
+    /** A count that took longer to read is read again, since it could be of any moment in between. */
+    private static final long QUICK_READ_US = 10_000;
+
+    private static final int MOST_READS = 3;
+
+    private Readouts() {}
+
+    static Delivery whole(Fanout fanout, long nowUs) {
+        Delivery.Builder delivery = header(fanout, nowUs).setWhole(true);
+        Holding.Builder holding = Holding.newBuilder();
+        for (int slot = 0; slot < fanout.ledger().size(); slot++) {
+            delivery.addHoldings(holding(fanout, fanout.ledger().viewer(slot), holding));
+        }
+        return delivery.build();
+    }
+
+    static Delivery changes(Fanout fanout, LongList viewers, long nowUs, long savingUs) {
+        Delivery.Builder delivery = header(fanout, nowUs).setSavingUs(savingUs);
+        Holding.Builder holding = Holding.newBuilder();
+        LongOpenHashSet listed = new LongOpenHashSet(viewers.size());
+        for (int i = 0; i < viewers.size(); i++) {
+            if (listed.add(viewers.getLong(i))) {
+                delivery.addHoldings(holding(fanout, viewers.getLong(i), holding));
+            }
+        }
+        return delivery.build();
+    }
+
+    /** What an install holds, when it follows {@code base}: its snapshot, or else the table so far. */
+    static List<Decision> decisions(Ledger base, boolean baseIsSnapshot, List<SiteRecord> records) {
+        List<Decision> decisions = new ArrayList<>(records.size() + 1);
+        long budgetKbps = base.budgetKbps();
+        if (baseIsSnapshot) {
+            decisions.add(Decision.newBuilder()
+                    .setSnapshot(base.snapshot())
+                    .setBudgetKbps(budgetKbps)
+                    .build());
+        }
+        for (SiteRecord record : records) {
+            budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : budgetKbps;
+            decisions.add(Decision.newBuilder()
+                    .setRecord(record)
+                    .setBudgetKbps(budgetKbps)
+                    .build());
+        }
+        return decisions;
+    }
+
+    static Decision fallback(SiteRecord record) {
+        return Decision.newBuilder()
+                .setFallback(record)
+                .setBudgetKbps(Budgets.effectiveKbps(record.getBudget()))
+                .build();
+    }
+
+    static Counters.Builder counters(Fanout fanout, LongSupplier clockUs, boolean byGroup) {
+        long nowUs;
+        long sentBytes;
+        int reads = 0;
+        do {
+            nowUs = clockUs.getAsLong();
+            sentBytes = fanout.plane().sentBytes(nowUs);
+        } while (clockUs.getAsLong() - nowUs > QUICK_READ_US && ++reads < MOST_READS);
+        OpenGroups traffic = fanout.traffic();
+        Counters.Builder counters =
+                Counters.newBuilder().setAtUs(nowUs).setSentBytes(sentBytes).setLoadKbps(traffic.loadKbps());
+        if (byGroup) {
+            Map<Long, Handoff> topLeavers = new HashMap<>();
+            for (Handoff handoff : fanout.handoffs().all()) {
+                topLeavers.merge(handoff.group(), handoff, (a, b) -> a.rank() <= b.rank() ? a : b);
+            }
+            for (long group : traffic.groups()) {
+                GroupCounter.Builder counter = groupCounter(fanout, group, topLeavers);
+                Feed feed =
+                        new Feed(counter.getChannel(), counter.getKbps(), counter.getAddress(), counter.getSource());
+                counters.addGroups(
+                        counter.setSentBytes(fanout.plane().sentBytes(feed, nowUs - traffic.openedAtUs(group))));
+            }
+        }
+        return counters;
+    }
+
+    /** The process's vitals, and what the site's data plane has to say. */
+    static NodeVitals.Builder vitals(Fanout fanout, NodeVitals ofProcess) {
+        return ofProcess.toBuilder()
+                .setSteersVideo(fanout.plane().steersVideo())
+                .addAllConcerns(fanout.plane().concerns());
+    }
+
+    static LinkCapacity capacity(Fanout fanout) {
+        LinkCapacity.Builder capacity = LinkCapacity.newBuilder().setAssumed(fanout.isCapacityAssumed());
+        fanout.capacityKbps().ifPresent(capacity::setKbps);
+        return capacity.build();
+    }
+
+    private static GroupCounter.Builder groupCounter(Fanout fanout, long key, Map<Long, Handoff> topLeavers) {
+        GroupCounter.Builder counter =
+                GroupCounter.newBuilder().setChannel(GroupKey.channel(key)).setKbps(GroupKey.kbps(key));
+        int members = fanout.handoffs().leavers(key);
+        int topRank = Priorities.COUNT - 1;
+        Handoff leaver = topLeavers.get(key);
+        if (leaver != null) {
+            topRank = leaver.rank();
+            counter.setAddress(leaver.address()).setSource(leaver.source());
+        }
+        Groups groups = fanout.ledger().groups();
+        int group = GroupKey.find(fanout.ledger(), key);
+        if (group != Ledger.NONE) {
+            members += groups.members(group);
+            topRank = Math.min(topRank, groups.topRank(group));
+            counter.setAddress(groups.address(group)).setSource(groups.source(group));
+        }
+        return counter.setMembers(members).setPrecedence(Priorities.ofRank(topRank));
+    }
+
+    private static Delivery.Builder header(Fanout fanout, long nowUs) {
+        return Delivery.newBuilder()
+                .setAtUs(nowUs)
+                .setVersion(fanout.ledger().version())
+                .setConfigVersion(fanout.ledger().configVersion())
+                .setBudgetKbps(fanout.ledger().budgetKbps());
+    }
+
+    private static Holding holding(Fanout fanout, long viewer, Holding.Builder holding) {
+        Ledger ledger = fanout.ledger();
+        holding.clear().setViewer(viewer);
+        int slot = ledger.slotOf(viewer);
+        if (slot == Ledger.NONE) {
+            return holding.setNumber(ledger.version()).build();
+        }
+        Handoff handoff = fanout.handoffs().of(viewer);
+        if (handoff != null) {
+            holding.addHandoffKbps(GroupKey.kbps(handoff.group()));
+        }
+        return holding.setNumber(ledger.number(slot))
+                .setChannel(ledger.channel(slot))
+                .setKbps(ledger.kbps(slot))
+                .setPriority(ledger.priority(slot))
+                .setReason(ledger.reason(slot))
+                .build();
+    }
+}

@@ -1,0 +1,129 @@
+package tv.tiercast.forwarder;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.standby.AgentRoster;
+import tv.tiercast.protocol.standby.Applied;
+import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.protocol.standby.Briefing;
+import tv.tiercast.runtime.Link;
+
+/** Where one site's agents meet. It tells each who is there and what the others install, and decides nothing. */
+final class SiteAgents {
+    private final int site;
+    private final ForwarderOutbox outbox;
+    private final Pulses pulses;
+    /** With whether each reads rules for cohorts. */
+    private final Map<Link, Boolean> followers = new LinkedHashMap<>();
+
+    private final Set<Link> rosterReaders = new LinkedHashSet<>();
+    private final Map<Link, Attendance> attending = new LinkedHashMap<>();
+    private AgentRoster roster = AgentRoster.getDefaultInstance();
+
+    SiteAgents(int site, ForwarderOutbox outbox, Pulses pulses) {
+        this.site = site;
+        this.outbox = outbox;
+        this.pulses = pulses;
+    }
+
+    /** The link gets the roster now, and whenever it changes. */
+    void showRoster(Link link) {
+        if (rosterReaders.add(link)) {
+            outbox.add(link, event().setRoster(roster));
+        }
+    }
+
+    /** The link gets the other agents' installs and briefings too. */
+    void follow(Link agent, boolean readsCohorts) {
+        followers.put(agent, readsCohorts);
+        showRoster(agent);
+    }
+
+    void attend(Link agent, Attendance attendance) {
+        // A lane that has dialled again may have left a link behind that has not closed at this end yet.
+        attending
+                .entrySet()
+                .removeIf(old -> !old.getKey().equals(agent)
+                        && old.getValue().getLaneId() == attendance.getLaneId()
+                        && old.getKey().peer().name().equals(agent.peer().name()));
+        attending.put(agent, attendance);
+        publish();
+    }
+
+    void onPulseChange(long laneId) {
+        if (attending.values().stream().anyMatch(agent -> agent.getLaneId() == laneId)) {
+            publish();
+        }
+    }
+
+    void forget(Link closed) {
+        followers.remove(closed);
+        rosterReaders.remove(closed);
+        if (attending.remove(closed) != null) {
+            publish();
+        }
+    }
+
+    /** The install is saved, and has brought the table to this version. */
+    void onSaved(Link from, Install install, long version, @Nullable FallbackOverlay standing) {
+        if (followers.size() > (followers.containsKey(from) ? 1 : 0)) {
+            Applied.Builder applied = Applied.newBuilder().setVersion(version);
+            if (!install.hasSnapshot()) {
+                applied.addAllRecords(install.getRecordsList());
+            }
+            if (install.hasFallback() && standing != null) {
+                applied.setFallback(standing.messageFor(!followers.containsValue(false)));
+            }
+            if (install.hasNote()) {
+                applied.setNote(install.getNote());
+            }
+            // No controller has a copy of a fallback, and a standby's table must prove which budgets were installed.
+            boolean urgent = install.hasFallback()
+                    || install.hasSnapshot()
+                    || install.getRecordsList().stream().anyMatch(SiteRecord::hasBudget);
+            tellOthers(from, event().setApplied(applied), urgent);
+        }
+    }
+
+    void brief(Link from, Briefing briefing) {
+        tellOthers(from, event().setBriefing(briefing), false);
+    }
+
+    /** Unless it is urgent, they have no use for it until the roster changes, which sends it first. */
+    private void tellOthers(Link from, ForwarderEvent.Builder event, boolean urgent) {
+        for (Link follower : followers.keySet()) {
+            if (follower.equals(from)) {
+                continue;
+            }
+            if (urgent) {
+                outbox.add(follower, event);
+            } else {
+                outbox.addUnhurried(follower, event);
+            }
+        }
+    }
+
+    private void publish() {
+        AgentRoster.Builder next = AgentRoster.newBuilder();
+        attending.forEach((link, attendance) -> next.addEntriesBuilder()
+                .setAttendance(attendance)
+                .setName(link.peer().name())
+                .setSilent(!pulses.isBeating(link, attendance.getLaneId())));
+        AgentRoster before = roster;
+        roster = next.build();
+        if (!roster.equals(before)) {
+            rosterReaders.forEach(link -> outbox.add(link, event().setRoster(roster)));
+        }
+    }
+
+    private ForwarderEvent.Builder event() {
+        return ForwarderEvent.newBuilder().setSite(site);
+    }
+}

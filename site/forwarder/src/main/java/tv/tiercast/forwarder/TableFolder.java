@@ -1,0 +1,104 @@
+package tv.tiercast.forwarder;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.Disk;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Release;
+import tv.tiercast.runtime.Urgency;
+import tv.tiercast.storage.AppendLog;
+import tv.tiercast.storage.UnknownFormatException;
+
+/**
+ * The forwarder's data folder. While its disk is full or failing, the forwarder delivers from memory, since the
+ * controllers have every record on their own disks. When there is room again, the tables are saved anew.
+ */
+final class TableFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(TableFolder.class);
+    private static final long ROOM_BYTES = 16 << 20;
+    private static final long RETRY_MS = 5_000;
+
+    private final Disk disk;
+    private final AppendLog.Loops loops;
+    private final long compactAfterBytes;
+    private volatile TableLog log;
+    // The writer's loop owns this.
+    private long retryAtMs = Long.MIN_VALUE;
+
+    /** Reads the saved tables into {@code tables}. */
+    TableFolder(Platform platform, ForwarderSettings settings, Map<Integer, SavedTable> tables) throws IOException {
+        disk = platform.disk(settings.folder());
+        loops = new AppendLog.Loops(
+                platform.newLoop(TableLog.NAME + "-sync", Urgency.STEERING),
+                platform.newLoop(TableLog.NAME + "-upkeep"));
+        compactAfterBytes = settings.compactAfterBytes();
+        log = new TableLog(compactAfterBytes);
+        try {
+            log.open(loops, disk, tables);
+        } catch (IOException e) {
+            if (e instanceof UnknownFormatException || disk.freeBytes() >= ROOM_BYTES) {
+                throw e;
+            }
+            log.onFailure(e);
+        }
+    }
+
+    Disk disk() {
+        return disk;
+    }
+
+    /** Another one after each failure. Any thread may call it. */
+    TableLog log() {
+        return log;
+    }
+
+    /** What the forwarder says of itself. Any thread may call it. */
+    NodeVitals vitals() {
+        NodeVitals.Builder vitals = NodeVitals.newBuilder().setRole("forwarder").setVersion(Release.VERSION);
+        IOException failure = log.failure();
+        if (failure != null) {
+            vitals.addConcernsBuilder()
+                    .setName("tables_unsaved")
+                    .setCritical(true)
+                    .setDetail("it delivers from memory, and cannot save its tables: " + failure.getMessage());
+        }
+        try {
+            vitals.setDiskFreeBytes(disk.freeBytes());
+        } catch (IOException e) {
+            vitals.addConcernsBuilder().setName("disk").setDetail("its free space cannot be read: " + e.getMessage());
+        }
+        return vitals.build();
+    }
+
+    /** Compacts the log, or replaces one that has failed. Call it about once a second. */
+    void tend(List<ForwarderLane> lanes) {
+        if (log.failure() == null) {
+            log.compactIfDue(lanes);
+        } else {
+            // Through both loops, so that the failed log has finished with the files.
+            loops.upkeep().execute(() -> loops.writer().execute(() -> reopenIfDue(lanes)));
+        }
+    }
+
+    private void reopenIfDue(List<ForwarderLane> lanes) {
+        long nowMs = loops.writer().nowMs();
+        try {
+            if (log.failure() == null || nowMs < retryAtMs || disk.freeBytes() < ROOM_BYTES) {
+                return;
+            }
+            retryAtMs = nowMs + RETRY_MS;
+            TableLog next = new TableLog(compactAfterBytes);
+            next.open(loops, disk, new TreeMap<>());
+            LOG.info("The disk has room again; saving every table");
+            log = next;
+            next.compact(lanes);
+        } catch (IOException e) {
+            LOG.debug("The tables still cannot be saved", e);
+        }
+    }
+}

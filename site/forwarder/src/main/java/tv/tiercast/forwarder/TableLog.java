@@ -1,0 +1,147 @@
+package tv.tiercast.forwarder;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.core.ledger.RejectedRecordException;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.runtime.Disk;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.storage.AppendLog;
+import tv.tiercast.storage.DamagedFileException;
+import tv.tiercast.storage.UnknownFormatException;
+
+/**
+ * Every accepted install, in one log that all lanes share, so that one sync serves them all. There is
+ * no snapshot file: to compact, the lanes append each site's whole table again, as an install like
+ * any other, and then the older part of the log is dropped.
+ */
+final class TableLog {
+    private static final Logger LOG = LoggerFactory.getLogger(TableLog.class);
+    static final String NAME = "tables";
+    private static final byte FORMAT = 1;
+
+    private final long compactAfterBytes;
+    private final AtomicBoolean compacting = new AtomicBoolean();
+    private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
+    private volatile @Nullable AppendLog opened;
+    private volatile long compactAt;
+
+    TableLog(long compactAfterBytes) {
+        this.compactAfterBytes = compactAfterBytes;
+    }
+
+    /**
+     * Reads the saved tables into {@code tables}. A damaged log is set aside whole: what precedes the
+     * damage could be long out of date, and the agents mend an empty table like any other.
+     */
+    void open(AppendLog.Loops loops, Disk disk, Map<Integer, SavedTable> tables) throws IOException {
+        AppendLog.Reader reader = (position, entry) -> replay(entry, tables);
+        int reserveBytes = (int) (compactAfterBytes / 4);
+        AppendLog log;
+        try {
+            log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
+        } catch (DamagedFileException e) {
+            LOG.warn("Setting the saved tables aside, for the agents to replace: {}", e.getMessage());
+            tables.clear();
+            AppendLog.setAside(disk, NAME);
+            log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
+        }
+        compactAt = log.start() + compactAfterBytes;
+        opened = log;
+        if (failure() != null) {
+            log.abandon();
+        }
+    }
+
+    /** From now on nothing is saved, and nothing waits for the disk. */
+    void onFailure(IOException error) {
+        if (failure.compareAndSet(null, error)) {
+            LOG.warn("Delivering from memory, as the tables cannot be saved: {}", error.getMessage());
+        }
+        AppendLog log = opened;
+        if (log != null) {
+            log.abandon();
+        }
+    }
+
+    @Nullable
+    IOException failure() {
+        return failure.get();
+    }
+
+    static byte[] entry(int site, Install install) {
+        Install.Builder saved = install.toBuilder().clearFallback().clearSavedFallback();
+        if (install.hasFallback()) {
+            saved.setSavedFallback(install.getFallback());
+        }
+        ForwarderCall call =
+                ForwarderCall.newBuilder().setSite(site).setInstall(saved).build();
+        byte[] entry = new byte[1 + call.getSerializedSize()];
+        entry[0] = FORMAT;
+        call.toByteString().copyTo(entry, 1);
+        return entry;
+    }
+
+    /** Gives {@code whenSaved} to the loop once these entries and all earlier ones are durable, or the log has failed. */
+    void append(List<byte[]> entries, Loop loop, Runnable whenSaved) {
+        AppendLog log = opened;
+        if (log == null) {
+            loop.execute(whenSaved);
+        } else {
+            entries.forEach(log::append);
+            log.afterSync(loop, whenSaved);
+        }
+    }
+
+    void compactIfDue(List<ForwarderLane> lanes) {
+        AppendLog log = opened;
+        if (log != null && log.end() >= compactAt) {
+            compact(lanes);
+        }
+    }
+
+    void compact(List<ForwarderLane> lanes) {
+        AppendLog log = opened;
+        if (log == null || !compacting.compareAndSet(false, true)) {
+            return;
+        }
+        long from = log.end();
+        AtomicInteger lanesLeft = new AtomicInteger(lanes.size());
+        Runnable laneDone = () -> {
+            if (lanesLeft.decrementAndGet() == 0) {
+                log.dropBefore(from);
+                // Waiting for twice what was written keeps rewriting to a third of all writes.
+                compactAt = log.end() + Math.max(compactAfterBytes, 2 * (log.end() - from));
+                compacting.set(false);
+            }
+        };
+        lanes.forEach(lane -> lane.loop().execute(() -> lane.checkpoint(0, laneDone)));
+    }
+
+    private static void replay(byte[] entry, Map<Integer, SavedTable> tables) throws IOException {
+        if (entry[0] != FORMAT) {
+            throw new UnknownFormatException(
+                    "its tables are in format " + entry[0] + "; this release reads format " + FORMAT);
+        }
+        ForwarderCall call = ForwarderCall.parser().parseFrom(entry, 1, entry.length - 1);
+        SavedTable table = tables.get(call.getSite());
+        // Records whose snapshot has been dropped are covered by a later snapshot.
+        if (table != null || call.getInstall().hasSnapshot()) {
+            try {
+                tables.put(
+                        call.getSite(),
+                        (table != null ? table : SavedTable.empty(call.getSite())).after(call.getInstall()));
+            } catch (RejectedRecordException e) {
+                throw new DamagedFileException(NAME, String.valueOf(e.getMessage()));
+            }
+        }
+    }
+}

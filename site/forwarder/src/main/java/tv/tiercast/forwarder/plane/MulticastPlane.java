@@ -1,0 +1,189 @@
+package tv.tiercast.forwarder.plane;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static tv.tiercast.forwarder.plane.MulticastSwitch.name;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Loop;
+
+/**
+ * Steers real multicast through a switch. A switch changes step by step, so each change goes in the order that keeps
+ * the promises: leave upstream, add to ports, remove from ports, and join upstream as far as there is room.
+ */
+public final class MulticastPlane implements DataPlane {
+    private static final Logger LOG = LoggerFactory.getLogger(MulticastPlane.class);
+    private static final long DRAIN_POLL_US = 3_000;
+
+    private final MulticastSwitch device;
+    private final Supplier<Map<Long, String>> ports;
+    private final Loop loop;
+    private final LongSupplier clockUs;
+    private final UplinkMeter meter;
+    private final UpstreamMemberships upstream;
+    private final UpstreamAudit audit;
+    private final PortEntries entries;
+    private final Tuners tuners;
+    private final KeyFrameSwitcher switcher;
+    private final LongList beforeStart = new LongArrayList();
+    private @Nullable Holdings holdings;
+    private Loop.@Nullable Timer timer;
+    private boolean started;
+    private List<Concern> concerns = List.of();
+
+    /** @param ports each viewer's port, which is asked again every second */
+    public MulticastPlane(MulticastSwitch device, Supplier<Map<Long, String>> ports, Loop loop, LongSupplier clockUs) {
+        this.device = device;
+        this.ports = ports;
+        this.loop = loop;
+        this.clockUs = clockUs;
+        meter = new UplinkMeter(device);
+        upstream = new UpstreamMemberships(device, meter);
+        audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
+        entries = new PortEntries(device);
+        tuners = new Tuners(upstream, entries);
+        switcher = new KeyFrameSwitcher(tuners, upstream);
+    }
+
+    /** A forwarder without a table leaves the switch as it found it, so that pictures outlive a lost disk. */
+    @Override
+    public void deliver(Holdings next, LongList viewers, long nowUs) {
+        if (started) {
+            seat(next, viewers, nowUs);
+            step();
+        } else {
+            beforeStart.addAll(viewers);
+            if (holdings == null && next.isKnown()) {
+                holdings = next;
+                loop.execute(() -> start(next));
+            }
+        }
+    }
+
+    @Override
+    public long handoffUs() {
+        return KeyFrameSwitcher.HANDOFF_US;
+    }
+
+    @Override
+    public LongList takeFinishedHandoffs() {
+        return switcher.takeFinishedHandoffs();
+    }
+
+    @Override
+    public long sentBytes(long nowUs) {
+        meter.read(nowUs);
+        return meter.totalBytes();
+    }
+
+    @Override
+    public long sentBytes(Feed feed, long openUs) {
+        return upstream.bytesSinceJoining(feed.flow());
+    }
+
+    @Override
+    public List<Concern> concerns() {
+        return concerns;
+    }
+
+    private void start(Holdings table) {
+        started = true;
+        tuners.setPorts(ports.get());
+        seat(table, beforeStart, clockUs.getAsLong());
+        beforeStart.clear();
+        for (MulticastSwitch.Entry found : device.entries()) {
+            upstream.inherit(found.flow());
+        }
+        step();
+        entries.mend();
+        audit.answer(0, clockUs.getAsLong());
+        switcher.onListening(clockUs.getAsLong());
+        device.listen(new UplinkListener());
+        loop.every(1, SECONDS, this::tend);
+    }
+
+    private void seat(Holdings table, LongList viewers, long nowUs) {
+        boolean isCut = table.roomKbps() < upstream.wantedKbps();
+        for (int i = 0; i < viewers.size(); i++) {
+            switcher.seat(viewers.getLong(i), table.seat(viewers.getLong(i)), isCut, nowUs);
+        }
+    }
+
+    private void step() {
+        long nowUs = clockUs.getAsLong();
+        long roomKbps = holdings == null ? 0 : holdings.roomKbps();
+        switcher.advance(roomKbps, nowUs);
+        upstream.leaveUnwanted(nowUs);
+        List<Flow> admitted = upstream.admit(roomKbps, nowUs);
+        long nextUs = switcher.finishOpenings(roomKbps);
+        entries.flush();
+        device.join(admitted);
+        wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
+    }
+
+    private void wakeAt(long atUs) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        timer = atUs == Long.MAX_VALUE
+                ? null
+                : loop.schedule(Math.max(0, atUs - clockUs.getAsLong()), MICROSECONDS, this::step);
+    }
+
+    private void tend() {
+        long nowUs = clockUs.getAsLong();
+        tuners.setPorts(ports.get());
+        step();
+        switcher.tend(nowUs);
+        audit.run(nowUs);
+        List<String> faults = new ArrayList<>(device.faults());
+        name(faults, "viewers have no port", tuners.withoutPort());
+        name(
+                faults,
+                "ports do not take their groups",
+                entries.mend().stream()
+                        .map(MulticastSwitch.Entry::port)
+                        .distinct()
+                        .toList());
+        name(faults, "groups are joined but silent", audit.silent());
+        name(faults, "groups arrive though they were left", audit.unasked());
+        name(faults, "other senders use the site's groups, and take room on the uplink", audit.intruders());
+        List<Concern> next = faults.isEmpty()
+                ? List.of()
+                : List.of(Concern.newBuilder()
+                        .setName("multicast")
+                        .setDetail(String.join("; ", faults))
+                        .build());
+        if (!next.isEmpty() && concerns.isEmpty()) {
+            LOG.warn("{}", next.get(0).getDetail());
+        }
+        concerns = next;
+    }
+
+    private final class UplinkListener implements MulticastSwitch.Listener {
+        @Override
+        public void onKeyFrame(Flow flow, long agoUs) {
+            long atUs = clockUs.getAsLong() - agoUs;
+            loop.execute(() -> {
+                if (switcher.onKeyFrame(upstream.isJoined(flow) ? flow : flow.fromAnySource(), atUs)) {
+                    step();
+                }
+            });
+        }
+
+        @Override
+        public void onQuery(int group) {
+            loop.execute(() -> audit.answer(group, clockUs.getAsLong()));
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package tv.tiercast.forwarder.plane;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+
+/** Where each viewer stands between two groups, and so what it needs of the uplink and of its port. */
+final class Tuners {
+    enum Stage {
+        /** It has its group alone. */
+        SETTLED,
+        /** It has both groups, until the new one has brought a key frame. */
+        BOTH,
+        /** It has the old group alone, until just before a key frame. */
+        WAITING,
+        /** The site has let the old group go, but the port keeps what still comes of it until the new one is joined. */
+        OPENING
+    }
+
+    /** Only {@link Tuners} changes the stage, the feeds and the port. */
+    static final class Tuner {
+        final long viewer;
+        Stage stage = Stage.SETTLED;
+        Feed old;
+        Feed feed;
+        int rank;
+
+        @Nullable
+        String port;
+
+        /** When it can be expected to know of its move, and to be listening for the new group. */
+        long toldUs;
+
+        long dueUs;
+        boolean hasKeyFrame;
+        boolean putOff;
+        /** It waits, but no key frame has been seen from which to tell for how long. */
+        boolean untimed;
+        /** The key frame with which its picture comes back, after a swap. */
+        long showsUs = Long.MIN_VALUE;
+
+        Tuner(long viewer, Feed feed) {
+            this.viewer = viewer;
+            this.old = feed;
+            this.feed = feed;
+        }
+
+        /** The group that its picture comes from. */
+        Feed shown() {
+            return stage == Stage.SETTLED || hasKeyFrame ? feed : old;
+        }
+    }
+
+    private final UpstreamMemberships upstream;
+    private final PortEntries entries;
+    private final Long2ObjectOpenHashMap<Tuner> byViewer = new Long2ObjectOpenHashMap<>();
+    private final Set<Tuner> moving = new LinkedHashSet<>();
+    private Map<Long, String> ports = Map.of();
+
+    Tuners(UpstreamMemberships upstream, PortEntries entries) {
+        this.upstream = upstream;
+        this.entries = entries;
+    }
+
+    @Nullable
+    Tuner of(long viewer) {
+        return byViewer.get(viewer);
+    }
+
+    void add(long viewer, Feed feed, int rank) {
+        Tuner tuner = new Tuner(viewer, feed);
+        tuner.rank = rank;
+        tuner.port = ports.get(viewer);
+        byViewer.put(viewer, tuner);
+        count(tuner, true);
+    }
+
+    void remove(Tuner tuner) {
+        count(tuner, false);
+        byViewer.remove(tuner.viewer);
+        moving.remove(tuner);
+    }
+
+    void set(Tuner tuner, Stage stage, Feed old, Feed feed) {
+        count(tuner, false);
+        tuner.stage = stage;
+        tuner.old = old;
+        tuner.feed = feed;
+        tuner.hasKeyFrame = false;
+        count(tuner, true);
+        if (stage == Stage.SETTLED) {
+            moving.remove(tuner);
+        } else {
+            moving.add(tuner);
+        }
+    }
+
+    void set(Tuner tuner, Stage stage) {
+        set(tuner, stage, tuner.old, tuner.feed);
+    }
+
+    /** A copy. */
+    Collection<Tuner> moving() {
+        return List.copyOf(moving);
+    }
+
+    void setPorts(Map<Long, String> next) {
+        if (!next.equals(ports)) {
+            ports = next;
+            for (Tuner tuner : byViewer.values()) {
+                count(tuner, false);
+                tuner.port = next.get(tuner.viewer);
+                count(tuner, true);
+            }
+        }
+    }
+
+    List<Long> withoutPort() {
+        return byViewer.values().stream()
+                .filter(tuner -> tuner.port == null)
+                .map(tuner -> tuner.viewer)
+                .toList();
+    }
+
+    private void count(Tuner tuner, boolean in) {
+        Stage stage = tuner.stage;
+        if (stage != Stage.WAITING) {
+            countUpstream(tuner, tuner.feed, in);
+        }
+        if (stage == Stage.WAITING || stage == Stage.BOTH) {
+            countUpstream(tuner, tuner.old, in);
+        }
+        if (stage == Stage.SETTLED || stage == Stage.BOTH) {
+            countOnPort(tuner.port, tuner.feed, in);
+        }
+        if (stage != Stage.SETTLED) {
+            countOnPort(tuner.port, tuner.old, in);
+        }
+    }
+
+    private void countUpstream(Tuner tuner, Feed feed, boolean in) {
+        if (in) {
+            upstream.want(feed, tuner.rank);
+        } else {
+            upstream.release(feed);
+        }
+    }
+
+    private void countOnPort(@Nullable String port, Feed feed, boolean in) {
+        if (port != null && in) {
+            entries.add(new Entry(port, feed.flow()));
+        } else if (port != null) {
+            entries.remove(new Entry(port, feed.flow()));
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package tv.tiercast.forwarder.plane;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The flows that a site draws over its uplink. One that it has left costs its rate until the counters show that it has
+ * stopped, and a join waits for that if it needs the room.
+ */
+final class UpstreamMemberships {
+    /** A switch without fast leave needs 2 s. One that takes longer may never stop, and joins must not wait for ever. */
+    static final long LONGEST_DRAIN_US = 3_000_000;
+
+    private static final long DATAGRAM_KBIT_MICROS = 1_374 * 8_000;
+    private static final long JITTER_US = 3_000;
+    private static final int SLOWEST_KBPS = 400;
+    private static final int UNKNOWN_KBPS = Integer.MAX_VALUE;
+
+    private static final class Demand {
+        final Flow flow;
+        int kbps;
+        int rank = Integer.MAX_VALUE;
+        int viewers;
+        boolean joined;
+        long joinedUs;
+        long bytesAtJoin;
+
+        Demand(Flow flow) {
+            this.flow = flow;
+        }
+    }
+
+    private record Draining(int kbps, long leftUs) {}
+
+    private static final Comparator<Demand> BY_PRIORITY = Comparator.comparingInt(demand -> demand.rank);
+
+    private final MulticastSwitch device;
+    private final UplinkMeter meter;
+    private final Map<Flow, Demand> demands = new HashMap<>();
+    /** Those that are wanted and not joined, or joined and not wanted. */
+    private final Set<Demand> unsettled = new LinkedHashSet<>();
+
+    private final Map<Flow, Draining> draining = new LinkedHashMap<>();
+    private long wantedKbps;
+
+    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter) {
+        this.device = device;
+        this.meter = meter;
+    }
+
+    /** How long a flow must be silent before it counts as stopped: two of its datagrams. */
+    static long silenceUs(int kbps) {
+        return 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US;
+    }
+
+    void want(Feed feed, int rank) {
+        Demand demand = demands.computeIfAbsent(feed.flow(), Demand::new);
+        wantedKbps += feed.kbps() - (demand.viewers++ == 0 ? 0 : demand.kbps);
+        demand.kbps = feed.kbps();
+        demand.rank = Math.min(demand.rank, rank);
+        if (demand.joined) {
+            unsettled.remove(demand);
+        } else {
+            unsettled.add(demand);
+        }
+    }
+
+    void release(Feed feed) {
+        Demand demand = demands.get(feed.flow());
+        if (demand != null && --demand.viewers == 0) {
+            wantedKbps -= demand.kbps;
+            unsettled.add(demand);
+        }
+    }
+
+    /** An earlier forwarder had joined this flow. If it is no longer wanted its rate is unknown, so it takes all room. */
+    void inherit(Flow flow) {
+        Demand demand = demands.computeIfAbsent(flow, Demand::new);
+        demand.joined = true;
+        if (demand.viewers == 0) {
+            demand.kbps = UNKNOWN_KBPS;
+            unsettled.add(demand);
+        } else {
+            unsettled.remove(demand);
+        }
+    }
+
+    long wantedKbps() {
+        return wantedKbps;
+    }
+
+    int viewers(Flow flow) {
+        Demand demand = demands.get(flow);
+        return demand == null ? 0 : demand.viewers;
+    }
+
+    boolean isJoined(Flow flow) {
+        Demand demand = demands.get(flow);
+        return demand != null && demand.joined;
+    }
+
+    boolean hasJoinsWaiting() {
+        return !unsettled.isEmpty();
+    }
+
+    void leaveUnwanted(long nowUs) {
+        List<Flow> left = new ArrayList<>();
+        for (Demand demand : List.copyOf(unsettled)) {
+            if (demand.viewers == 0) {
+                unsettled.remove(demand);
+                demands.remove(demand.flow);
+                if (demand.joined) {
+                    left.add(demand.flow);
+                    draining.put(demand.flow, new Draining(demand.kbps, nowUs));
+                }
+            }
+        }
+        leave(left);
+    }
+
+    /** Tells the upstream switch, sparing the joined flows that share these groups. */
+    void leave(List<Flow> flows) {
+        if (!flows.isEmpty()) {
+            Set<Integer> groups = flows.stream().map(Flow::group).collect(toSet());
+            Set<Flow> kept = new HashSet<>(joined(Long.MAX_VALUE));
+            kept.removeIf(flow -> !groups.contains(flow.group()));
+            device.leave(flows, kept);
+        }
+    }
+
+    /** Counts as joined the waiting flows that fit, highest priority first. The caller must join them. */
+    List<Flow> admit(long roomKbps, long nowUs) {
+        if (unsettled.isEmpty()) {
+            return List.of();
+        }
+        if (!draining.isEmpty()) {
+            meter.read(nowUs);
+        }
+        List<Flow> admitted = new ArrayList<>();
+        long drainingKbps = 0;
+        for (Map.Entry<Flow, Draining> each : List.copyOf(draining.entrySet())) {
+            if (isStillArriving(each.getKey(), each.getValue(), nowUs)) {
+                Demand wantedAgain = demands.get(each.getKey());
+                if (wantedAgain == null) {
+                    drainingKbps += each.getValue().kbps;
+                } else {
+                    admitted.add(markJoined(wantedAgain, nowUs));
+                }
+            }
+        }
+        List<Demand> waiting = new ArrayList<>(unsettled);
+        waiting.sort(BY_PRIORITY);
+        long freeKbps = roomKbps - wantedKbps - drainingKbps;
+        for (Demand demand : waiting) {
+            freeKbps += demand.kbps;
+        }
+        for (Demand demand : waiting) {
+            freeKbps -= demand.kbps;
+            if (freeKbps < 0 && drainingKbps > 0) {
+                break;
+            }
+            admitted.add(markJoined(demand, nowUs));
+        }
+        return admitted;
+    }
+
+    long bytesSinceJoining(Flow flow) {
+        Demand demand = demands.get(flow);
+        return demand == null || !demand.joined ? 0 : Math.max(0, meter.bytes(flow) - demand.bytesAtJoin);
+    }
+
+    /** Those joined before this time. */
+    List<Flow> joined(long beforeUs) {
+        return demands.values().stream()
+                .filter(demand -> demand.joined && demand.joinedUs <= beforeUs)
+                .map(demand -> demand.flow)
+                .toList();
+    }
+
+    /** When the site left this flow, if that was in the last few seconds. */
+    long leftUs(Flow flow) {
+        Draining left = draining.get(flow);
+        return left == null ? Long.MIN_VALUE : left.leftUs;
+    }
+
+    void forgetDrained(long nowUs) {
+        draining.values().removeIf(left -> nowUs - left.leftUs > LONGEST_DRAIN_US);
+    }
+
+    private Flow markJoined(Demand demand, long nowUs) {
+        demand.joined = true;
+        demand.joinedUs = nowUs;
+        demand.bytesAtJoin = meter.bytes(demand.flow);
+        unsettled.remove(demand);
+        draining.remove(demand.flow);
+        return demand.flow;
+    }
+
+    private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
+        long quietFromUs = nowUs - silenceUs(left.kbps);
+        return nowUs - left.leftUs <= LONGEST_DRAIN_US
+                && (left.leftUs > quietFromUs || meter.hasMovedSince(flow, quietFromUs));
+    }
+}

@@ -1,0 +1,218 @@
+package tv.tiercast.forwarder;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static tv.tiercast.forwarder.ForwarderRig.install;
+import static tv.tiercast.forwarder.ForwarderRig.place;
+import static tv.tiercast.forwarder.ForwarderRig.record;
+import static tv.tiercast.protocol.ledger.Reason.BUDGET;
+import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
+import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Decision;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Rejected.Cause;
+import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.runtime.Identity.Role;
+
+class ForwarderTest {
+    private final ForwarderRig rig = new ForwarderRig(1);
+    private final ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0-3");
+    private final ForwarderRig.Peer monitor = rig.connect(Role.MONITOR, "all");
+
+    @BeforeEach
+    void viewerOneWatchesAt4500() {
+        monitor.call(0, ForwarderCall.newBuilder().setWatch(Watch.newBuilder().setGroupCounters(true)));
+        agent.install(install(5, record(0, 1, 10_000, place(1, 7, 4_500, REQUESTED))));
+    }
+
+    @Test
+    void aHandoffEndsAtTheForwardersOwnDeadline() {
+        agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, BUDGET))));
+        assertThat(handoffOfViewerOne()).containsExactly(4_500);
+        agent.link.close();
+        rig.world.runFor(ofMillis(1_200));
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void aWatcherThatAsksSeesEachRecordOfAnInstall() {
+        agent.call(0, ForwarderCall.newBuilder().setWatch(Watch.newBuilder().setDecisions(true)));
+        SiteRecord cut = record(0, 2, 500, place(1, 7, 400, BUDGET));
+        SiteRecord keepsBudget = record(0, 3, 0, place(2, 7, 400, REQUESTED)).toBuilder()
+                .clearBudget()
+                .build();
+        SiteRecord recovery = record(0, 4, 9_000, place(1, 7, 4_500, RECOVERY));
+        agent.install(install(5, cut, keepsBudget, recovery));
+        assertThat(agent.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery)
+                        .getDecisionsList())
+                .extracting(Decision::getRecord, Decision::getBudgetKbps)
+                .containsExactly(tuple(cut, 500L), tuple(keepsBudget, 500L), tuple(recovery, 9_000L));
+        assertThat(monitor.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery)
+                        .getDecisionsList())
+                .isEmpty();
+    }
+
+    @Test
+    void thereIsNoHandoffWithoutRoom() {
+        agent.install(install(5, record(0, 2, 6_999, place(1, 7, 2_500, BUDGET))));
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void thereIsNoHandoffOnAWeakLinkOrAcrossChannels() {
+        agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, OWN_LINK))));
+        assertThat(handoffOfViewerOne()).isEmpty();
+        agent.install(install(5, record(0, 3, 10_000, place(1, 8, 800, REQUESTED))));
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void aHandoffGivesWayToAJoin() {
+        agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, BUDGET))));
+        agent.install(install(5, record(0, 3, 10_000, place(2, 8, 4_500, REQUESTED))));
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void aHandoffGivesWayToAShrinkingLinkOfWhichTheAgentHears() {
+        agent.open(0);
+        agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, BUDGET))));
+        monitor.call(
+                0,
+                ForwarderCall.newBuilder()
+                        .setSetCapacity(LinkCapacity.newBuilder().setKbps(6_000)));
+        assertThat(handoffOfViewerOne()).isEmpty();
+        assertThat(agent.last(ForwarderEvent::hasCapacity, ForwarderEvent::getCapacity)
+                        .getKbps())
+                .isEqualTo(6_000);
+    }
+
+    @Test
+    void aSecondMoveDuringAHandoffIsASwap() {
+        agent.install(install(5, record(0, 2, 50_000, place(1, 7, 2_500, BUDGET))));
+        agent.install(install(5, record(0, 3, 50_000, place(1, 7, 9_000, RECOVERY))));
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void onlyTheNetEffectOfAnInstallIsDelivered() {
+        monitor.events.clear();
+        agent.install(install(
+                5,
+                record(0, 2, 20_000, place(1, 7, 9_000, RECOVERY)),
+                record(0, 3, 20_000, place(1, 7, 4_500, BUDGET))));
+        assertThat(holdingsOfViewerOne()).singleElement().satisfies(holding -> {
+            assertThat(holding.getKbps()).isEqualTo(4_500);
+            assertThat(holding.getNumber()).isEqualTo(3);
+            assertThat(holding.getHandoffKbpsList()).isEmpty();
+        });
+    }
+
+    @Test
+    void aGroupIsCountedOnceAndCarriesItsHighestPriority() {
+        agent.install(install(5, record(0, 2, 10_000, place(4, 7, 4_500, REQUESTED), place(3, 7, 4_500, REQUESTED))));
+        rig.world.runFor(ofSeconds(1));
+        Counters before = monitor.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters);
+        rig.world.runFor(ofSeconds(3));
+        Counters after = monitor.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters);
+
+        long expectedBytes = (after.getAtUs() - before.getAtUs()) * 4_500 / 8_000;
+        assertThat(after.getSentBytes() - before.getSentBytes()).isBetween(expectedBytes, expectedBytes + 1);
+        assertThat(after.getGroupsList()).singleElement().satisfies(group -> {
+            assertThat(group.getMembers()).isEqualTo(3);
+            assertThat(group.getPrecedence()).isEqualTo(Priority.CRITICAL);
+            assertThat(group.getSentBytes()).isEqualTo(after.getSentBytes());
+        });
+    }
+
+    @Test
+    void aRejectedInstallHasNoEffect() {
+        assertThat(causeOf(install(4, record(0, 2, 10_000)))).isEqualTo(Cause.OLD_EPOCH);
+        assertThat(causeOf(install(6, record(0, 3, 10_000)))).isEqualTo(Cause.WRONG_VERSION);
+        assertThat(causeOf(install(6).setSnapshot(SiteSnapshot.getDefaultInstance())))
+                .isEqualTo(Cause.WRONG_VERSION);
+        assertThat(causeOf(install(6, record(0, 2, 10_000), record(0, 3, 4_499))))
+                .isEqualTo(Cause.OVER_BUDGET);
+        assertThat(causeOf(install(6, record(1, 2, 10_000)))).isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6, record(0, 2, 10_000)).setDeadlineUs(1))).isEqualTo(Cause.EXPIRED);
+        assertThat(agent.open(0).getEpoch()).isEqualTo(5);
+        assertThat(agent.open(0).getSnapshot().getVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void aCertificateLimitsTheRoleAndTheSites() {
+        assertThat(monitor.install(install(9)).getRejected().getCause()).isEqualTo(Cause.NOT_ALLOWED);
+        agent.call(4, ForwarderCall.newBuilder().setInstall(install(9)));
+        agent.call(0, ForwarderCall.newBuilder().setSetCapacity(LinkCapacity.getDefaultInstance()));
+        assertThat(agent.events)
+                .filteredOn(event -> event.getRejected().getCause() == Cause.NOT_ALLOWED)
+                .hasSize(2);
+
+        ForwarderRig.Peer controller = rig.connect(Role.CONTROLLER, "all");
+        rig.world.runFor(ofMillis(20));
+        assertThat(controller.closed).isTrue();
+    }
+
+    @Test
+    void aMalformedFrameClosesOnlyItsLink() {
+        monitor.link.send(new byte[] {-1, -1, -1});
+        assertThat(agent.open(0).getSnapshot().getViewerList()).containsExactly(1L);
+        assertThat(monitor.closed).isTrue();
+    }
+
+    @Test
+    void noAgentCanUseUpTheEpochsOrTheVersions() {
+        Owner last = Owner.newBuilder().setEpoch(1L << 53).build();
+        SiteSnapshot table = agent.open(0).getSnapshot();
+        assertThat(causeOf(install(last.getEpoch()))).isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(
+                        6, record(0, 2, 10_000).toBuilder().setOwner(last).build())))
+                .isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setOwner(last))))
+                .isEqualTo(Cause.MALFORMED);
+        assertThat(causeOf(install(6).setSnapshot(table.toBuilder().setVersion(Long.MAX_VALUE))))
+                .isEqualTo(Cause.MALFORMED);
+
+        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setFollow(true)));
+        agent.call(
+                0, ForwarderCall.newBuilder().setAttend(Attendance.newBuilder().setEpoch(last.getEpoch())));
+        assertThat(agent.last(ForwarderEvent::hasRoster, ForwarderEvent::getRoster)
+                        .getEntriesList())
+                .isEmpty();
+        assertThat(agent.install(install(1_000_000)).hasInstalled()).isTrue();
+    }
+
+    private Cause causeOf(Install.Builder install) {
+        return agent.install(install).getRejected().getCause();
+    }
+
+    private List<Integer> handoffOfViewerOne() {
+        List<Holding> holdings = holdingsOfViewerOne();
+        return holdings.get(holdings.size() - 1).getHandoffKbpsList();
+    }
+
+    private List<Holding> holdingsOfViewerOne() {
+        return monitor.events.stream()
+                .flatMap(event -> event.getDelivery().getHoldingsList().stream())
+                .filter(holding -> holding.getViewer() == 1)
+                .toList();
+    }
+}

@@ -1,0 +1,362 @@
+package tv.tiercast.forwarder;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Reason.BUDGET;
+import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
+import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.forwarder.FakeSwitch.Moment;
+import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastPlane;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Identity.Role;
+
+class MulticastPlaneTest {
+    private Map<Long, String> ports = Map.of(1L, "p1", 2L, "p2", 3L, "p1", 4L, "p4");
+    private final ForwarderRig rig =
+            new ForwarderRig(1, (site, loop, clockUs) -> new MulticastPlane(device(), () -> ports, loop, clockUs));
+    private final FakeSwitch device = new FakeSwitch(rig.world);
+    private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0");
+    private long version;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500, 1_000, 1_500, 1_850, 1_950})
+    void aMoveWithRoomBringsTheNewKeyFrameAndHoldsTwoGroupsForUnder2s(int phaseMs) {
+        device.keyFrameMs = 2_000;
+        List<Moment> moments = settle(phaseMs, place(1, 7, 2_500, REQUESTED));
+        long movedMs = rig.world.nowMs();
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(3));
+
+        long keyMs = (movedMs + 100 + 1_999) / 2_000 * 2_000;
+        assertThat(at(moments, keyMs)).contains(4_500);
+        assertThat(at(moments, keyMs - 25)).contains(2_500);
+        assertThat(at(moments, keyMs + 150)).containsExactly(4_500);
+        assertThat(moments).filteredOn(moment -> moment.kbps().size() == 2).hasSizeLessThan(1_800);
+        assertThat(moments).noneMatch(moment -> moment.kbps().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5_000, 10_000})
+    void withoutRoomForTwoTheSwapComesJustBeforeAKeyFrame(long budgetKbps) {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(budgetKbps, place(1, 7, 4_500, OWN_LINK));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 40)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
+        assertThat(moments).noneMatch(moment -> moment.kbps().size() > 1);
+        assertThat(device.peakKbps).isLessThanOrEqualTo(budgetKbps);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 50, 100})
+    void aSitesFirstSwapAllowsForATierThatComesEarly(long earlyMs) {
+        device.topTierEarlyMs = earlyMs;
+        List<Moment> moments = play(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 150)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - earlyMs - 5)).containsExactly(4_500);
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 220", "7, -220", "9, 220", "9, 0"})
+    void oneSwapTeachesHowEarlyATierComesOnThatChannelAndOthers(int channel, long earlyMs) {
+        device.topTierEarlyMs = earlyMs;
+        play(300, place(2, 7, 2_500, REQUESTED));
+        commit(5_000, place(2, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+        commit(5_000, gone(2));
+        rig.world.runFor(ofSeconds(10));
+        List<Moment> moments = play(300, place(1, channel, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700 - Math.max(0, earlyMs);
+        commit(5_000, place(1, channel, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 40)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
+    }
+
+    @Test
+    void aRaiseThatNeedsTheRoomOfALaterSwapTakesTheNextKeyFrame() {
+        List<Moment> raised = settle(700, place(1, 7, 2_500, REQUESTED), place(2, 8, 4_500, REQUESTED));
+        List<Moment> lowered = device.record("p2");
+        long keyMs = rig.world.nowMs() + 300;
+        commit(7_000, place(1, 7, 4_500, RECOVERY), place(2, 8, 2_500, BUDGET));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(lowered, keyMs + 460)).containsExactly(4_500);
+        assertThat(at(lowered, keyMs + 495)).containsExactly(2_500);
+        assertThat(at(raised, keyMs + 960)).containsExactly(2_500);
+        assertThat(at(raised, keyMs + 995)).containsExactly(4_500);
+        assertThat(device.peakKbps).isEqualTo(7_000);
+    }
+
+    @Test
+    void aSwapWhoseTimerIsLateTakesTheNextKeyFrame() {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(10_000, place(1, 7, 4_500, OWN_LINK));
+        rig.forwarder.pause();
+        rig.world.runFor(ofMillis(700));
+        rig.forwarder.resume();
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs + 960)).containsExactly(2_500);
+        assertThat(at(moments, keyMs + 995)).containsExactly(4_500);
+    }
+
+    @Test
+    void aMoveJustAfterARestartWaitsUntilTheKeyFramesAreKnown() {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 2_700;
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.world.runFor(ofMillis(100));
+        agent = rig.connect(Role.AGENT, "0");
+        commit(10_000, place(1, 7, 4_500, OWN_LINK));
+        rig.world.runFor(ofSeconds(3));
+
+        // The restart has also forgotten how early a tier may come.
+        assertThat(at(moments, keyMs - 150)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
+    }
+
+    @Test
+    void aViewerWhosePictureIsNotBackYetHasNothingToWaitFor() {
+        settle(300, place(1, 7, 4_500, REQUESTED));
+        commit(2_000, place(1, 7, 800, BUDGET));
+        commit(2_000, place(1, 7, 1_500, BUDGET));
+        rig.world.runFor(ofMillis(40));
+
+        assertThat(device.gets("p1")).containsExactly(1_500);
+    }
+
+    @Test
+    void aSecondMoveTooCloseToTheKeyFrameTakesTheNext() {
+        List<Moment> moments = settle(300, place(1, 7, 4_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(10_000, place(1, 7, 2_500, OWN_LINK));
+        rig.world.runFor(ofMillis(640));
+        commit(10_000, place(1, 7, 800, OWN_LINK));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs + 960)).containsExactly(4_500);
+        assertThat(at(moments, keyMs + 995)).containsExactly(800);
+    }
+
+    @Test
+    void aCutNeverWaitsForAKeyFrame() {
+        settle(300, place(1, 7, 4_500, REQUESTED), place(2, 8, 2_500, REQUESTED));
+        commit(4_000, place(1, 7, 800, BUDGET), place(2, 8, 1_500, BUDGET));
+        rig.world.runFor(ofMillis(10));
+
+        assertThat(device.gets("p1")).containsExactly(800);
+        assertThat(device.gets("p2")).containsExactly(1_500);
+    }
+
+    @Test
+    void aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers() {
+        device.leaveMs = 2_000;
+        List<Moment> moments = settle(0, place(1, 7, 4_500, REQUESTED));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(15);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
+    void screensOnOnePortShareAnEntryUntilTheLastLeaves() {
+        settle(0, place(1, 7, 2_500, REQUESTED), place(3, 7, 2_500, REQUESTED));
+        commit(10_000, gone(1));
+        assertThat(device.gets("p1")).containsExactly(2_500);
+        commit(10_000, gone(3));
+        assertThat(device.table).isEmpty();
+        assertThat(device.loadKbps()).isZero();
+    }
+
+    @Test
+    void picturesOutliveTheForwarderWhichThenMendsTheTable() {
+        List<Moment> moments = settle(0, place(1, 7, 2_500, REQUESTED), place(2, 8, 800, REQUESTED));
+        rig.forwarder.kill();
+        Flow stray = new Flow((int) (FakeSwitch.address(9, 400) >>> 16), 0);
+        device.table.removeIf(entry -> entry.port().equals("p2"));
+        device.table.add(new Entry("p4", stray));
+        device.join(List.of(stray));
+        rig.forwarder.restart();
+        rig.world.runFor(ofMillis(500));
+
+        assertThat(moments).allMatch(moment -> moment.kbps().equals(Set.of(2_500)));
+        assertThat(device.gets("p2")).containsExactly(800);
+        assertThat(device.table).hasSize(2);
+        assertThat(device.loadKbps()).isEqualTo(3_300);
+    }
+
+    @Test
+    void aForwarderWithoutATableLeavesTheSwitchAlone() {
+        device.table.add(new Entry("p1", new Flow(0xEF000001, 0)));
+        agent.open(0);
+        rig.world.runFor(ofSeconds(3));
+        assertThat(device.table).hasSize(1);
+    }
+
+    @Test
+    void lostReportsAreRepeatedAndNamedMeanwhile() {
+        settle(0, place(1, 7, 2_500, REQUESTED));
+        agent.open(0);
+        device.losesReports = true;
+        commit(10_000, place(1, 8, 800, REQUESTED));
+        rig.world.runFor(ofSeconds(5));
+        assertThat(concerns()).contains("silent: 239.8.3.32", "left: 192.0.2.1@239.7.9.196");
+
+        device.losesReports = false;
+        rig.world.runFor(ofSeconds(5));
+        assertThat(device.loadKbps()).isEqualTo(800);
+        assertThat(concerns()).isEmpty();
+    }
+
+    @Test
+    void aSecondSenderIsNamedAndLeftWithoutItsGroup() {
+        Flow tier = new Flow((int) (FakeSwitch.address(7, 2_500) >>> 16), FakeSwitch.SOURCE);
+        device.intruder = new Flow(tier.group(), FakeSwitch.SOURCE + 1);
+        play(
+                0,
+                place(1, 7, 2_500, REQUESTED).toBuilder()
+                        .setSource(tier.source())
+                        .build());
+        agent.open(0);
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(device.spared).containsOnly(Map.entry(device.intruder, Set.of(tier)));
+        assertThat(concerns()).matches("other senders .*: 192.0.2.2@239.7.9.196");
+    }
+
+    @Test
+    void aViewerWithoutAPortIsNamedAndServedOnceItHasOne() {
+        settle(0, place(9, 7, 2_500, REQUESTED));
+        agent.open(0);
+        rig.world.runFor(ofSeconds(2));
+        assertThat(concerns()).isEqualTo("viewers have no port: 9");
+
+        ports = Map.of(9L, "p9");
+        rig.world.runFor(ofSeconds(1));
+        assertThat(device.gets("p9")).containsExactly(2_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
+    void randomMovesNeverOverfillTheUplinkAndEndOnTheTable(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int[] tiers = {800, 1_500, 2_500, 4_500};
+        Map<Long, Change> table = new HashMap<>();
+        device.leaveMs = random.nextInt(1, 60);
+        for (int step = 0; step < 150; step++) {
+            long viewer = List.of(1L, 2L, 4L).get(random.nextInt(3));
+            Reason reason = List.of(OWN_LINK, RECOVERY, BUDGET).get(random.nextInt(3));
+            Map<Long, Change> next = new HashMap<>(table);
+            next.put(viewer, place(viewer, random.nextInt(8) == 0 ? 8 : 7, tiers[random.nextInt(4)], reason));
+            if (loadKbps(next) <= 7_000) {
+                table = next;
+                commit(7_000, next.get(viewer));
+                rig.world.runFor(ofMillis(random.nextInt(600)));
+            }
+        }
+        rig.world.runFor(ofMillis(4_400));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
+        assertThat(device.loadKbps()).isEqualTo(loadKbps(table));
+        table.forEach(
+                (viewer, place) -> assertThat(device.gets(ports.get(viewer))).containsExactly(place.getKbps()));
+    }
+
+    private static long loadKbps(Map<Long, Change> table) {
+        return table.values().stream()
+                .map(place -> List.of(place.getChannel(), place.getKbps()))
+                .distinct()
+                .mapToLong(group -> group.get(1))
+                .sum();
+    }
+
+    /** Plays as at a site that has seen, on another channel, that the head-end's tiers come together. */
+    private List<Moment> settle(long phaseMs, Change... changes) {
+        play(0, place(2, 6, 100, REQUESTED), place(4, 6, 200, REQUESTED));
+        commit(10_000, gone(2), gone(4));
+        rig.world.runFor(ofMillis(device.leaveMs + 100));
+        return play(phaseMs, changes);
+    }
+
+    /** Plays until the key frames are known, and the last was {@code phaseMs} ago. Then records viewer 1's port. */
+    private List<Moment> play(long phaseMs, Change... changes) {
+        commit(10_000, changes);
+        rig.world.runFor(ofMillis(4 * device.keyFrameMs + phaseMs - rig.world.nowMs() % device.keyFrameMs));
+        return device.record("p1");
+    }
+
+    private void commit(long budgetKbps, Change... changes) {
+        assertThat(agent.install(ForwarderRig.install(1, ForwarderRig.record(0, ++version, budgetKbps, changes)))
+                        .hasInstalled())
+                .isTrue();
+    }
+
+    private String concerns() {
+        return String.join(
+                "",
+                agent
+                        .last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters)
+                        .getVitals()
+                        .getConcernsList()
+                        .stream()
+                        .filter(concern -> concern.getName().equals("multicast"))
+                        .map(Concern::getDetail)
+                        .toList());
+    }
+
+    private FakeSwitch device() {
+        return device;
+    }
+
+    private static Set<Integer> at(List<Moment> moments, long atMs) {
+        return moments.stream()
+                .filter(moment -> moment.atMs() == atMs)
+                .findFirst()
+                .orElseThrow()
+                .kbps();
+    }
+
+    private static Change place(long viewer, int channel, int kbps, Reason reason) {
+        return ForwarderRig.place(viewer, channel, kbps, reason).toBuilder()
+                .setAddress(FakeSwitch.address(channel, kbps))
+                .build();
+    }
+
+    private static Change gone(long viewer) {
+        return Change.newBuilder()
+                .setViewer(viewer)
+                .setGone(true)
+                .setReason(Reason.LEFT)
+                .build();
+    }
+}

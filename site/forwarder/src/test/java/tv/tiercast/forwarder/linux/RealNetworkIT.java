@@ -1,0 +1,248 @@
+package tv.tiercast.forwarder.linux;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.forwarder.linux.BridgedSite.HEAD_END;
+import static tv.tiercast.forwarder.linux.BridgedSite.SECOND_SENDER;
+import static tv.tiercast.forwarder.linux.BridgedSite.arrives;
+import static tv.tiercast.forwarder.linux.BridgedSite.await;
+import static tv.tiercast.forwarder.linux.BridgedSite.gets;
+import static tv.tiercast.forwarder.linux.BridgedSite.sh;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+
+/** The driver behind a real upstream switch. Each story runs in a second JVM, which has a network of its own. */
+@Tag("linux")
+class RealNetworkIT {
+    private static final Flow TIER = new Flow(0xEF010101, HEAD_END);
+    private static final Flow INTRUDER = new Flow(TIER.group(), SECOND_SENDER);
+    private static final Flow OTHER = new Flow(0xEF010102, HEAD_END);
+    private static final List<Entry> VIEWER = List.of(new Entry("p0", TIER));
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "theSiteNeverPassesForARouter",
+                "aBridgeThatQueriedTooEarlyIsCured",
+                "anOldSwitchIsUnderstoodAtOnceAndKeepsSharedGroups",
+                "leavingOneFlowSparesTheOthersOfItsGroup",
+                "otherMulticastPasses",
+                "aFirewallIsNamed",
+                "aBridgeThatIgnoresItsTableIsNamed",
+                "whatVanishesIsServedAgain",
+                "aReleasedBridgeIsPlain"
+            })
+    void holds(String story) throws Exception {
+        assertThat(TestBridge.runInside(Stories.class, story)).contains("all checked");
+    }
+
+    static final class Stories {
+        private Stories() {}
+
+        public static void main(String[] args) throws Exception {
+            try (BridgedSite site = new BridgedSite(args[1].startsWith("anOldSwitch") ? 2 : 3)) {
+                site.send(TIER);
+                site.send(OTHER);
+                Stories.class.getDeclaredMethod(args[1], BridgedSite.class).invoke(null, site);
+            }
+            System.out.println("all checked");
+        }
+
+        static void theSiteNeverPassesForARouter(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                assertThat(sh("ip -d link show br0")).contains("mcast_querier 1", "mcast_query_response_interval 10 ");
+                // A viewer's own switch queries too, in IGMP and MLD.
+                sh("ip link add home up type bridge mcast_startup_query_interval 10; ip link set v1 master home");
+                assertThat(arrives("p1", "icmpv6 type mld-listener-query", () -> {
+                            sh("ip link set home type bridge mcast_querier 1; sleep 1.5");
+                            return null;
+                        }))
+                        .isTrue();
+                watch(bridge);
+                assertThat(sh("bridge -d mdb show dev core")).doesNotContain("router");
+                assertThat(gets("up0", OTHER)).isFalse();
+                assertThat(gets("v1", TIER)).isFalse();
+            }
+        }
+
+        static void aBridgeThatQueriedTooEarlyIsCured(BridgedSite site) throws Exception {
+            sh("ip link set br0 type bridge mcast_query_response_interval 10");
+            sh("ip link set br0 type bridge mcast_querier 1");
+            await("the flood", () -> gets("up0", OTHER));
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                await("its end", () -> !sh("bridge -d mdb show dev core").contains("router"));
+                watch(bridge);
+                assertThat(gets("up0", OTHER)).isFalse();
+            }
+        }
+
+        static void anOldSwitchIsUnderstoodAtOnceAndKeepsSharedGroups(BridgedSite site) throws Exception {
+            sh("nft 'table bridge old { chain in { type filter hook prerouting priority 0;"
+                    + " igmp type membership-report-v3 drop; }; }'");
+            site.send(INTRUDER);
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                bridge.join(List.of(OTHER.fromAnySource()));
+                bridge.joinSilent(List.of(TIER));
+                await("both, before any query", () -> gets("up0", OTHER) && gets("up0", TIER));
+                bridge.leave(List.of(OTHER.fromAnySource(), TIER), Set.of());
+                await("neither", () -> !gets("up0", OTHER) && !gets("up0", TIER));
+            }
+            site.query();
+            await(
+                    "the query",
+                    () -> sh("nft list set bridge tiercast-br0 queried_V2").contains("up0"));
+            new LinuxBridge("br0", "up0").close();
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                bridge.change(VIEWER, List.of());
+                bridge.join(List.of(TIER));
+                await("one join after two restarts", () -> gets("v0", TIER));
+                bridge.leave(List.of(INTRUDER), Set.of(TIER));
+                assertThat(gets("v0", TIER)).isTrue();
+                assertThat(gets("v0", INTRUDER)).isFalse();
+            }
+        }
+
+        static void leavingOneFlowSparesTheOthersOfItsGroup(BridgedSite site) throws Exception {
+            site.send(INTRUDER);
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                site.query();
+                await(
+                        "the query",
+                        () -> sh("nft list set bridge tiercast-br0 queried_V3").contains("up0"));
+            }
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                bridge.join(List.of(TIER, TIER.fromAnySource()));
+                await("both senders", () -> gets("up0", TIER) && gets("up0", INTRUDER));
+                bridge.leave(List.of(TIER.fromAnySource()), Set.of(TIER));
+                await("one sender", () -> !gets("up0", INTRUDER));
+                assertThat(gets("up0", TIER)).isTrue();
+            }
+        }
+
+        static void otherMulticastPasses(BridgedSite site) throws Exception {
+            sh("bridge link set dev p0 mcast_flood off");
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0", Set.of(OTHER.fromAnySource()))) {
+                await("the carousel", () -> gets("v0", OTHER) && gets("v1", OTHER));
+                assertThat(bridge.entries()).isEmpty();
+                assertThat(bridge.receivedBytes()).doesNotContainKey(OTHER);
+                await("IPv6 to all nodes", () -> crosses("feed", "v0", "ip6", "::", "ff02::1"));
+                await("mDNS", () -> crosses("feed", "v0", "ip", "192.0.2.1", "224.0.0.251"));
+                await("a call for DHCPv6", () -> crosses("v0", "down0", "ip6", "::", "ff02::1:2"));
+
+                // Lines are open to flooding, yet a group that nobody was given reaches none, with snooping or without.
+                bridge.join(List.of(TIER));
+                await("the tier", () -> gets("up0", TIER));
+                assertThat(gets("v0", TIER)).isFalse();
+                sh("ip link set br0 type bridge mcast_snooping 0");
+                await("the alarm", () -> bridge.faults().toString().contains("does not snoop"));
+                assertThat(gets("v0", TIER)).isFalse();
+            }
+        }
+
+        static void aFirewallIsNamed(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                sh("nft 'table bridge host { chain forward { type filter hook forward priority 0;"
+                        + " oifname p1 drop; }; }'");
+                site.plugLine(2);
+                sh("ip link set v2 down");
+                await("the dark line", () -> {
+                    bridge.change(List.of(new Entry("p1", TIER), new Entry("p2", TIER)), List.of());
+                    return bridge.entries().size() == 2;
+                });
+                watch(bridge);
+                await("the alarm", () -> !bridge.faults().isEmpty());
+                Thread.sleep(2_200);
+                assertThat(bridge.faults()).singleElement().asString().matches("a firewall .* on the way to: p1");
+                sh("nft delete table bridge host");
+                await("its end", () -> bridge.faults().isEmpty());
+            }
+        }
+
+        static void aBridgeThatIgnoresItsTableIsNamed(BridgedSite site) throws Exception {
+            sh("ip link set core type bridge mcast_query_response_interval 2500");
+            site.query();
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                await("the alarm", () -> bridge.faults().toString().endsWith("and floods: p1]"));
+            }
+        }
+
+        static void whatVanishesIsServedAgain(BridgedSite site) throws Exception {
+            AtomicInteger queries = new AtomicInteger();
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                bridge.listen(new MulticastSwitch.Listener() {
+                    @Override
+                    public void onKeyFrame(Flow flow, long agoUs) {}
+
+                    @Override
+                    public void onQuery(int group) {
+                        queries.incrementAndGet();
+                    }
+                });
+                watch(bridge);
+                sh("ip link del p0");
+                await("the entry's end", () -> bridge.entries().isEmpty());
+                Thread.sleep(1_200);
+                site.plugLine(0);
+                sh("ip addr add 239.1.1.2/32 dev v0 autojoin; sleep 0.1");
+                assertThat(sh("bridge mdb show dev br0")).doesNotContain("239.1.1.2");
+                watch(bridge);
+
+                sh("ip link del up0");
+                site.plugUplink();
+                watch(bridge);
+                queries.set(0);
+                await("a query on the new uplink", () -> {
+                    site.query();
+                    return queries.get() > 0;
+                });
+
+                sh("ip link del br0");
+                await("the alarm", () -> bridge.faults().toString().contains("there is no interface br0"));
+                site.addBridge();
+                sh("for port in up0 p0 p1; do ip link set $port master br0; done");
+                await("the new bridge", () -> bridge.faults().isEmpty());
+                watch(bridge);
+                await("only the viewer", () -> !gets("v1", TIER));
+                assertThat(gets("up0", OTHER)).isFalse();
+            }
+        }
+
+        static void aReleasedBridgeIsPlain(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+            }
+            LinuxBridge.release("br0", "up0");
+            assertThat(sh("nft list ruleset")).doesNotContain("tiercast");
+            assertThat(sh("ip -d link show br0")).contains("mcast_querier 0");
+            await("the leave", () -> !gets("up0", TIER));
+            sh("ip addr add 239.1.1.2/32 dev v1 autojoin");
+            await("a line's own join", () -> gets("v1", OTHER));
+            assertThat(sh("bridge mdb show dev br0")).doesNotContain("permanent");
+        }
+
+        /** Asks as the data plane does, again and again, until the viewer at p0 has its tier. */
+        private static void watch(LinuxBridge bridge) throws Exception {
+            await("the picture", () -> {
+                bridge.change(VIEWER, List.of());
+                bridge.join(List.of(TIER));
+                return gets("v0", TIER) && bridge.entries().containsAll(VIEWER);
+            });
+        }
+
+        private static boolean crosses(String from, String to, String family, String source, String group)
+                throws Exception {
+            return arrives(to, family + " daddr " + group + " udp dport 5000", () -> {
+                BridgedSite.send(from, source, group);
+                return null;
+            });
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package tv.tiercast.checker.priority;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.IntStream;
+import tv.tiercast.checker.replay.LinkBounds;
+import tv.tiercast.checker.replay.Place;
+import tv.tiercast.checker.replay.PlayableTiers;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
+
+/** An upper bound on the uplink that a site may be keeping for viewers of higher priorities that wait to be raised. */
+final class HigherClaims {
+    /** The longest that a viewer's claim to a tier may outlast its reports. */
+    private static final long LONGEST_CLAIM_US = 30_000_000;
+
+    private HigherClaims() {}
+
+    /** All the groups that higher priorities may be waiting for, leaving out those that cannot fit anyway. */
+    static long mostKbps(ReplayedSite site, int priority, PassedOver state, long decidedAfterUs, long atUs) {
+        LongSet groups = new LongOpenHashSet();
+        long wantedKbps = 0;
+        boolean sitesReportsArrived = site.outages().reportsReachedPlanner(decidedAfterUs, atUs);
+        long silentSinceUs = site.outages().silentSinceUs(decidedAfterUs, LONGEST_CLAIM_US);
+        for (ReplayedViewer viewer : site.table().viewers()) {
+            Place place = viewer.committed();
+            if (!place.isMember() || viewer.priority() >= priority) {
+                continue;
+            }
+            LinkBounds link = viewer.link().between(decidedAfterUs - Ceilings.DIGEST_US, atUs);
+            // A silent viewer may claim any tier, if its last reports showed room for a better one or it has just been
+            // moved.
+            boolean unlimited = !(sitesReportsArrived && Ceilings.isMeasured(viewer, decidedAfterUs, atUs))
+                    && (place.sinceUs() > silentSinceUs
+                            || showedRoom(viewer, state, viewer.link().between(silentSinceUs, atUs)));
+            PlayableTiers menu = state.occupancy().menu(viewer, place.channel());
+            double goal = state.occupancy().catalog().minScore(viewer.priority()) + PassedOver.SCORE_TOLERANCE;
+            double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
+            long besideKbps = state.occupancy().costBesideKbps(state.squeezeFor(viewer), place.channel());
+            double present = menu.score(place.kbps(), lossPpm);
+            double reached = present;
+            for (int tier = 0; tier < menu.tiers() && reached < goal; tier++) {
+                int kbps = menu.kbps(tier);
+                boolean option = tier == 0 || kbps <= link.mostKbps() || unlimited;
+                // Under loss, a lower tier may be the better one.
+                boolean better = kbps > place.kbps() || menu.score(kbps, lossPpm) > present;
+                if (better && option && besideKbps + kbps <= state.budgetKbps()) {
+                    wantedKbps += groups.add((long) place.channel() << 32 | kbps) ? kbps : 0;
+                    reached = menu.score(kbps, lossPpm);
+                }
+            }
+        }
+        return wantedKbps;
+    }
+
+    private static boolean showedRoom(ReplayedViewer viewer, PassedOver state, LinkBounds link) {
+        PlayableTiers menu = state.occupancy().menu(viewer, viewer.committed().channel());
+        return IntStream.range(0, menu.tiers())
+                .map(menu::kbps)
+                .anyMatch(kbps -> kbps > viewer.committed().kbps() && kbps <= link.mostKbps());
+    }
+}

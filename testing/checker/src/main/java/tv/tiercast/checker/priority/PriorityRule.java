@@ -1,0 +1,299 @@
+package tv.tiercast.checker.priority;
+
+import static tv.tiercast.checker.replay.Promise.PRIORITY;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Catalog;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.Commit.Refused;
+import tv.tiercast.checker.replay.DeliveryStep;
+import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
+import tv.tiercast.checker.replay.Request;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Answer;
+
+/**
+ * No record lowers, parks or refuses a viewer so that it is {@link PassedOver}, whatever reason it gives. {@link Raising}
+ * and {@link Refusals} judge what happens afterwards. A priority's number is lower, the higher it is.
+ */
+public final class PriorityRule implements PromiseRule {
+    private record HeardRefusal(ReplayedViewer viewer, Request request) {}
+
+    private final ReplayedSite site;
+    private final Ceilings ceilings = new Ceilings();
+    private final Refusals refusals;
+    private final Raising raising;
+    private final ArrayDeque<HeardRefusal> heard = new ArrayDeque<>();
+
+    /** Null while the catalog is not known. */
+    private @Nullable PassedOver state;
+
+    private long committedUs = Long.MIN_VALUE / 2;
+
+    /** The newest budget that was not one of the {@link EndedCuts}. */
+    private long heardKbps;
+
+    /** The load before the fallback that the next commit answers, if it does. */
+    private long unfallenKbps;
+
+    /** What the groups cost after the last step. */
+    private long deliveredKbps;
+
+    /** Those whom the present install lowers by a record that stands, and has been judged by itself. */
+    private final Set<ReplayedViewer> loweredAnyway = new HashSet<>();
+
+    public PriorityRule(ReplayedSite site) {
+        this.site = site;
+        this.refusals = new Refusals(site);
+        this.raising = new Raising(site, ceilings);
+    }
+
+    @Override
+    public void onCommit(Commit commit) {
+        PassedOver before = state;
+        committedUs = commit.acceptedUs();
+        commit.placements().stream()
+                .filter(move -> move.isMove()
+                        || (!commit.kind().isOneRecord() && (move.staysOnChannel() || move.heardOfDropBeforeChange())))
+                .forEach(move -> ceilings.onMove(commit, move));
+        Catalog catalog = commit.catalog();
+        if (catalog == null) {
+            state = null;
+            return;
+        }
+        if (before != null && commit.kind() == Commit.Kind.FALLBACK && isOnlyTheSitesCut(commit)) {
+            long loadKbps = before.occupancy().costKbps(Squeeze.NOBODY);
+            raising.onBudget(heardKbps, site.table().budgetKbps(), loadKbps, commit.acceptedUs());
+            heardKbps = site.table().budgetKbps();
+        } else if (before != null
+                && commit.budgetKbps() != heardKbps
+                && commit.budgetKbps()
+                        >= EndedCuts.leastBudgetKbps(site, commit.acceptedUs()).orElse(0)) {
+            // A fallback has already lowered the load, but the dip counts by what it was.
+            long loadKbps = Math.max(unfallenKbps, before.occupancy().costKbps(Squeeze.NOBODY));
+            raising.onBudget(heardKbps, commit.budgetKbps(), loadKbps, commit.acceptedUs());
+            heardKbps = commit.budgetKbps();
+        } else if (before == null) {
+            heardKbps = commit.budgetKbps();
+        }
+        unfallenKbps = before != null && commit.kind() == Commit.Kind.FALLBACK
+                ? before.occupancy().costKbps(Squeeze.NOBODY)
+                : 0;
+        boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
+        PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
+        state = after;
+        if (commit.kind() == Commit.Kind.FALLBACK) {
+            return;
+        }
+        refusals.forgetBefore(commit.decidedAfterUs());
+        if (commit.kind() == Commit.Kind.JUMP) {
+            refusals.onJump(commit.acceptedUs());
+            raising.forgetWaits();
+            return;
+        }
+        noteLoweredAnyway(commit, after);
+        boolean refit = before == null || !sameCatalog || commit.budgetKbps() < before.budgetKbps();
+        checkLowerings(commit, refit ? after.holdingBack() : after);
+        if (commit.kind().isOneRecord()) {
+            refusals.checkRoomWasKept(commit, after);
+            if (sameCatalog) {
+                raising.checkRoomWasKept(commit, after);
+            }
+        }
+        commit.refusals().forEach(request -> refusals.remember(request, after, commit));
+        commit.refusals()
+                .forEach(request -> refusals.check(request, after, commit.decidedAfterUs(), commit.acceptedUs()));
+        raising.afterCommit(after.holdingBack());
+    }
+
+    @Override
+    public void onStep(DeliveryStep step) {
+        PassedOver now = state;
+        if (step.fellBack()
+                && now != null
+                && step.versionBefore() == site.table().version()) {
+            checkFallback(step, now.occupancy().catalog());
+        }
+        checkEndedCuts(step);
+        loweredAnyway.clear();
+    }
+
+    /** Whether the site fell back for a cut that no record has carried yet. It counts for the hold all the same. */
+    private boolean isOnlyTheSitesCut(Commit fallback) {
+        return site.table().fallbackNumber() != 0
+                && site.table().budgetKbps() < Math.min(heardKbps, fallback.budgetKbps());
+    }
+
+    private void noteLoweredAnyway(Commit commit, PassedOver after) {
+        OptionalLong uncutKbps = EndedCuts.leastBudgetKbps(site, commit.acceptedUs());
+        if (!commit.kind().isOneRecord() || uncutKbps.isEmpty() || commit.budgetKbps() < uncutKbps.getAsLong()) {
+            return;
+        }
+        for (Placement move : commit.placements()) {
+            // A mend has not been judged against the tier that was held, and a later record may free the room for it.
+            boolean anyway = commit.kind() == Commit.Kind.RECORD
+                    ? move.to().kbps() < move.from().kbps()
+                    : move.to().kbps() < move.heldKbps()
+                            && after.holdingBack().tierKbps(move.viewer(), new Ceiling(move.heldKbps(), 0)) == 0;
+            if (anyway) {
+                loweredAnyway.add(move.viewer());
+            }
+        }
+    }
+
+    /** A fallback uses no measurement, so each viewer's ceiling is the tier that it had. */
+    private void checkFallback(DeliveryStep step, Catalog catalog) {
+        site.judge(PRIORITY);
+        PassedOver delivered = new PassedOver(
+                        new Occupancy(catalog, ReplayedViewer::place),
+                        site.table().budgetKbps())
+                .holdingBack();
+        site.table().viewers().forEach(viewer -> delivered.occupancy().count(viewer, viewer.place(), 1));
+        for (DeliveryStep.Move move : step.moves()) {
+            int kbps = move.to().kbps() < move.from().kbps()
+                    ? delivered.tierKbps(move.viewer(), new Ceiling(move.from().kbps(), 0))
+                    : 0;
+            if (kbps != 0) {
+                site.report(
+                        PRIORITY,
+                        move.viewer(),
+                        step.atUs(),
+                        "at priority " + move.viewer().priority() + " a fallback lowered it from " + move.from()
+                                + " to " + move.to() + ", though it could have had " + kbps + ", "
+                                + delivered.describeLoad());
+                return;
+            }
+        }
+    }
+
+    /** A site that returns is given the net result, so nobody is lowered for a cut that is over. */
+    private void checkEndedCuts(DeliveryStep step) {
+        long beforeKbps = deliveredKbps;
+        deliveredKbps = site.table().assignedKbps();
+        PassedOver now = state;
+        long leastKbps = EndedCuts.leastBudgetKbps(site, step.acceptedUs()).orElse(-1);
+        if (now == null || !step.installed() || site.table().fallbackNumber() != 0 || leastKbps < beforeKbps) {
+            return;
+        }
+        site.judge(PRIORITY);
+        PassedOver uncut = new PassedOver(now.occupancy(), leastKbps).holdingBack();
+        long decidedAfterUs = site.outages().decidedAfterUs(step.acceptedUs(), step.acceptedUs());
+        step.moves().stream()
+                .filter(move -> move.isDown()
+                        && !loweredAnyway.contains(move.viewer())
+                        && move.to().sameGroup(move.viewer().committed()))
+                .filter(move -> uncut.tierKbps(
+                                move.viewer(),
+                                Ceilings.toKeep(
+                                                move.settledKbps(),
+                                                move.viewer().link().between(decidedAfterUs, step.acceptedUs()))
+                                        .atMost(move.viewer().lineShareKbps(decidedAfterUs, step.acceptedUs())))
+                        != 0)
+                .findFirst()
+                .ifPresent(move -> site.report(
+                        PRIORITY,
+                        move.viewer(),
+                        step.atUs(),
+                        "it was lowered from " + move.from() + " to " + move.to()
+                                + " by a cut that had ended before the site heard of it, " + uncut.describeLoad()));
+    }
+
+    @Override
+    public void onAnswer(ReplayedViewer viewer, Request request, Answer answer, long atUs) {
+        if (request.isRefused()
+                && request.settledUs() == atUs
+                && (request.reason() == Reason.BUDGET || request.reason() == Reason.PRIORITY)) {
+            heard.add(new HeardRefusal(viewer, request));
+        }
+    }
+
+    @Override
+    public void onTime(long atUs) {
+        // Under a fallback the ledger is out of date, and nobody is raised until it has been answered.
+        PassedOver now = site.table().fallbackNumber() == 0 ? state : null;
+        if (now == null) {
+            raising.skipTo(atUs);
+        }
+        while (!heard.isEmpty() && heard.element().request.settledUs() + ReplayedSite.SLACK_US < atUs) {
+            HeardRefusal refusal = heard.remove();
+            long sentUs = refusal.request.sentUs();
+            // A refusal that no record showed is judged on the ledger, if that stood still meanwhile.
+            if (now != null && committedUs < sentUs - ReplayedSite.SLACK_US && site.watched(sentUs, atUs)) {
+                refusals.check(new Refused(refusal.viewer, refusal.request.channel()), now, sentUs, atUs);
+            }
+        }
+        if (now != null) {
+            refusals.forgetBefore(site.outages().decidedAfterUs(atUs, atUs));
+            raising.checkWaits(now.holdingBack(), committedUs, atUs);
+        }
+    }
+
+    private PassedOver apply(Commit commit, PassedOver before) {
+        PassedOver after = new PassedOver(before.occupancy(), commit.budgetKbps());
+        for (Placement placement : commit.placements()) {
+            if (!placement.from().sameGroup(placement.to())) {
+                after.occupancy().move(placement.viewer(), placement.from(), placement.to());
+                raising.onPlaced(placement.viewer(), after);
+            }
+        }
+        return after;
+    }
+
+    private PassedOver rebuild(Commit commit, Catalog catalog) {
+        PassedOver after = new PassedOver(new Occupancy(catalog, ReplayedViewer::committed), commit.budgetKbps());
+        for (ReplayedViewer viewer : site.table().viewers()) {
+            after.occupancy().count(viewer, viewer.committed(), 1);
+            raising.onPlaced(viewer, after);
+        }
+        return after;
+    }
+
+    /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
+    private void checkLowerings(Commit commit, PassedOver after) {
+        // A site that has lost its table cannot know which rises it installed, and may give none back unmeasured.
+        boolean forgot = commit.kind() == Commit.Kind.MEND
+                && site.forgotTable(
+                        Math.min(site.seenUntilUs(), commit.acceptedUs()) - ReplayedSite.SLACK_US, commit.acceptedUs());
+
+        for (Placement move : commit.placements()) {
+            int presentKbps = commit.presentKbps(move);
+            if (!move.isMove()
+                    || (commit.makesHiddenGuess(move) && !move.to().isParked())
+                    || move.to().kbps() >= presentKbps
+                    || !(commit.kind().isOneRecord() || move.to().isParked())) {
+                continue;
+            }
+            ReplayedViewer viewer = move.viewer();
+            // A tier that was never delivered may have been a rise from one that a snapshot hides.
+            boolean undelivered = move.from().number() > site.table().version();
+            // Whatever guess a snapshot hides, it was a picture.
+            int sureKbps = commit.makesHiddenGuess(move) || (forgot && undelivered)
+                    ? 0
+                    : forgot ? viewer.lowestKbpsOnChannel() : presentKbps;
+            Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
+            raising.onLowered(move, kept, after);
+            boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
+            Ceiling ceiling = measured
+                    ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
+                    : kept;
+            site.judge(PRIORITY);
+            int kbps = after.tierKbps(viewer, ceiling);
+            if (kbps != 0) {
+                site.report(
+                        PRIORITY,
+                        viewer,
+                        commit.acceptedUs(),
+                        "at priority " + viewer.priority() + " it was lowered from " + presentKbps + " to " + move.to()
+                                + ", though it could have had " + kbps + ", " + after.describeLoad());
+                return; // one finding for a record, or a single cut would crowd out all others
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package tv.tiercast.checker.priority;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.Commit.Refused;
+import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
+
+/** Judges refusals for budget, and the 10 s after each in which the room that comes free is kept for its priority. */
+final class Refusals {
+    private static final long KEPT_US = 10_000_000;
+
+    /** {@code lackedKbps} is how much more room the request needed. */
+    private record Claim(Refused request, long lackedKbps, int requestsSent, long decidedAfterUs, long acceptedUs) {}
+
+    private final ReplayedSite site;
+    private final ArrayDeque<Claim> claims = new ArrayDeque<>();
+
+    private long jumpedUs = Long.MIN_VALUE / 2;
+    private boolean someHidden;
+
+    Refusals(ReplayedSite site) {
+        this.site = site;
+    }
+
+    void remember(Refused request, PassedOver state, Commit commit) {
+        long lackedKbps = floorWithKbps(request, state) - state.budgetKbps();
+        claims.add(new Claim(
+                request,
+                lackedKbps,
+                request.viewer().requestsSentBy(commit.acceptedUs()),
+                commit.decidedAfterUs(),
+                commit.acceptedUs()));
+    }
+
+    /** Records have gone by unseen, and any room may be kept for the refusals in them. */
+    void onJump(long atUs) {
+        jumpedUs = atUs;
+        someHidden = true;
+    }
+
+    void forgetBefore(long decidedAfterUs) {
+        someHidden &= decidedAfterUs <= jumpedUs + KEPT_US;
+        while (!claims.isEmpty() && claims.element().acceptedUs + KEPT_US + ReplayedSite.SLACK_US < decidedAfterUs) {
+            claims.remove();
+        }
+    }
+
+    /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
+    private long keptKbps(int priority, PassedOver state) {
+        long budgetKbps = state.budgetKbps();
+        long keptKbps = someHidden && priority > 1 ? budgetKbps + 1 : 0;
+        for (Claim claim : claims) {
+            int lowestKbps = lowestKbps(claim.request, state);
+            keptKbps += claim.request.viewer().priority() < priority && lowestKbps <= budgetKbps ? lowestKbps : 0;
+        }
+        return keptKbps;
+    }
+
+    /**
+     * A request may be refused only if its lowest tier does not fit with its own and lower priorities on their lowest
+     * tiers, or if a higher priority could really use that uplink.
+     */
+    void check(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
+        ReplayedViewer viewer = request.viewer();
+        int lowestKbps = lowestKbps(request, state);
+        long costKbps = state.occupancy()
+                        .costWithKbps(Squeeze.below(viewer.priority() - 1), viewer, request.channel(), lowestKbps)
+                + keptKbps(viewer.priority(), state);
+        site.judge(Promise.PRIORITY);
+        if (lowestKbps == 0) {
+            return;
+        }
+        if (costKbps > state.budgetKbps()) {
+            if (isAmple(viewer, state, decidedAfterUs, atUs)) {
+                site.report(
+                        Promise.PRIORITY,
+                        viewer,
+                        atUs,
+                        "at priority " + viewer.priority() + " it was refused channel " + request.channel()
+                                + " for max_groups, though the budget did not bind, " + state.describeLoad());
+            }
+            return;
+        }
+        long wantedKbps = HigherClaims.mostKbps(site, viewer.priority(), state, decidedAfterUs, atUs);
+        if (wantedKbps == 0 || costKbps + wantedKbps <= state.budgetKbps()) {
+            site.report(
+                    Promise.PRIORITY,
+                    viewer,
+                    atUs,
+                    "at priority " + viewer.priority() + " it was refused channel " + request.channel()
+                            + ", though its lowest tier and all that higher priorities could use cost "
+                            + (costKbps + wantedKbps) + " kbit/s of a budget of " + state.budgetKbps());
+        }
+    }
+
+    /** Only while the budget binds may a request be refused because {@code max_groups} would lower a higher priority. */
+    private boolean isAmple(ReplayedViewer viewer, PassedOver state, long decidedAfterUs, long atUs) {
+        long wantedKbps = state.occupancy().costKbps(Squeeze.NOBODY)
+                + keptKbps(viewer.priority(), state)
+                + state.occupancy().catalog().highestKbps();
+        return wantedKbps <= state.usableKbps()
+                && HigherClaims.mostKbps(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs) == 0;
+    }
+
+    /** No lower priority's request may take room that has come free for a refused request. A resumption may. */
+    void checkRoomWasKept(Commit commit, PassedOver state) {
+        for (Claim claim : claims) {
+            ReplayedViewer viewer = claim.request.viewer();
+            List<Placement> lower = stands(claim, commit, state)
+                    ? commit.placements().stream()
+                            .filter(taker -> taker.viewer().priority() > viewer.priority()
+                                    && taker.to().isMember()
+                                    && !taker.isMove())
+                            .toList()
+                    : List.of();
+            if (lower.isEmpty()) {
+                continue;
+            }
+            site.judge(Promise.PRIORITY);
+            LongSupplier lack = () -> floorWithKbps(claim.request, state) - state.budgetKbps();
+            long wouldLackKbps = state.occupancy().without(lower, lack);
+            boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lackedKbps;
+            LongSupplier floor = () -> state.occupancy().costKbps(Squeeze.EVERYONE);
+            boolean addsUplink = floor.getAsLong() > state.occupancy().without(lower, floor);
+            if (cameFree && addsUplink && lack.getAsLong() > Math.max(0, wouldLackKbps) && couldEverFit(claim, state)) {
+                site.report(
+                        Promise.PRIORITY,
+                        viewer,
+                        commit.acceptedUs(),
+                        "at priority " + viewer.priority() + " its request for channel " + claim.request.channel()
+                                + " had failed under 10 s before, yet record " + commit.version()
+                                + " gave room that had come free to viewer "
+                                + lower.get(0).viewer().id());
+                return;
+            }
+        }
+    }
+
+    /** The viewer's next request takes its place. */
+    private static boolean stands(Claim claim, Commit commit, PassedOver state) {
+        return lowestKbps(claim.request, state) != 0
+                && commit.acceptedUs() <= claim.decidedAfterUs + KEPT_US
+                && claim.request.viewer().requestsSentBy(commit.acceptedUs()) == claim.requestsSent;
+    }
+
+    private static boolean couldEverFit(Claim claim, PassedOver state) {
+        ReplayedViewer viewer = claim.request.viewer();
+        Squeeze lowerOnesGone = new Squeeze(viewer.priority() - 1, viewer.priority());
+        return state.occupancy()
+                        .costWithKbps(lowerOnesGone, viewer, claim.request.channel(), lowestKbps(claim.request, state))
+                <= state.budgetKbps();
+    }
+
+    private static long floorWithKbps(Refused request, PassedOver state) {
+        return state.occupancy()
+                .costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps(request, state));
+    }
+
+    /** In the present catalog, which may be newer than the refusal. */
+    private static int lowestKbps(Refused request, PassedOver state) {
+        return state.occupancy().menu(request.viewer(), request.channel()).lowestKbps();
+    }
+}

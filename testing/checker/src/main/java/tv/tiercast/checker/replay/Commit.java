@@ -1,0 +1,121 @@
+package tv.tiercast.checker.replay;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ledger.Reason;
+
+/**
+ * One change of a site's committed ledger, already applied. An install may deliver several as one {@link DeliveryStep}.
+ *
+ * @param catalog the one that it was planned with; null if the history does not say
+ * @param decidedAfterUs it was planned between this time and {@code acceptedUs}, when the forwarder took it
+ * @param endsInstall no later record of its install can have taken it back
+ * @param replanned a later mend of its install has planned it again
+ */
+public record Commit(
+        Kind kind,
+        long version,
+        long budgetKbps,
+        @Nullable Catalog catalog,
+        long decidedAfterUs,
+        long acceptedUs,
+        boolean endsInstall,
+        boolean replanned,
+        List<Placement> placements,
+        List<Refused> refusals) {
+    public enum Kind {
+        RECORD,
+        /** A record that plans again what expired on its way. */
+        MEND,
+        /** No record: what a fallback had done to the viewers of the mend that follows, which starts from there. */
+        FALLBACK,
+        /** The net effect of an install whose records are not shown. */
+        INSTALL,
+        /** The net effect of a snapshot, or of a time in which the forwarder was not watched. */
+        JUMP;
+
+        public boolean isOneRecord() {
+            return this == RECORD || this == MEND;
+        }
+    }
+
+    /**
+     * One viewer's part in a commit.
+     *
+     * @param from its last committed place
+     * @param heldKbps what it was really receiving of that channel; {@link #NOT_HELD} if it was on another, or on none
+     * @param settledKbps its last installed tier of that channel, or the one that a later request of its own was given
+     * @param requested the commit carries out a request of its own, or may sum up one that did
+     */
+    public record Placement(
+            ReplayedViewer viewer, Place from, Place to, int heldKbps, int settledKbps, boolean requested) {
+        public static final int NOT_HELD = -1;
+
+        /** The lower of its committed tier and what it had of that channel. An older table that is put back gives it no more than was installed. */
+        public int leastKbps() {
+            int hadKbps = heldKbps == NOT_HELD || settledKbps == NOT_HELD
+                    ? Math.max(heldKbps, settledKbps)
+                    : Math.min(heldKbps, settledKbps);
+            return hadKbps == NOT_HELD ? from.kbps() : Math.min(hadKbps, from.kbps());
+        }
+
+        /** The viewer stays on its channel, and has not asked for this. */
+        public boolean isMove() {
+            return !requested && staysOnChannel();
+        }
+
+        /** A net effect that ends on another channel hides a move down on the first, of which the viewer was told. */
+        public boolean heardOfDropBeforeChange() {
+            return to.isMember()
+                    && viewer.heard().stream()
+                            .anyMatch(heard -> heard.channel() == from.channel()
+                                    && heard.kbps() < from.kbps()
+                                    && heard.number() > from.number()
+                                    && heard.number() < to.number());
+        }
+
+        public boolean staysOnChannel() {
+            return from.isMember() && from.channel() == to.channel();
+        }
+    }
+
+    /** A request that was refused for budget. */
+    public record Refused(ReplayedViewer viewer, int channel) {}
+
+    /** The tier that the viewer had when this was planned. A mend starts from what was really delivered. */
+    public int presentKbps(Placement move) {
+        return kind == Kind.MEND ? move.leastKbps() : move.from.kbps();
+    }
+
+    /** Only a tier above this is a gain. A mend may take back a lowering that was never delivered. */
+    public int mostHadKbps(Placement move) {
+        return kind == Kind.MEND
+                ? Math.max(move.from.kbps(), Math.max(move.heldKbps, heldWhenPlannedKbps(move)))
+                : move.from.kbps();
+    }
+
+    /**
+     * Whether a mend places a viewer that holds nothing of the channel that it asked for, after a snapshot that hides which
+     * guess the request was given.
+     */
+    public boolean makesHiddenGuess(Placement move) {
+        return kind == Kind.MEND
+                && move.heldKbps == Placement.NOT_HELD
+                && move.settledKbps != Placement.NOT_HELD
+                && (move.from.reason() == Reason.REASON_UNSPECIFIED || move.viewer.awaitsHiddenGuess());
+    }
+
+    /** A mend that was overtaken on its way started from what the viewer held then, which is at most this. Otherwise 0. */
+    public int heldWhenPlannedKbps(Placement move) {
+        if (kind != Kind.MEND || !replanned) {
+            return 0;
+        }
+        List<Place> places = move.viewer.delivered();
+        int kbps = 0;
+        for (int i = places.size() - 1; i > 0 && places.get(i).sinceUs() >= decidedAfterUs; i--) {
+            Place before = places.get(i - 1);
+            kbps = before.channel() == move.to.channel() ? Math.max(kbps, before.kbps()) : kbps;
+        }
+        return kbps;
+    }
+}

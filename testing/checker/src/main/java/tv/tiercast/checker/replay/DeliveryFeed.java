@@ -1,0 +1,129 @@
+package tv.tiercast.checker.replay;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.Holding;
+
+/**
+ * Turns a forwarder's stream into steps of one table that only moves forward. A forwarder that
+ * returns with an older table counts as still down until it has been mended.
+ */
+final class DeliveryFeed {
+    private final ReplayedSite site;
+    private final ReplayedTable table;
+    private final List<PromiseRule> rules;
+    private final ForwarderClock clock;
+    private final CommitFeed commits;
+    private int life;
+    private @Nullable Long2ObjectOpenHashMap<Holding> mending;
+    private boolean afterGap = true;
+
+    DeliveryFeed(ReplayedSite site, ForwarderClock clock, List<PromiseRule> rules) {
+        this.clock = clock;
+        this.site = site;
+        this.table = site.table();
+        this.rules = rules;
+        this.commits = new CommitFeed(site, rules);
+    }
+
+    void onLost(long seenUs) {
+        life++;
+        afterGap = true;
+        site.beginGap();
+        rules.forEach(rule -> rule.onGap(seenUs));
+    }
+
+    void onCounters(Counters counters) {
+        long atUs = clock.toLabUs(life, counters.getAtUs());
+        if (!afterGap) {
+            passTime(atUs);
+            rules.forEach(rule -> rule.onCounters(counters, atUs));
+        }
+    }
+
+    void onDelivery(Delivery delivery) {
+        long atUs = clock.toLabUs(life, delivery.getAtUs());
+        if (afterGap
+                && table.fallbackNumber() != 0
+                && delivery.getVersion() > table.version()
+                && site.lostFallback(atUs)) {
+            table.dropFallback(atUs);
+        }
+        boolean older = table.isAheadOf(delivery);
+        if (older && (delivery.getWhole() || mending == null)) {
+            afterGap = true;
+            site.beginGap();
+            rules.forEach(rule -> rule.onOlderTable(delivery, atUs));
+        }
+        if (!afterGap) {
+            passTime(atUs);
+        }
+        commits.beforeDelivery(delivery, atUs, this::held);
+        if (delivery.getWhole() || (older && mending == null)) {
+            mending = new Long2ObjectOpenHashMap<>();
+        }
+        Long2ObjectOpenHashMap<Holding> whole = mending;
+        if (whole == null) {
+            step(delivery, delivery.getHoldingsList(), atUs);
+            return;
+        }
+        delivery.getHoldingsList().forEach(holding -> whole.put(holding.getViewer(), holding));
+        if (!older) {
+            for (ReplayedViewer viewer : table.viewers()) {
+                if (viewer.place().isMember() && !whole.containsKey(viewer.id())) {
+                    Holding.Builder gone =
+                            Holding.newBuilder().setViewer(viewer.id()).setNumber(delivery.getVersion());
+                    whole.put(viewer.id(), gone.build());
+                }
+            }
+            mending = null;
+            step(delivery, whole.values(), atUs);
+        }
+    }
+
+    private void step(Delivery delivery, Collection<Holding> holdings, long atUs) {
+        if (afterGap) {
+            site.seenAt(atUs);
+        }
+        List<DeliveryStep.Move> moves = new ArrayList<>(holdings.size());
+        boolean fellBack = delivery.getFallbackNumber() != 0 && delivery.getFallbackNumber() != table.fallbackNumber();
+        DeliveryStep step = new DeliveryStep(
+                atUs, atUs - delivery.getSavingUs(), table.version(), afterGap, !delivery.getWhole(), fellBack, moves);
+        table.advance(delivery);
+        if (step.fellBack()) {
+            site.noteFallback(atUs);
+        }
+        for (Holding holding : holdings) {
+            ReplayedViewer viewer = table.viewer(holding.getViewer());
+            Place from = viewer.place();
+            Place to = Place.of(holding, atUs);
+            if (to.sameGroup(from) && (to.number() == from.number() || !to.isMember())) {
+                to = from;
+            }
+            int settledKbps = viewer.settledKbps(to.channel());
+            table.place(viewer, to, holding.getHandoffKbpsCount() == 0 ? 0 : holding.getHandoffKbps(0));
+            moves.add(new DeliveryStep.Move(
+                    viewer, from, to, settledKbps, holding.getHandoffKbpsCount(), viewer.takeReports(to.number())));
+        }
+        afterGap = false;
+        rules.forEach(rule -> rule.onStep(step));
+        commits.afterStep(delivery, step);
+    }
+
+    /** What the forwarder really delivers to a viewer, even from an older table. */
+    private Place held(ReplayedViewer viewer) {
+        return mending == null
+                ? viewer.place()
+                : Place.of(mending.getOrDefault(viewer.id(), Holding.getDefaultInstance()), 0);
+    }
+
+    private void passTime(long atUs) {
+        site.seenAt(atUs);
+        rules.forEach(rule -> rule.onTime(atUs));
+    }
+}

@@ -1,0 +1,88 @@
+package tv.tiercast.checker.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The viewers whose tickets name one port. Each reports the whole line, so this works out how much of it the others
+ * must surely have left to one of them.
+ */
+public final class LineMates {
+    /** Of a viewer with a line of its own. */
+    public static final int ALL = Integer.MAX_VALUE;
+
+    /** A division may be this much older than the record that it leads to. */
+    private static final long DIVIDED_US = 1_000_000;
+
+    private static final long WINDOW_US = 5_000_000;
+
+    private final List<ReplayedViewer> members = new ArrayList<>(2);
+    private final ReplayedSite site;
+
+    LineMates(ReplayedSite site) {
+        this.site = site;
+    }
+
+    void add(ReplayedViewer viewer) {
+        members.add(viewer);
+    }
+
+    /** It has a right to the tier of its goal by its priority, and to a dearer one only out of an equal part of the rest. */
+    int shareKbps(ReplayedViewer viewer, long fromUs, long untilUs) {
+        int leftKbps = leftKbps(viewer, fromUs, untilUs, true);
+        if (leftKbps == ALL) {
+            return ALL;
+        }
+        int goalKbps = site.catalogsBy(untilUs).stream()
+                .mapToInt(catalog -> catalog.menu(viewer.committed().channel(), viewer.device())
+                        .cheapestKbps(catalog.minScore(viewer.priority())))
+                .min()
+                .orElseThrow();
+        int restKbps =
+                leftKbps(viewer, fromUs, untilUs, false) - takenKbps(viewer, fromUs - DIVIDED_US, untilUs, false);
+        return Math.min(leftKbps, Math.max(goalKbps, restKbps / members.size()));
+    }
+
+    /** With {@code byPriority}, lower priorities count as on their lowest tiers, if their reports allow moving them. */
+    int leftKbps(ReplayedViewer viewer, long fromUs, long untilUs, boolean byPriority) {
+        long sinceUs = fromUs - DIVIDED_US;
+        LinkBounds link = viewer.link().between(sinceUs, untilUs);
+        long takenKbps = 0;
+        boolean pacedAlike = true;
+        for (ReplayedViewer mate : members) {
+            if (!mate.equals(viewer)) {
+                boolean yields =
+                        byPriority && mate.priority() > viewer.priority() && canBeMoved(mate, sinceUs, untilUs);
+                takenKbps += takenKbps(mate, sinceUs, untilUs, yields);
+                pacedAlike &= mate.link().between(sinceUs, untilUs).paced();
+            }
+        }
+        if (takenKbps == 0 || link.paced()) {
+            // A paced viewer's own loss shows an overflow, but only others can say what it has a share of.
+            return takenKbps == 0 || pacedAlike ? ALL : 0;
+        }
+        return (int) Math.max(0, link.sureKbps() - takenKbps);
+    }
+
+    private boolean canBeMoved(ReplayedViewer mate, long fromUs, long untilUs) {
+        return mate.link().between(fromUs, untilUs).missed() == 0
+                && mate.memberSinceUs() <= fromUs - WINDOW_US
+                && site.outages().reportsReachedPlanner(fromUs, untilUs);
+    }
+
+    private int takenKbps(ReplayedViewer mate, long fromUs, long untilUs, boolean yields) {
+        List<Catalog> catalogs = site.catalogsBy(untilUs);
+        if (mate.hadRequestOpen(fromUs, untilUs)) {
+            return catalogs.stream().mapToInt(Catalog::highestKbps).max().orElseThrow();
+        }
+        int mostKbps = 0;
+        for (Place place : mate.placesSince(fromUs)) {
+            for (Catalog catalog : catalogs) {
+                PlayableTiers tiers = catalog.menu(place.channel(), mate.device());
+                int wantedKbps = Math.max(place.kbps(), tiers.cheapestKbps(catalog.minScore(mate.priority())));
+                mostKbps = Math.max(mostKbps, yields ? tiers.lowestKbps() : wantedKbps);
+            }
+        }
+        return mostKbps;
+    }
+}

@@ -1,0 +1,284 @@
+package tv.tiercast.checker.replay;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.FaultSpan;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.RunEvent;
+
+/** What is known of one site so far in a replay, and where its rules report. */
+public final class ReplayedSite {
+    /** How far apart two observers' clocks may be. */
+    public static final long SLACK_US = 50_000;
+
+    /** How long a healthy site gets to finish what it has begun. */
+    public static final long SETTLE_US = 5_000_000;
+
+    /** A session expires after this much silence. */
+    public static final long EXPIRY_US = 260_000_000;
+
+    /** Time enough for an agent to start, and to read its forwarder's table. */
+    private static final long READ_TABLE_US = 4_000_000;
+
+    /** Time enough for an agent to put a lost table back, once the forwarder runs. */
+    private static final long PUT_BACK_US = 2_000_000;
+
+    private static final long STANDBY_HEARS_US = 100_000;
+
+    private static final int EVENTS_SHOWN = 24;
+
+    private record Gap(long fromUs, long untilUs) {}
+
+    private record Line(long atUs, String text) {}
+
+    private final int id;
+    private final RunFacts run;
+    private final Findings findings;
+    private final ReplayedTable table;
+    private final List<Gap> gaps = new ArrayList<>();
+    private long gapSinceUs = Long.MIN_VALUE / 2;
+    private boolean inGap = true;
+    private long seenUntilUs = Long.MIN_VALUE / 2;
+    private long readingKbps = Long.MAX_VALUE;
+    private long readingSinceUs;
+    private long readingDueUs;
+    private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
+    private final List<Cap> pastReadings = new ArrayList<>(0);
+
+    ReplayedSite(int id, RunFacts run, UnreadSpans unread, Findings findings) {
+        this.id = id;
+        this.run = run;
+        this.findings = findings;
+        this.table = new ReplayedTable(unread);
+    }
+
+    public ReplayedTable table() {
+        return table;
+    }
+
+    @Nullable
+    Catalog catalog(long configVersion, long atUs) {
+        return run.catalog(configVersion, atUs + SLACK_US);
+    }
+
+    /** Whether it is the device's lowest tier, which needs no measurement, in any catalog that may have been used. */
+    public boolean mayBeLowestTier(Place place, String device) {
+        return run.catalogsBy(place.sinceUs() + SLACK_US)
+                .anyMatch(catalog -> catalog.menu(place.channel(), device).lowestKbps() == place.kbps());
+    }
+
+    List<Catalog> catalogsBy(long atUs) {
+        return run.catalogsBy(atUs + SLACK_US).toList();
+    }
+
+    public Outages outages() {
+        return run.outages(id);
+    }
+
+    public Declarations declarations() {
+        return run.declarations(id);
+    }
+
+    /** Between the site and the controllers. */
+    public long roundTripUs() {
+        return run.roundTripUs();
+    }
+
+    public int controllers() {
+        return run.controllers();
+    }
+
+    /** The ledger that a controller gave at the end. */
+    public @Nullable RunEvent ledger() {
+        return run.ledger(id);
+    }
+
+    /** The link monitor's reading; {@link Long#MAX_VALUE} without one. */
+    public long readingKbps() {
+        return readingKbps;
+    }
+
+    public long readingSinceUs() {
+        return readingSinceUs;
+    }
+
+    /** All that has limited its budget, or will by a declaration. */
+    public List<Cap> caps() {
+        return Stream.of(
+                        declarations().caps(),
+                        pastReadings.stream(),
+                        Stream.of(new Cap(readingKbps, readingDueUs, History.NEVER_US)))
+                .flatMap(caps -> caps)
+                .toList();
+    }
+
+    /** Whether a new fallback was seen between these times. */
+    public boolean fellBack(long fromUs, long untilUs) {
+        Long firstUs = fallbacksUs.ceiling(fromUs);
+        return firstUs != null && firstUs <= untilUs;
+    }
+
+    /** The table is known up to this time, gaps aside. */
+    public long seenUntilUs() {
+        return seenUntilUs;
+    }
+
+    /** Since when the table has not been seen; never, while it is in sight. */
+    long gapSinceUs() {
+        return inGap ? gapSinceUs : History.NEVER_US;
+    }
+
+    /** Since when the table had been lost or out of sight at that time; that time, if it was not. */
+    public long unseenSinceUs(long atUs) {
+        return Stream.concat(gaps.stream(), Stream.of(new Gap(gapSinceUs(), History.NEVER_US)))
+                .filter(gap -> gap.untilUs >= atUs)
+                .mapToLong(Gap::fromUs)
+                .reduce(atUs, Math::min);
+    }
+
+    /** Whether every delivery between these times has been seen. */
+    public boolean watched(long fromUs, long untilUs) {
+        return untilUs <= seenUntilUs
+                && !(inGap && gapSinceUs <= untilUs)
+                && gaps.stream().noneMatch(gap -> gap.fromUs <= untilUs && gap.untilUs >= fromUs);
+    }
+
+    /** Whether the forwarder is up to date and has been heard from lately. */
+    public boolean isInSight(long atUs) {
+        return !inGap && seenUntilUs > atUs - SETTLE_US;
+    }
+
+    /** Whether the agent surely ran between these times, and had the keys to answer with. */
+    public boolean agentCouldAnswer(long fromUs, long untilUs) {
+        if (outages().any(fromUs, untilUs, span -> span.hits(Fault.Target.AGENT))) {
+            return false;
+        }
+        List<FaultSpan> earlier = outages().during(Long.MIN_VALUE, untilUs);
+        OptionalLong startedUs = earlier.stream()
+                .filter(span -> span.hits(Fault.Target.AGENT) && !span.is(Fault.Kind.PAUSE, Fault.Target.AGENT))
+                .mapToLong(FaultSpan::untilUs)
+                .max();
+        // An agent that has restarted while cut off finds the keys only in the forwarder's table, and then keeps them.
+        return startedUs.isEmpty()
+                || LongStream.concat(
+                                earlier.stream().mapToLong(FaultSpan::untilUs),
+                                gaps.stream().mapToLong(Gap::untilUs))
+                        .filter(atUs -> atUs >= startedUs.getAsLong() && atUs <= untilUs - READ_TABLE_US)
+                        .anyMatch(atUs -> tableWasAtHand(atUs + 1, atUs + READ_TABLE_US));
+    }
+
+    private boolean tableWasAtHand(long fromUs, long untilUs) {
+        return watched(fromUs, untilUs) && outages().locallyCalm(fromUs, untilUs);
+    }
+
+    /** For how long, at least, no agent could be reached between these times. */
+    public long unreachableUs(long fromUs, long untilUs) {
+        long sumUs = 0;
+        long countedUs = fromUs;
+        for (FaultSpan span : outages().during(fromUs, untilUs)) {
+            if (run.agentsPerSite() == 1
+                    && (span.is(Fault.Kind.KILL, Fault.Target.AGENT)
+                            || span.is(Fault.Kind.PAUSE, Fault.Target.AGENT))) {
+                sumUs += Math.max(0, Math.min(untilUs, span.untilUs()) - Math.max(countedUs, span.fromUs()));
+                countedUs = Math.max(countedUs, span.untilUs());
+            }
+        }
+        return sumUs;
+    }
+
+    /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
+    public boolean forgotTable(long fromUs, long untilUs) {
+        List<FaultSpan> faults = outages().during(fromUs, untilUs).stream()
+                .filter(span -> span.hits(Fault.Target.FORWARDER))
+                .toList();
+        long backUs = faults.stream().mapToLong(FaultSpan::untilUs).reduce(fromUs, Math::max);
+        return faults.stream().anyMatch(FaultSpan::spoiledDisk)
+                && outages()
+                        .lostAgents(run.agentsPerSite(), fromUs, Math.min(untilUs - PUT_BACK_US, backUs) + PUT_BACK_US);
+    }
+
+    /** Counts a case that could have been a violation. */
+    public void judge(Promise promise) {
+        findings.judge(promise);
+    }
+
+    public void report(Promise promise, @Nullable ReplayedViewer viewer, long atUs, String what) {
+        findings.add(
+                promise,
+                () -> new Violation(
+                        promise, id, viewer == null ? 0 : viewer.id(), run.seconds(atUs), what, events(viewer, atUs)));
+    }
+
+    /** The monitor sends a reading once it is due, which may be well before a busy lab writes it down. */
+    void setReading(long kbps, long dueUs, long atUs) {
+        if (kbps != readingKbps && readingKbps != Long.MAX_VALUE) {
+            pastReadings.add(new Cap(readingKbps, readingDueUs, atUs));
+        }
+        readingDueUs = kbps == readingKbps ? readingDueUs : dueUs;
+        readingSinceUs = kbps == readingKbps ? readingSinceUs : atUs;
+        readingKbps = kbps;
+    }
+
+    void noteFallback(long atUs) {
+        fallbacksUs.add(atUs);
+    }
+
+    /** Whether every copy of the fallback that stands is gone. A standby may not yet have heard of a young one. */
+    boolean lostFallback(long atUs) {
+        long madeUs = fallbacksUs.last();
+        Predicate<FaultSpan> spoils = span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk();
+        return forgotTable(madeUs - SLACK_US, atUs)
+                || (outages().any(madeUs, madeUs + STANDBY_HEARS_US, spoils)
+                        && outages().any(madeUs, atUs, span -> span.is(Fault.Kind.KILL, Fault.Target.AGENT)));
+    }
+
+    void beginGap() {
+        gapSinceUs = inGap ? gapSinceUs : seenUntilUs;
+        inGap = true;
+    }
+
+    void seenAt(long atUs) {
+        if (inGap) {
+            gaps.add(new Gap(gapSinceUs, atUs));
+            inGap = false;
+        }
+        seenUntilUs = Math.max(seenUntilUs, atUs);
+    }
+
+    private List<String> events(@Nullable ReplayedViewer viewer, long atUs) {
+        List<Line> lines = new ArrayList<>();
+        for (FaultSpan span : outages().during(atUs - 2 * SETTLE_US, atUs)) {
+            String fault = (span.fault().getKind() + " " + span.fault().getNodesList() + " "
+                            + span.fault().getDetail())
+                    .strip();
+            lines.add(new Line(span.fromUs(), "fault " + fault));
+            lines.add(new Line(span.untilUs(), "undone " + fault));
+        }
+        if (viewer != null) {
+            for (Request request : viewer.requests()) {
+                lines.add(new Line(request.sentUs(), "sent " + request));
+                String answer = request.isAdmitted() ? "admitted" : "refused (" + request.reason() + ")";
+                lines.add(new Line(request.settledUs(), "heard " + request + " " + answer));
+            }
+            viewer.delivered().forEach(place -> lines.add(new Line(place.sinceUs(), "holds " + place)));
+            viewer.heard().forEach(place -> lines.add(new Line(place.sinceUs(), "heard " + place)));
+        }
+        return lines.stream()
+                .filter(line -> line.atUs != History.NEVER_US)
+                .sorted(Comparator.comparingLong(line -> Math.abs(line.atUs - atUs)))
+                .limit(EVENTS_SHOWN)
+                .sorted(Comparator.comparingLong(Line::atUs))
+                .map(line -> String.format(Locale.ROOT, "%.4f s: %s", run.seconds(line.atUs), line.text))
+                .toList();
+    }
+}

@@ -1,0 +1,120 @@
+package tv.tiercast.checker.replay;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import tv.tiercast.protocol.forwarder.Delivery;
+
+/** A site's viewers and the groups that its forwarder delivers to them. */
+public final class ReplayedTable {
+    private final Long2ObjectOpenHashMap<ReplayedViewer> byId = new Long2ObjectOpenHashMap<>();
+    private final List<ReplayedViewer> viewers = new ArrayList<>();
+    private final Load assigned = new Load();
+    private final Load withHandoffs = new Load();
+    private long version;
+    private long fallbackNumber;
+    private long budgetKbps;
+    private final UnreadSpans unread;
+
+    ReplayedTable(UnreadSpans unread) {
+        this.unread = unread;
+    }
+
+    /** Everyone ever seen at the site, members or not. */
+    public List<ReplayedViewer> viewers() {
+        return viewers;
+    }
+
+    public ReplayedViewer viewer(long id) {
+        ReplayedViewer viewer = byId.get(id);
+        if (viewer == null) {
+            viewer = new ReplayedViewer(id, unread);
+            byId.put(id, viewer);
+            viewers.add(viewer);
+        }
+        return viewer;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    /** 0 unless a fallback stands. The places and the budget are then the fallback's, and the version stays the ledger's. */
+    public long fallbackNumber() {
+        return fallbackNumber;
+    }
+
+    /** The highest that an assignment can have. */
+    public long number() {
+        return Math.max(version, fallbackNumber);
+    }
+
+    /** Whether a delivery lacks something of this table. Only a version above a fallback's number ends it. */
+    boolean isAheadOf(Delivery delivery) {
+        return delivery.getVersion() < version
+                || (delivery.getVersion() <= fallbackNumber && delivery.getFallbackNumber() < fallbackNumber);
+    }
+
+    public long budgetKbps() {
+        return budgetKbps;
+    }
+
+    /** The rates of the groups that viewers are assigned to, each once. */
+    public long assignedKbps() {
+        return assigned.kbps;
+    }
+
+    /** The same with the groups that only handoffs keep open. */
+    public long loadKbps() {
+        return withHandoffs.kbps;
+    }
+
+    void advance(Delivery delivery) {
+        version = delivery.getVersion();
+        fallbackNumber = delivery.getFallbackNumber();
+        budgetKbps = delivery.getBudgetKbps();
+    }
+
+    /** Puts those that fell back where the ledger has them. One that was first seen on its channel fallen stays. */
+    void dropFallback(long atUs) {
+        fallbackNumber = 0;
+        for (ReplayedViewer viewer : viewers) {
+            if (viewer.place().number() > version) {
+                viewer.delivered().stream()
+                        .filter(place -> place.number() <= version)
+                        .reduce((first, second) -> second)
+                        .filter(place -> place.channel() == viewer.place().channel())
+                        .ifPresent(place -> place(
+                                viewer,
+                                new Place(place.number(), place.channel(), place.kbps(), place.reason(), atUs),
+                                0));
+            }
+        }
+    }
+
+    void place(ReplayedViewer viewer, Place next, int handoffKbps) {
+        count(viewer, -1);
+        viewer.hold(next, handoffKbps);
+        count(viewer, 1);
+    }
+
+    private void count(ReplayedViewer viewer, int members) {
+        Place place = viewer.place();
+        assigned.add(place.channel(), place.kbps(), members);
+        withHandoffs.add(place.channel(), place.kbps(), members);
+        withHandoffs.add(place.channel(), viewer.handoffKbps(), members);
+    }
+
+    private static final class Load {
+        final Long2IntOpenHashMap membersByGroup = new Long2IntOpenHashMap();
+        long kbps;
+
+        void add(int channel, int rateKbps, int members) {
+            if (rateKbps != 0) {
+                int before = membersByGroup.addTo((long) channel << 32 | rateKbps, members);
+                kbps += (long) rateKbps * (Integer.signum(before + members) - Integer.signum(before));
+            }
+        }
+    }
+}

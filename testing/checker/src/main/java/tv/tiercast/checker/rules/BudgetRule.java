@@ -1,0 +1,126 @@
+package tv.tiercast.checker.rules;
+
+import static tv.tiercast.checker.replay.Promise.BUDGET;
+import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
+import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.replay.DeliveryStep;
+import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedTable;
+import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.Delivery;
+
+/** A site's committed tier rates never exceed its current declared budget. */
+final class BudgetRule implements PromiseRule {
+    private static final long KBPS_MICROS_PER_BYTE = 8_000;
+
+    private final ReplayedSite site;
+    private final ReplayedTable table;
+    private @Nullable Counters lastCounters;
+    private long mostSinceCountersKbps;
+    private long reportedVersion = -1;
+
+    BudgetRule(ReplayedSite site) {
+        this.site = site;
+        this.table = site.table();
+    }
+
+    @Override
+    public void onTime(long atUs) {
+        checkDeclarations(atUs);
+        long calmFromUs = atUs - SETTLE_US;
+        if (site.outages().calm(calmFromUs, atUs) && site.watched(calmFromUs, atUs)) {
+            if (site.readingSinceUs() < calmFromUs) {
+                requireAtMost(site.readingKbps(), atUs, "its link monitor has long reported");
+            }
+            requireAtMost(
+                    site.declarations().mostCommittedKbps(calmFromUs, atUs + SLACK_US),
+                    atUs,
+                    "it is connected, and the controllers have long since committed");
+        }
+    }
+
+    @Override
+    public void onStep(DeliveryStep step) {
+        site.judge(BUDGET);
+        mostSinceCountersKbps = Math.max(mostSinceCountersKbps, table.budgetKbps());
+        if (table.assignedKbps() > table.budgetKbps()) {
+            report(
+                    step.atUs(),
+                    "its groups cost " + table.assignedKbps() + " kbit/s, over a budget of " + table.budgetKbps());
+        }
+        checkDeclarations(step.atUs());
+    }
+
+    @Override
+    public void onCounters(Counters counters, long atUs) {
+        site.judge(BUDGET);
+        if (counters.getLoadKbps() != table.loadKbps()) {
+            report(
+                    atUs,
+                    "its counters run at " + counters.getLoadKbps() + " kbit/s, but its groups cost "
+                            + table.loadKbps());
+        }
+        Counters last = lastCounters;
+        if (last != null) {
+            long sentBytes = counters.getSentBytes() - last.getSentBytes();
+            double allowedBytes =
+                    (double) mostSinceCountersKbps * (counters.getAtUs() - last.getAtUs()) / KBPS_MICROS_PER_BYTE;
+            if (sentBytes > allowedBytes + 1) {
+                report(atUs, "it sent " + sentBytes + " bytes while its budget allowed " + (long) allowedBytes);
+            }
+        }
+        lastCounters = counters;
+        mostSinceCountersKbps = table.budgetKbps();
+    }
+
+    @Override
+    public void onGap(long atUs) {
+        lastCounters = null;
+    }
+
+    /** What was answered in_force is saved, so only a spoiled disk can bring back a higher budget. */
+    @Override
+    public void onOlderTable(Delivery older, long atUs) {
+        if (site.outages()
+                .any(
+                        site.seenUntilUs() - SLACK_US,
+                        atUs,
+                        span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())) {
+            return;
+        }
+        site.judge(BUDGET);
+        long mostKbps = site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
+        if (older.getBudgetKbps() > mostKbps) {
+            report(
+                    atUs,
+                    "its forwarder came back under a budget of " + older.getBudgetKbps()
+                            + " kbit/s, though the declarations answered in_force allow " + mostKbps);
+        }
+    }
+
+    private void checkDeclarations(long atUs) {
+        requireAtMost(
+                site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US),
+                atUs,
+                "its base and the declarations answered in_force allow");
+    }
+
+    private void requireAtMost(long kbps, long atUs, String because) {
+        if (table.budgetKbps() > kbps) {
+            report(
+                    atUs,
+                    "it delivers under a budget of " + table.budgetKbps() + " kbit/s, though " + because + " " + kbps);
+        }
+    }
+
+    private void report(long atUs, String what) {
+        if (reportedVersion != table.version()) {
+            reportedVersion = table.version();
+            site.report(BUDGET, null, atUs, "at version " + table.version() + " " + what);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package tv.tiercast.checker.rules;
+
+import static tv.tiercast.checker.replay.Promise.FRESH;
+import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.DeliveryStep;
+import tv.tiercast.checker.replay.LinkBounds;
+import tv.tiercast.checker.replay.Place;
+import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
+import tv.tiercast.checker.replay.Reports;
+import tv.tiercast.checker.replay.Reports.Report;
+import tv.tiercast.protocol.ledger.Reason;
+
+/**
+ * Decisions never use measurements older than 5 s. So each move that needs a measurement must find
+ * its grounds in a report that had been sent, and was no older, when the forwarder took the move.
+ */
+final class FreshRule implements PromiseRule {
+    private static final long OLDEST_US = 5_000_000;
+
+    /** No filter moves a viewer off a tier that its link could carry this many times over. */
+    private static final int AMPLE_HEADROOM = 2;
+
+    private final ReplayedSite site;
+    private long mendedUs = Long.MIN_VALUE;
+
+    FreshRule(ReplayedSite site) {
+        this.site = site;
+    }
+
+    /** Judges each record against the last committed assignment, however it reached the forwarder. */
+    @Override
+    public void onCommit(Commit commit) {
+        mendedUs = commit.kind() == Commit.Kind.MEND ? commit.acceptedUs() : mendedUs;
+        for (Placement move : commit.placements()) {
+            String flaw = move.isMove() ? flaw(commit, move) : null;
+            if (flaw != null) {
+                site.report(
+                        FRESH,
+                        move.viewer(),
+                        commit.acceptedUs(),
+                        "it was committed to " + move.to() + " after " + move.from() + ", but " + flaw);
+            }
+        }
+    }
+
+    private @Nullable String flaw(Commit commit, Placement move) {
+        Place to = move.to();
+        // A cut that the site never installed may be taken back.
+        boolean takenBack =
+                !move.from().isForLink() && to.kbps() <= Math.max(move.settledKbps(), commit.heldWhenPlannedKbps(move));
+        boolean up = to.kbps() > move.from().kbps()
+                && !takenBack
+                && !commit.makesHiddenGuess(move)
+                && !site.mayBeLowestTier(to, move.viewer().device());
+        if (!up
+                && !(to.kbps() < commit.presentKbps(move)
+                        && to.isForLink()
+                        && commit.kind().isOneRecord())) {
+            return null;
+        }
+        site.judge(FRESH);
+        // A record that expired is installed all the same if a mend follows it, or if it leaves the viewer as it is.
+        boolean inEffect = commit.kind().isOneRecord()
+                && commit.endsInstall()
+                && (commit.kind() == Commit.Kind.MEND
+                        || move.heldKbps() == move.from().kbps());
+        long fromUs = (inEffect ? commit.acceptedUs() : commit.decidedAfterUs()) - SLACK_US;
+        LinkBounds link = move.viewer().link().between(fromUs, commit.acceptedUs());
+        if (!link.mayBeMeasured()) {
+            return "no report of the last 5 s had been sent";
+        }
+        // A filter sits out some dips, so it may leave a viewer on a tier that it has never stopped receiving.
+        boolean carried = to.kbps()
+                <= Math.max(
+                        link.mostKbps(),
+                        Math.min(move.heldKbps(), move.viewer().place().kbps()));
+        return up && !carried ? "no report of the last 5 s shows more than " + link.mostKbps() + " kbit/s" : null;
+    }
+
+    /** Judges what viewers are really given. */
+    @Override
+    public void onStep(DeliveryStep step) {
+        if (step.afterGap()) {
+            if (step.installed()) {
+                step.moves().forEach(move -> checkMended(move, step));
+            }
+            return;
+        }
+        long fromUs = step.acceptedUs() - OLDEST_US - SLACK_US;
+        for (DeliveryStep.Move move : step.moves()) {
+            Reports reports = move.reports();
+            if (reports == null || !reports.coverFrom(fromUs) || !needsMeasurement(move, step)) {
+                continue;
+            }
+            site.judge(FRESH);
+            List<Report> usable = reports.measuredBetween(fromUs, step.acceptedUs() + SLACK_US).stream()
+                    .filter(report -> report.sentUs() <= step.acceptedUs() + SLACK_US)
+                    .toList();
+            boolean crowded = move.viewer().lineSpareKbps(fromUs, step.acceptedUs()) < move.settledKbps();
+            String flaw = flaw(move, usable, reports.givesBandwidth(), crowded);
+            if (flaw != null) {
+                site.report(
+                        FRESH,
+                        move.viewer(),
+                        step.atUs(),
+                        "it went from " + move.from() + " to " + move.to() + ", but " + flaw);
+            }
+        }
+    }
+
+    /** A lost table is mended no higher than what was installed. A viewer is told only of what was. */
+    private void checkMended(DeliveryStep.Move move, DeliveryStep step) {
+        ReplayedViewer viewer = move.viewer();
+        Place to = move.to();
+        if (!move.isUp()
+                || !needsMeasurement(move, step)
+                || viewer.heard().stream()
+                        .anyMatch(heard -> heard.number() > move.from().number()
+                                && heard.sinceUs() < step.acceptedUs()
+                                && heard.kbps() >= to.kbps())) {
+            return;
+        }
+        site.judge(FRESH);
+        if (viewer.link()
+                        .between(step.acceptedUs() - SLACK_US, step.acceptedUs())
+                        .mostKbps()
+                < to.kbps()) {
+            site.report(
+                    FRESH,
+                    viewer,
+                    step.atUs(),
+                    "a lost table was mended to " + to + ", above " + move.from()
+                            + " as last installed, but no report of the last 5 s shows room for that");
+        }
+    }
+
+    private boolean needsMeasurement(DeliveryStep.Move move, DeliveryStep step) {
+        Place to = move.to();
+        if (move.isDown()) {
+            // A mend may deliver late a lowering that was decided on fresh reports.
+            return to.isForLink() && step.acceptedUs() != mendedUs;
+        }
+        return move.isUp()
+                && to.reason() != Reason.REQUESTED
+                && !site.mayBeLowestTier(to, move.viewer().device());
+    }
+
+    private static @Nullable String flaw(
+            DeliveryStep.Move move, List<Report> usable, boolean givesBandwidth, boolean crowded) {
+        if (usable.isEmpty()) {
+            return "no report of the last 5 s had been sent";
+        }
+        if (move.isUp()) {
+            boolean carried = !givesBandwidth
+                    || usable.stream()
+                            .anyMatch(report ->
+                                    report.bandwidthKbps() >= move.to().kbps());
+            return carried ? null : "no report of the last 5 s shows room for that: " + describe(usable);
+        }
+        boolean troubled = usable.stream()
+                .anyMatch(report ->
+                        report.lossPpm() > 0 || report.bandwidthKbps() < (long) AMPLE_HEADROOM * move.settledKbps());
+        return troubled || crowded
+                ? null
+                : "every report of the last 5 s shows an ample, clean link: " + describe(usable);
+    }
+
+    private static String describe(List<Report> reports) {
+        return reports.stream().map(Report::bandwidthKbps).toList() + " kbit/s";
+    }
+}

@@ -1,0 +1,82 @@
+package tv.tiercast.checker.rules;
+
+import static tv.tiercast.checker.replay.Promise.HANDOFF;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.FaultSpan;
+import tv.tiercast.checker.replay.DeliveryStep;
+import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedTable;
+import tv.tiercast.checker.replay.ReplayedViewer;
+
+/** A viewer holds two groups only during a handoff of at most 2 s, and both count against the budget. */
+final class HandoffRule implements PromiseRule {
+    private static final long LONGEST_US = 2_000_000;
+
+    private final ReplayedSite site;
+    private final Map<ReplayedViewer, Long> sinceUs = new LinkedHashMap<>();
+
+    HandoffRule(ReplayedSite site) {
+        this.site = site;
+    }
+
+    @Override
+    public void onTime(long atUs) {
+        Iterator<Map.Entry<ReplayedViewer, Long>> oldestFirst =
+                sinceUs.entrySet().iterator();
+        while (oldestFirst.hasNext()) {
+            Map.Entry<ReplayedViewer, Long> handoff = oldestFirst.next();
+            long lengthUs = runningUs(handoff.getValue(), atUs);
+            if (lengthUs <= LONGEST_US) {
+                return;
+            }
+            site.report(HANDOFF, handoff.getKey(), atUs, "it has held two groups for " + lengthUs / 1_000 + " ms");
+            oldestFirst.remove();
+        }
+    }
+
+    @Override
+    public void onStep(DeliveryStep step) {
+        for (DeliveryStep.Move move : step.moves()) {
+            if (move.handoffs() == 0) {
+                sinceUs.remove(move.viewer());
+            } else if (sinceUs.putIfAbsent(move.viewer(), step.atUs()) == null) {
+                site.judge(HANDOFF);
+            }
+            if (move.handoffs() > 1) {
+                site.report(HANDOFF, move.viewer(), step.atUs(), "it holds " + (move.handoffs() + 1) + " groups");
+            }
+        }
+        ReplayedTable table = site.table();
+        if (table.loadKbps() > table.budgetKbps() && table.assignedKbps() <= table.budgetKbps()) {
+            site.report(
+                    HANDOFF,
+                    sinceUs.keySet().stream().findFirst().orElse(null),
+                    step.atUs(),
+                    "handoffs raise the load to " + table.loadKbps() + " kbit/s, over a budget of "
+                            + table.budgetKbps());
+        }
+    }
+
+    @Override
+    public void onGap(long atUs) {
+        sinceUs.clear();
+    }
+
+    /** A paused forwarder is down: it delivers no groups, let alone two. */
+    private long runningUs(long fromUs, long untilUs) {
+        long runningUs = untilUs - fromUs;
+        if (runningUs > LONGEST_US) {
+            for (FaultSpan span : site.outages().during(fromUs, untilUs)) {
+                if (span.is(Fault.Kind.PAUSE, Fault.Target.FORWARDER)) {
+                    runningUs -= Math.min(untilUs, span.untilUs()) - Math.max(fromUs, span.fromUs());
+                }
+            }
+        }
+        return runningUs;
+    }
+}

@@ -1,0 +1,147 @@
+package tv.tiercast.lab.audience;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.history.Uplink;
+import tv.tiercast.client.KnownAgents;
+import tv.tiercast.lab.population.LastMileEvents;
+import tv.tiercast.lab.population.ViewerProfile;
+import tv.tiercast.lab.summary.DeliveryTable;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.SiteKey;
+
+/** One site as the lab plays it: its viewers, what its forwarder delivers to them, and its true uplink. */
+final class SimSite {
+    final AudienceLane lane;
+    final int number;
+    final AgentPort port;
+    final ForwarderWatch watch;
+    final DeliveryTable table = new DeliveryTable();
+    final TrueUplink uplink;
+    /** By device. */
+    final LastMileEvents[] lastMile;
+
+    /** What comes with a newcomer's ticket: where the site's viewers were last sent. */
+    KnownAgents agents;
+
+    private final SiteKey key;
+    private final int firstAudience;
+    /** By index; null once a viewer has gone. */
+    private final List<@Nullable SimViewer> viewers;
+
+    private final DeliveryTable.Observer observer = this::onHolding;
+
+    SimSite(AudienceLane lane, int number, SiteKey key, AgentPort port, ForwarderWatch watch) {
+        this.lane = lane;
+        this.number = number;
+        this.key = key;
+        this.port = port;
+        this.agents = port.agents();
+        this.watch = watch;
+        this.uplink = new TrueUplink(lane.population.uplinkKbps(number), table);
+        this.firstAudience = lane.population.viewerCount(number);
+        this.viewers = new ArrayList<>(firstAudience);
+        this.lastMile = new LastMileEvents[lane.population.lineup().deviceCount()];
+        Arrays.fill(lastMile, LastMileEvents.NONE);
+    }
+
+    void begin() {
+        lane.gauges.viewers += firstAudience;
+        recordUplink(lane.pacer.nowUs());
+    }
+
+    boolean awaitsFirstAudience() {
+        return viewers.size() < firstAudience;
+    }
+
+    void joinNextOfFirstAudience() {
+        add(nextProfile()).arrive(lane.pacer.nowUs(), true);
+    }
+
+    /** Who would come next. */
+    ViewerProfile nextProfile() {
+        return lane.population.viewer(number, viewers.size());
+    }
+
+    /** @param profile {@link #nextProfile}, perhaps with another priority or channel */
+    SimViewer arrive(ViewerProfile profile, long dueUs) {
+        SimViewer viewer = add(profile);
+        lane.gauges.viewers++;
+        viewer.arrive(dueUs, false);
+        return viewer;
+    }
+
+    @Nullable
+    SimViewer viewer(long id) {
+        int index = ViewerProfile.indexOf(id);
+        return ViewerProfile.siteOf(id) == number && index >= 0 && index < viewers.size() ? viewers.get(index) : null;
+    }
+
+    /** With those who are leaving. */
+    Stream<SimViewer> viewers() {
+        return viewers.stream().filter(Objects::nonNull);
+    }
+
+    void forget(long id) {
+        viewers.set(ViewerProfile.indexOf(id), null);
+    }
+
+    void changeUplink(BudgetSchedule.Step step, long dueUs) {
+        uplink.apply(step, dueUs);
+        recordUplink(dueUs);
+    }
+
+    void onForwarder(boolean up) {
+        record(event().setForwarderUp(up));
+    }
+
+    void onDelivery(Delivery delivery) {
+        table.apply(delivery, observer);
+        uplink.onLoadOrCapacity(lane.pacer.nowUs());
+        record(event().setDelivery(delivery));
+    }
+
+    SiteEvent.Builder event() {
+        return SiteEvent.newBuilder().setSite(number);
+    }
+
+    void record(SiteEvent.Builder event) {
+        lane.record(event);
+    }
+
+    private SimViewer add(ViewerProfile profile) {
+        SimViewer viewer = new SimViewer(
+                this, profile, key.issue(profile.id(), profile.priority(), 0, lane.population.port(profile.id())));
+        viewers.add(viewer);
+        return viewer;
+    }
+
+    private void onHolding(long id, Holding before, Holding after) {
+        SimViewer viewer = viewer(id);
+        if (viewer == null) {
+            return;
+        }
+        viewer.hold(after.getChannel(), after.getKbps());
+        if (DeliveryTable.isMove(before, after)) {
+            lane.gauges.moves++;
+            boolean forBudget = after.getReason() == Reason.BUDGET || after.getReason() == Reason.PRIORITY;
+            if (!forBudget || after.getKbps() > before.getKbps()) {
+                viewer.recordRecentReports(after.getNumber());
+            }
+        }
+    }
+
+    private void recordUplink(long dueUs) {
+        Uplink.Builder change =
+                Uplink.newBuilder().setKbps(uplink.capacityKbps()).setDueUs(dueUs);
+        uplink.readingKbps().ifPresent(change::setReadingKbps);
+        record(event().setUplink(change));
+    }
+}

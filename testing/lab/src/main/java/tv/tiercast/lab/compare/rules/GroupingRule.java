@@ -1,0 +1,20 @@
+package tv.tiercast.lab.compare.rules;
+
+import java.util.List;
+
+/** A way to put one site's viewers in tiers. Times are milliseconds that start above 0 and only rise. */
+public interface GroupingRule {
+    /** The viewer has just measured a second of its link. The report will take {@code delayMs} longer than usual. */
+    void measure(ComparedViewer viewer, long nowMs, long delayMs);
+
+    /** The viewer asks for its wanted channel. It has measured its link at least once. */
+    void request(ComparedViewer viewer, long nowMs);
+
+    void leave(ComparedViewer viewer);
+
+    /** The site's link monitor reads so much. {@link #decide} follows, with a budget that is no higher. */
+    default void readLink(long linkKbps, long nowMs) {}
+
+    /** Called twice a second: answers requests, and moves viewers. */
+    void decide(List<ComparedViewer> present, long budgetKbps, long nowMs);
+}

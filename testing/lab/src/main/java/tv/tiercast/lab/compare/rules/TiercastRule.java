@@ -1,0 +1,244 @@
+package tv.tiercast.lab.compare.rules;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkFilter;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.link.LinkSurvey;
+import tv.tiercast.core.plan.FallbackPlanner;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.SitePlanner;
+import tv.tiercast.core.plan.Work;
+import tv.tiercast.lab.link.ViewerLink;
+import tv.tiercast.lab.population.Population;
+import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/**
+ * The product's link filter, planner and ledger, wired as the agent and controller wire them, but with no network
+ * between. Reports are lost and delayed as the scenario says.
+ */
+final class TiercastRule implements GroupingRule {
+    private static final long CLOCK_ID = 1;
+
+    private static final class Seat {
+        final ComparedViewer viewer;
+        final LinkFilter filter = new LinkFilter();
+        int listedLink;
+        int listedChannel;
+
+        Seat(ComparedViewer viewer) {
+            this.viewer = viewer;
+        }
+    }
+
+    private record Report(
+            Seat seat, long measuredMs, long arrivesMs, int bandwidthKbps, int receivedKbps, int lossPpm) {
+        void deliver(long nowMs) {
+            int burst = seat.viewer.profile().link().burstPackets();
+            seat.filter.report(measuredMs, nowMs, bandwidthKbps, receivedKbps, lossPpm, burst);
+        }
+    }
+
+    private final Lineup lineup;
+    private final Scenario.Reports faults;
+    private final SplittableRandom random;
+    private final Ledger ledger;
+    private final SitePlanner planner = new SitePlanner();
+    private final Measurements measurements = new Measurements();
+    private final LinkSurvey survey = new LinkSurvey();
+    private final Long2ObjectOpenHashMap<Seat> seats = new Long2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<int[]> rates = new Int2ObjectOpenHashMap<>();
+    private final PriorityQueue<Report> late = new PriorityQueue<>(Comparator.comparingLong(Report::arrivesMs));
+    private final List<SiteRequest> requests = new ArrayList<>();
+    private Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true).setTimesSilence(true);
+    private long surveyedMs;
+
+    TiercastRule(Population population, int site) {
+        lineup = population.lineup();
+        faults = population.scenario().reports();
+        random = population.random("reports", site);
+        ledger = new Ledger(site);
+        ledger.apply(SiteRecord.newBuilder()
+                .setSite(site)
+                .setVersion(1)
+                .setOwner(Owner.newBuilder().setEpoch(1).setClockId(CLOCK_ID))
+                .build());
+        for (Ladder ladder : lineup.ladders()) {
+            rates.put(
+                    ladder.number(),
+                    IntStream.range(0, ladder.size()).map(ladder::kbps).toArray());
+        }
+    }
+
+    @Override
+    public void measure(ComparedViewer viewer, long nowMs, long delayMs) {
+        Seat seat = seats.get(viewer.profile().id());
+        boolean withJoin = seat == null;
+        if (withJoin) {
+            seat = new Seat(viewer);
+            seats.put(viewer.profile().id(), seat);
+        }
+        double fate = withJoin ? 1 : random.nextDouble();
+        if (fate < faults.lost()) {
+            return;
+        }
+        long lateMs =
+                fate < faults.lost() + faults.late() ? (long) (random.nextDouble() * faults.lateMaxS() * 1000) : 0;
+        Report report = new Report(
+                seat,
+                nowMs,
+                nowMs + delayMs + lateMs,
+                viewer.profile().paced() ? LinkFilter.ABSENT : viewer.linkKbps(),
+                Math.min(viewer.kbps(), viewer.linkKbps()),
+                ViewerLink.lossOnTierPpm(viewer.kbps(), viewer.linkKbps(), viewer.lossPpm()));
+        if (report.arrivesMs == nowMs) {
+            report.deliver(nowMs);
+        } else if (report.arrivesMs - nowMs <= LinkFilter.WINDOW_MS) {
+            late.add(report);
+        }
+    }
+
+    @Override
+    public void request(ComparedViewer viewer, long nowMs) {
+        LinkFilter filter = seats.get(viewer.profile().id()).filter;
+        int channel = viewer.wanted().number();
+        requests.add(nextRequest(viewer)
+                .setChannel(channel)
+                .setPriority(viewer.profile().priority())
+                .setDevice(viewer.profile().device())
+                .setLink(survey.forRequest(filter, rates.get(channel), viewer.kbps(), nowMs))
+                .setOldestMeasurementMs(filter.oldestMeasurementMs(nowMs))
+                .build());
+    }
+
+    @Override
+    public void leave(ComparedViewer viewer) {
+        requests.add(nextRequest(viewer).build());
+        seats.remove(viewer.profile().id());
+        digest.addViewer(viewer.profile().id()).addLink(LinkState.NONE);
+    }
+
+    /** The site falls back, and the controllers answer before anything else happens. */
+    @Override
+    public void readLink(long linkKbps, long nowMs) {
+        if (ledger.loadKbps() <= linkKbps) {
+            return;
+        }
+        Budget budget = Budgets.of(linkKbps);
+        SiteRecord fallback = new FallbackOverlay(ledger, FallbackPlanner.plan(ledger, lineup, budget))
+                .inRows()
+                .getRecords(0);
+        Mend.Builder mend = Mend.newBuilder().setId(fallback.getVersion()).setFallen(true);
+        for (Change change : fallback.getChangesList()) {
+            install(change, nowMs);
+            mend.addViewer(change.getViewer()).addChannel(change.getChannel()).addKbps(change.getKbps());
+        }
+        ledger.apply(SiteRecord.newBuilder()
+                .setSite(ledger.site())
+                .setVersion(fallback.getVersion())
+                .build());
+        plan(new Work(List.of(), budget, mend.build()), nowMs);
+    }
+
+    @Override
+    public void decide(List<ComparedViewer> present, long budgetKbps, long nowMs) {
+        if (budgetKbps != ledger.budgetKbps()) {
+            plan(Work.of(Budgets.of(budgetKbps)), nowMs);
+        }
+        while (!requests.isEmpty()) {
+            long settled = ledger.throughSeq();
+            plan(Work.of(requests), nowMs);
+            requests.subList(0, (int) (ledger.throughSeq() - settled)).clear();
+        }
+        while (!late.isEmpty() && late.element().arrivesMs <= nowMs) {
+            late.remove().deliver(nowMs);
+        }
+        sendDigest(present, nowMs);
+        if (planner.dueAtMs(ledger, lineup, measurements) <= nowMs) {
+            plan(Work.NONE, nowMs);
+        }
+    }
+
+    private SiteRequest.Builder nextRequest(ComparedViewer viewer) {
+        long seq = ledger.throughSeq() + requests.size() + 1;
+        return SiteRequest.newBuilder()
+                .setSeq(seq)
+                .setRequestKey(seq)
+                .setViewer(viewer.profile().id());
+    }
+
+    private void sendDigest(List<ComparedViewer> present, long nowMs) {
+        survey.countPeriod(nowMs - surveyedMs);
+        surveyedMs = nowMs;
+        survey.begin(nowMs);
+        for (ComparedViewer viewer : present) {
+            if (viewer.isAdmitted()) {
+                Seat seat = seats.get(viewer.profile().id());
+                int channel = viewer.ladder().number();
+                int link = survey.survey(seat.filter, channel, rates.get(channel), viewer.kbps());
+                if (link != seat.listedLink || channel != seat.listedChannel) {
+                    seat.listedLink = link;
+                    seat.listedChannel = channel;
+                    digest.addViewer(viewer.profile().id()).addLink(link);
+                    viewer.relisted();
+                }
+            }
+        }
+        measurements.accept(
+                CLOCK_ID,
+                digest.setOldestMeasurementMs(survey.oldestMeasurementMs())
+                        .setSurveyedVersion(ledger.version())
+                        .build());
+        digest = Digest.newBuilder().setSeq(digest.getSeq() + 1);
+    }
+
+    private void plan(Work work, long nowMs) {
+        SiteRecord.Builder planned = planner.plan(ledger, lineup, measurements, work, nowMs);
+        if (planned == null) {
+            return;
+        }
+        SiteRecord record = planned.build();
+        ledger.apply(record);
+        record.getChangesList().forEach(change -> install(change, nowMs));
+        record.getRefusalsList().stream()
+                .map(refusal -> seats.get(refusal.getViewer()))
+                .filter(Objects::nonNull)
+                .forEach(seat -> seat.viewer.refuse());
+    }
+
+    private void install(Change change, long nowMs) {
+        Seat seat = seats.get(change.getViewer());
+        // The answer to a fallback names viewers that stay where they are.
+        if (seat == null
+                || change.getGone()
+                || (change.getRequestKey() == 0 && change.getKbps() == seat.viewer.kbps())) {
+            return;
+        }
+        Ladder ladder = Objects.requireNonNull(lineup.ladder(change.getChannel()));
+        seat.filter.moved(seat.viewer.kbps(), change.getKbps(), change.getReason(), nowMs);
+        if (change.getRequestKey() != 0) {
+            seat.viewer.admit(ladder, ladder.tierOf(change.getKbps()));
+        } else {
+            seat.viewer.move(ladder.tierOf(change.getKbps()), change.getReason());
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package tv.tiercast.lab.simulation;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import tv.tiercast.checker.Verdict;
+import tv.tiercast.checker.replay.Promise;
+
+/** Runs many seeds, one per thread at a time, and adds up what they showed. */
+public final class Campaign {
+    private static final int FAILURES_KEPT = 1_000;
+
+    private final Map<Long, List<String>> failures = new TreeMap<>();
+    private final Map<Promise, Long> judged = new EnumMap<>(Promise.class);
+    private long seeds;
+    private long failed;
+    private long faults;
+    private long simulatedMs;
+
+    /** {@code onOutcome} is called for one seed at a time, with the number of seeds done. */
+    public static Campaign run(
+            Mix mix, long firstSeed, long count, int threads, BiConsumer<SeedOutcome, Long> onOutcome) {
+        Campaign campaign = new Campaign();
+        AtomicLong taken = new AtomicLong();
+        Runnable work = () -> {
+            for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
+                SeedOutcome outcome = Simulation.run(firstSeed + next, mix);
+                synchronized (campaign) {
+                    campaign.add(outcome);
+                    onOutcome.accept(outcome, campaign.seeds);
+                }
+            }
+        };
+        Stream.generate(() -> CompletableFuture.runAsync(work, task -> new Thread(task, "seeds").start()))
+                .limit(threads)
+                .toList()
+                .forEach(CompletableFuture::join);
+        return campaign;
+    }
+
+    public static Campaign of(SeedOutcome outcome) {
+        Campaign campaign = new Campaign();
+        campaign.add(outcome);
+        return campaign;
+    }
+
+    public boolean passed() {
+        return failed == 0;
+    }
+
+    /** The problems of each failed seed. */
+    public Map<Long, List<String>> failures() {
+        return failures;
+    }
+
+    public long judged(Promise promise) {
+        return judged.getOrDefault(promise, 0L);
+    }
+
+    public ObjectNode toJson() {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("seeds", seeds)
+                .put("failed", failed)
+                .put("faults", faults)
+                .put("simulated_s", simulatedMs / 1_000);
+        ObjectNode cases = json.putObject("judged");
+        judged.forEach((promise, count) -> cases.put(promise.key(), count));
+        ArrayNode list = json.putArray("failures");
+        failures.forEach((seed, problems) ->
+                problems.forEach(list.addObject().put("seed", seed).putArray("problems")::add));
+        return json;
+    }
+
+    public String toText() {
+        StringBuilder text = new StringBuilder(String.format(
+                Locale.ROOT,
+                "%,d of %,d seeds failed, with %,d faults in %,d simulated seconds.\nCases judged:",
+                failed,
+                seeds,
+                faults,
+                simulatedMs / 1_000));
+        judged.forEach((promise, count) -> text.append(String.format(Locale.ROOT, " %s %,d;", promise.key(), count)));
+        text.setCharAt(text.length() - 1, '.');
+        return text.toString();
+    }
+
+    private void add(SeedOutcome outcome) {
+        seeds++;
+        faults += outcome.faults();
+        simulatedMs += outcome.simulatedMs();
+        Verdict verdict = outcome.verdict();
+        for (Promise promise : Promise.values()) {
+            judged.merge(promise, verdict == null ? 0 : verdict.judged(promise), Long::sum);
+        }
+        if (!outcome.passed() && failed++ < FAILURES_KEPT) {
+            failures.put(outcome.plot().seed(), outcome.problems());
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package tv.tiercast.lab.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.controller.ControllerNode;
+import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.lab.conduct.RunLog;
+import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+
+/** The operator's work beyond the scenario. Each chore is tried until it succeeds, which it must once faults end. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Chores {
+    private static final long RETRY_MS = 200;
+    private static final long DRAIN_AFTER_MS = 2_000;
+    private static final long RESTORED_VERSION = 1_001;
+
+    private final SimFleet fleet;
+    private final SimSeat seat;
+    private final RunLog log;
+    private final Settings first;
+    private final List<String> unfinished = new ArrayList<>();
+    private final List<Runnable> atEnd = new ArrayList<>();
+    private NetworkConfig network;
+    private long addedByVersion;
+
+    Chores(SimFleet fleet, SimSeat seat, RunLog log, Settings first) {
+        this.fleet = fleet;
+        this.seat = seat;
+        this.log = log;
+        this.first = first;
+        this.network = first.getConfig();
+    }
+
+    List<String> unfinished() {
+        return unfinished;
+    }
+
+    /** The newest that was asked for. */
+    NetworkConfig network() {
+        return network;
+    }
+
+    void whenFaultsEnd(Runnable task) {
+        atEnd.add(task);
+    }
+
+    /** Proves that each site can still be reached and changed: a withdrawal of nothing must come into force. */
+    void onFaultsEnded() {
+        atEnd.forEach(Runnable::run);
+        List<SiteDeclaration> probes = network.getSitesList().stream()
+                .map(site -> SiteDeclaration.newBuilder()
+                        .setSite(site.getId())
+                        .setDeclaration(Declaration.newBuilder()
+                                .setSource("probe")
+                                .setSequence(1)
+                                .setWithdrawn(true))
+                        .build())
+                .toList();
+        insist(
+                "a declaration coming into force at every site",
+                node -> node.operator()
+                        .declare(probes)
+                        .thenApply(outcomes -> outcomes.stream()
+                                .allMatch(outcome -> outcome.getState() == DeclarationOutcome.State.IN_FORCE)),
+                () -> {});
+    }
+
+    void changeConfig(int pick) {
+        NetworkConfig next = edit(network, pick);
+        network = next;
+        insist(
+                "the change of configuration",
+                node -> {
+                    Settings now = node.operator().settings();
+                    return now.getRevision() == 0
+                                    || now.getConfig()
+                                            .equals(next.toBuilder()
+                                                    .setVersion(now.getConfig().getVersion())
+                                                    .build())
+                            ? CompletableFuture.completedFuture(now.getRevision() != 0)
+                            : node.operator().updateSettings(logged(SettingsEdits.withConfig(now, next)));
+                },
+                () -> {});
+    }
+
+    /** Kills every controller and restores a backup taken just now. Returns what starts them again. */
+    Runnable restoreCluster() {
+        List<Runnable> restarts = fleet.founders().stream().map(SimHost::kill).toList();
+        fleet.createCluster(logged(first.toBuilder()
+                .setConfig(network.toBuilder().setVersion(RESTORED_VERSION))
+                .setTicketKeysVersion(RESTORED_VERSION)
+                .addAllRestoredDeclarations(seat.newestDeclarations())
+                .build()));
+        return () -> restarts.forEach(Runnable::run);
+    }
+
+    /** Adds the spare controller, then drains and removes any one. */
+    void replaceController(int leaving, Runnable whenDone) {
+        Runnable drain = () -> insist(
+                "draining a controller",
+                node -> node.cluster().drain(leaving, true).thenApply(directory -> {
+                    fleet.controllers().get(leaving).expectRemoval();
+                    return true;
+                }),
+                () -> remove(leaving, whenDone));
+        addSpare(() -> {
+            unfinished.add("draining a controller");
+            log.loop().schedule(DRAIN_AFTER_MS, MILLISECONDS, drain);
+        });
+    }
+
+    void replaceLostController(int lost, Runnable whenDone) {
+        insist(
+                "declaring a controller gone",
+                node -> node.cluster().declareGone(lost).thenApply(directory -> true),
+                () -> addSpare(() -> remove(lost, whenDone)));
+    }
+
+    /** The checker finds a record's catalog by its version. */
+    private Settings logged(Settings settings) {
+        log.write(RunEvent.newBuilder().setNetwork(settings.getConfig()));
+        return settings;
+    }
+
+    private void addSpare(Runnable then) {
+        Member spare = SimFleet.member(fleet.controllers().size() - 1);
+        Predicate<Directory> added = known -> {
+            addedByVersion = known.member(spare.id()).isPresent() ? known.version() : addedByVersion;
+            return known.member(spare.id()).isPresent();
+        };
+        insist(
+                "adding a controller",
+                node -> unless(node, added, () -> node.cluster().add(spare)),
+                () -> {
+                    fleet.controllers().get(spare.id()).startIfAllowed();
+                    then.run();
+                });
+    }
+
+    private void remove(int leaving, Runnable then) {
+        Predicate<Directory> removed = known ->
+                known.version() > addedByVersion && known.member(leaving).isEmpty();
+        insist(
+                "removing a controller",
+                node -> unless(node, removed, () -> node.cluster().remove(leaving)),
+                () -> {
+                    fleet.retire(fleet.controllers().get(leaving));
+                    then.run();
+                });
+    }
+
+    /** An attempt whose answer was lost may have worked, so the directory is looked at first. */
+    private static CompletableFuture<Boolean> unless(
+            ControllerNode node, Predicate<Directory> done, Supplier<CompletableFuture<Directory>> change) {
+        Directory known = node.directory();
+        return known != null && done.test(known)
+                ? CompletableFuture.completedFuture(true)
+                : change.get().thenApply(done::test);
+    }
+
+    private void insist(String what, Function<ControllerNode, CompletableFuture<Boolean>> attempt, Runnable then) {
+        if (!unfinished.contains(what)) {
+            unfinished.add(what);
+        }
+        seat.call(attempt)
+                .whenCompleteAsync(
+                        (worked, failure) -> {
+                            if (Boolean.TRUE.equals(worked)) {
+                                unfinished.remove(what);
+                                log.loop().execute(then);
+                            } else {
+                                log.loop().schedule(RETRY_MS, MILLISECONDS, () -> insist(what, attempt, then));
+                            }
+                        },
+                        log.loop());
+    }
+
+    private static NetworkConfig edit(NetworkConfig network, int pick) {
+        NetworkConfig.Builder next = network.toBuilder();
+        switch (pick % 4) {
+            case 0, 1 -> {
+                for (ChannelConfig.Builder channel : next.getChannelsBuilderList()) {
+                    channel.removeTiers(pick / 4 % channel.getTiersCount());
+                }
+            }
+            case 2 -> next.getSitesBuilderList().forEach(site -> site.setTvShare(0.2));
+            default -> next.getPolicyBuilder().setMaxGroups(1 + pick / 4 % 2).setMinScore(3, 3.0);
+        }
+        return next.build();
+    }
+}

@@ -1,0 +1,51 @@
+package tv.tiercast.lab.summary;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.history.Tally;
+
+/** Replays one part of a history. Parts share nothing that changes, so they run in parallel. */
+final class PartReplay {
+    private final SummaryFacts run;
+    private final Figures figures = new Figures();
+    private final Int2ObjectMap<SiteMeters> sites = new Int2ObjectLinkedOpenHashMap<>();
+    private Tally tally = Tally.getDefaultInstance();
+    private long lastUs = Long.MIN_VALUE;
+
+    private PartReplay(SummaryFacts run) {
+        this.run = run;
+    }
+
+    static PartReplay of(History history, String part, SummaryFacts run) {
+        PartReplay replay = new PartReplay(run);
+        history.readPart(part, replay::accept);
+        long endUs = Math.max(replay.lastUs, run.window().getEndUs());
+        replay.sites.values().forEach(site -> site.finish(endUs));
+        replay.sites.clear();
+        return replay;
+    }
+
+    void addTo(Figures total) {
+        total.addReplayed(figures);
+        total.add(tally);
+    }
+
+    private void accept(SiteEvent event) {
+        lastUs = event.getAtUs();
+        if (event.hasTally()) {
+            tally = event.getTally();
+            return;
+        }
+        if (event.hasUnread()) {
+            return;
+        }
+        SiteMeters site = sites.get(event.getSite());
+        if (site == null) {
+            site = new SiteMeters(event.getSite(), run, figures);
+            sites.put(event.getSite(), site);
+        }
+        site.accept(event);
+    }
+}

@@ -1,0 +1,117 @@
+package tv.tiercast.lab.summary;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.history.Uplink;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.Holding;
+
+/** Plays one site's recorded events to its meters, and counts its moves and its uplink. */
+final class SiteMeters {
+    private static final long REVERSAL_WITHIN_US = 10_000_000;
+
+    private final SummaryFacts run;
+    private final Figures figures;
+    private final DeliveryTable table = new DeliveryTable();
+    private final RequestMeter requests;
+    private final FitMeter fit;
+    private final RecoveryMeter recovery;
+    private final Long2LongMap lastUpUs = new Long2LongOpenHashMap();
+    private final Long2LongMap lastDownUs = new Long2LongOpenHashMap();
+    private boolean forwarderUp;
+    private long fallbackNumber;
+    private long sinceUs = Long.MIN_VALUE;
+
+    SiteMeters(int site, SummaryFacts run, Figures figures) {
+        this.run = run;
+        this.figures = figures;
+        this.requests = new RequestMeter(site, run, figures);
+        this.fit = new FitMeter(site, run, figures, table);
+        this.recovery = new RecoveryMeter(run, figures);
+        figures.sites++;
+    }
+
+    void accept(SiteEvent event) {
+        long nowUs = event.getAtUs() - event.getWaitedUs();
+        long viewer = event.getViewer();
+        switch (event.getBodyCase()) {
+            case REQUEST -> {
+                requests.onRequest(viewer, event.getRequest(), nowUs);
+                if (event.getRequest().getJoin()) {
+                    recovery.onJoin(viewer, event.getRequest().getDevice());
+                }
+            }
+            case ANSWER -> requests.onAnswer(viewer, event.getAnswer(), nowUs);
+            case ASSIGNMENT -> fit.onHeard(viewer, event.getAssignment().getNumber(), nowUs);
+            case DELIVERY -> {
+                pass(nowUs);
+                table.apply(event.getDelivery(), (id, before, after) -> onHolding(id, before, after, nowUs));
+                countFallback(event.getDelivery());
+                fit.afterDelivery(nowUs);
+                recovery.afterDelivery(nowUs);
+            }
+            case FORWARDER_UP -> {
+                pass(nowUs);
+                forwarderUp = event.getForwarderUp();
+            }
+            case UPLINK -> {
+                Uplink uplink = event.getUplink();
+                pass(uplink.getDueUs());
+                fit.onUplink(uplink);
+                recovery.onUplink(uplink.getKbps(), uplink.getDueUs());
+            }
+            default -> {}
+        }
+    }
+
+    void finish(long endUs) {
+        pass(endUs);
+        requests.finish(endUs);
+        fit.finish(endUs);
+        recovery.finish(endUs);
+    }
+
+    /** One that is put back after a disk has lost it counts once. */
+    private void countFallback(Delivery delivery) {
+        if (delivery.getFallbackNumber() > fallbackNumber) {
+            long afterNumber = Math.max(fallbackNumber, delivery.getVersion());
+            fallbackNumber = delivery.getFallbackNumber();
+            figures.fallbackSites++;
+            figures.fallbackViewers += delivery.getHoldingsList().stream()
+                    .filter(holding -> holding.getNumber() > afterNumber)
+                    .count();
+        }
+    }
+
+    private void pass(long untilUs) {
+        if (untilUs <= sinceUs) {
+            return;
+        }
+        if (forwarderUp) {
+            figures.uplinkKbit += table.loadKbps() * (run.measuredUs(sinceUs, untilUs) / 1e6);
+            fit.pass(sinceUs, untilUs);
+        }
+        sinceUs = untilUs;
+    }
+
+    private void onHolding(long viewer, Holding before, Holding after, long nowUs) {
+        recovery.onHolding(viewer, before, after);
+        if (after.getChannel() == 0) {
+            fit.onLeft(viewer, nowUs);
+        }
+        if (!DeliveryTable.isMove(before, after)) {
+            return;
+        }
+        fit.onMove(after);
+        boolean up = after.getKbps() > before.getKbps();
+        Long2LongMap opposite = up ? lastDownUs : lastUpUs;
+        if (run.measured(nowUs)) {
+            figures.moves++;
+            if (opposite.containsKey(viewer) && nowUs - opposite.get(viewer) <= REVERSAL_WITHIN_US) {
+                figures.reversals++;
+            }
+        }
+        (up ? lastUpUs : lastDownUs).put(viewer, nowUs);
+    }
+}

@@ -1,0 +1,208 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.simulator.World;
+
+/** The checker can fail: each scenario passes as it is, and breaks one promise once a node is given a bug. */
+class PlantedBugTest {
+    private static final String FLEET = """
+            duration_s: 16
+            round_trip_ms: 10
+            sites: {count: 2, viewers: 40, spread: 0}
+            channels: {count: 60}
+            priorities: {critical: 1, premium: 1, standard: 1, basic: 1}
+            links: {phone: fiber, tablet: fiber, tv: fiber}
+            reports: {lost: 0, late: 0}
+            """;
+    private static final String ZAPPING = "zaps_per_hour: 400\n";
+    private static final String DIP = "events: [{at_s: 2, do: budget, to_share_of_need: 0.7, for_s: 4}]\n";
+
+    @Test
+    void aForwarderThatForgetsWhatItSavedBreaksDurable() {
+        // An agent that reached the restarted forwarder before the lab did would put the table back unseen.
+        String events = ZAPPING + """
+                events:
+                  - {at_s: 8, do: kill, node: forwarder-of-site-0, for_s: 1}
+                  - {at_s: 8.9, do: pause, node: standby-of-site-0, for_s: 0.6}
+                  - {at_s: 8.9, do: pause, node: agent-of-site-0, for_s: 0.6}
+                """;
+        assertCaught(Promise.DURABLE, "went back from version", events, bug -> {
+            World world = bug.simulation().world();
+            world.after(Duration.ofSeconds(4), () -> {
+                Machine forwarder = world.machines().stream()
+                        .filter(machine -> machine.name().equals("forwarder-0"))
+                        .findFirst()
+                        .orElseThrow();
+                restoreOnceDown(world, forwarder, forwarder.disk().copy());
+            });
+        });
+    }
+
+    @Test
+    void anAgentThatKeepsMovesToItselfBreaksDurable() {
+        assertCaught(
+                Promise.DURABLE,
+                "never told",
+                DIP,
+                bug -> bug.datagrams(toAgent -> {}, toViewer -> {
+                    if (!toViewer.hasAnswer()) {
+                        toViewer.clearAssignment();
+                    }
+                }));
+    }
+
+    @Test
+    void aControllerThatLeavesDeclarationsOutOfItsRecordsBreaksBudget() {
+        assertCaught(
+                Promise.BUDGET,
+                "answered in_force",
+                DIP,
+                bug -> bug.frames(
+                        "controller",
+                        "agent",
+                        ControllerFrame::newBuilder,
+                        frame -> frame.getMessagesBuilderList().stream()
+                                .flatMap(message -> message.getRecordsBuilderList().stream())
+                                .filter(record -> record.hasBudget())
+                                .forEach(record -> record.getBudgetBuilder().clearDeclarations())));
+    }
+
+    @Test
+    void aForwarderThatNeverEndsAHandoffBreaksHandoff() {
+        assertCaught(
+                Promise.HANDOFF,
+                "held two groups",
+                DIP,
+                bug -> bug.frames(
+                        "forwarder",
+                        "audience",
+                        FromForwarder::newBuilder,
+                        frame -> frame.getEventsBuilderList().stream()
+                                .filter(event -> event.hasDelivery()
+                                        && !event.getDelivery().getWhole())
+                                .filter(event -> event.getDelivery().getSavingUs() == 0)
+                                .forEach(event -> event.getDeliveryBuilder().clearHoldings())));
+    }
+
+    @Test
+    void anAgentThatEvictsInPlaceOfLoweringBreaksNeverDropped() {
+        assertCaught(
+                Promise.NEVER_DROPPED,
+                "lost its group",
+                "zaps_per_hour: 0\nevents: [{at_s: 2, do: budget, to_share_of_need: 0.7}]\n",
+                bug -> bug.frames(
+                        "agent",
+                        "forwarder",
+                        ToForwarder::newBuilder,
+                        frame -> frame.getCallsBuilderList().stream()
+                                .filter(call -> call.hasInstall())
+                                .flatMap(call -> call.getInstallBuilder().getRecordsBuilderList().stream())
+                                .flatMap(record -> record.getChangesBuilderList().stream())
+                                .filter(change ->
+                                        change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY)
+                                .forEach(change -> change.setGone(true))));
+    }
+
+    @Test
+    void anAgentThatTurnsPrioritiesRoundBreaksPriority() {
+        assertCaught(Promise.PRIORITY, "was lowered", DIP, PlantedBugTest::turnPrioritiesRound);
+    }
+
+    @Test
+    void refusingTheWrongPriorityBreaksPriority() {
+        String events = """
+                events:
+                  - {at_s: 1, do: budget, to_share_of_need: 0.5}
+                  - {at_s: 3, do: arrive, share: 0.5, priority: critical, over_s: 10}
+                """;
+        assertCaught(Promise.PRIORITY, "was refused", events, PlantedBugTest::turnPrioritiesRound);
+    }
+
+    @Test
+    void anAgentThatTakesLateReportsForNewBreaksFresh() {
+        String events = """
+                events:
+                  - {at_s: 0, do: delay_reports, by_s: 6}
+                  - {at_s: 1, do: last_mile, scale: 0.002}
+                """;
+        assertCaught(
+                Promise.FRESH,
+                "no report of the last 5 s",
+                events,
+                bug -> bug.datagrams(
+                        toAgent -> {
+                            if (toAgent.hasReport() && bug.simulation().world().nowMs() > 6_000) {
+                                toAgent.getReportBuilder()
+                                        .setMeasuredMs(toAgent.getReport().getMeasuredMs() + 5_900);
+                            }
+                        },
+                        toViewer -> {}));
+    }
+
+    @Test
+    void anAgentThatNeverNoticesBreaksCutOff() {
+        String events = """
+                events:
+                  - {at_s: 1, do: cut_off, for_s: 12}
+                  - {at_s: 5, do: arrive, share: 0.2}
+                """;
+        assertCaught(
+                Promise.CUT_OFF,
+                "was not refused",
+                events,
+                bug -> bug.datagrams(toAgent -> {}, toViewer -> {
+                    if (toViewer.getAnswer().getReason() == Reason.CUT_OFF) {
+                        toViewer.getAnswerBuilder().setOutcome(Answer.Outcome.PENDING);
+                    }
+                }));
+    }
+
+    static void turnPrioritiesRound(Tampering bug) {
+        bug.frames(
+                "agent",
+                "controller",
+                AgentFrame::newBuilder,
+                frame -> frame.getMessagesBuilderList().stream()
+                        .flatMap(message -> message.getRequestsBuilderList().stream())
+                        .filter(request -> request.getPriority() != Priority.PRIORITY_UNSPECIFIED)
+                        .forEach(request -> request.setPriorityValue(5 - request.getPriorityValue())));
+    }
+
+    private static void restoreOnceDown(World world, Machine machine, SimDisk.Copy copy) {
+        if (machine.isRunning()) {
+            world.after(Duration.ofMillis(100), () -> restoreOnceDown(world, machine, copy));
+        } else {
+            machine.disk().restore(copy);
+        }
+    }
+
+    static void assertCaught(Promise promise, String words, String events, Consumer<Tampering> bug) {
+        Plot plot = Plot.of(1, FLEET + events);
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                .isEmpty();
+
+        Simulation buggy = new Simulation(plot, HistoryStore.inMemory());
+        bug.accept(new Tampering(buggy, plot.scenario()));
+        SeedOutcome outcome = buggy.run();
+        assertThat(outcome.crash()).isNull();
+        assertThat(outcome.verdict().passed()).isFalse();
+        assertThat(outcome.verdict().violations())
+                .anyMatch(violation ->
+                        violation.promise() == promise && violation.what().contains(words));
+    }
+}
