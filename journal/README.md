@@ -1,10 +1,7 @@
 # The journal
 
 Each note records one design decision: the problem, the options with their numbers, and why one won. A note describes the code as it was when the note was written.
-[The manual](../README.md#manual) describes the present.
-
-The pages in `internals/` are different: they describe the present workings of [replication](internals/replication.md), [the site protocol](internals/site-protocol.md), [the planner](internals/planner.md),
-[the link filter](internals/link-filter.md), [the agent and forwarder](internals/site.md) and [the lab](internals/lab.md), in more detail than the manual.
+[The manual](../README.md#manual) describes the present, and [its architecture page](../docs/architecture.md#working-on-the-code) leads to the internals.
 
 ## Planning and promises
 

@@ -1,6 +1,6 @@
 # Silent failures, and who is blamed for loss
 
-An operator's trial of 0.3.0 killed a link monitor and then shrank the uplink. `status` said `ok`, and `why` told a premium viewer
+A trial of 0.3.0 killed a link monitor and then shrank the uplink. `status` said `ok`, and `why` told a premium viewer
 that its own line had been failing. A stream at three times its declared rate raised nothing either. In each case the
 site had the evidence and nobody read it. None of the losing options below was built; they lost on reading.
 

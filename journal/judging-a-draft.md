@@ -34,7 +34,7 @@ came with the rise, which is held. The oracle allowed for that only if the wait 
 | Raises went over a held budget. | The guess was right: the offer counted on lowering lower priorities, and the fit, which knows the real budget, did not lower them. A script reached 3,000 kbit/s under a held 2,000. Fitting to the held budget would pass those viewers over. So on a flapping uplink a raise now spends only what is free. A steady uplink's hold keeps the old rule, because a raise that was due before the rise would otherwise be late. |
 | At 6% of need, an earlier trial refused 10.6% of critical requests and 21.8% of basic ones. | That is right. Nobody is parked for a request, so once all are on their lowest tiers, a request for a new channel fails whatever its priority. |
 
-The other five are one line each in the commit "Mend seven small wrong answers of the planner".
+The other five are one line each in commit `f90ac09b`.
 
 ## Quality
 

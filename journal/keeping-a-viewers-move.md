@@ -1,7 +1,7 @@
 # Keeping the move that gave a viewer its tier
 
 A site's history was one ring of four rows for each viewer. Channel changes and refusals fill it, so the rows that go first belong to viewers who sit still.
-An operator's trial found that nine minutes into a cut, up to 31% of lowered viewers had no recorded move. Reading the code showed four more ways to lose it:
+A trial found that nine minutes into a cut, up to 31% of lowered viewers had no recorded move. Reading the code showed four more ways to lose it:
 a snapshot kept 256 rows, an adopted ledger has no records, a story was cut to its newest 64 events, and the newest row may be an assignment that moved nothing.
 
 Only the last option was built.

@@ -32,7 +32,7 @@ Each fix has a scripted test. A seed replays only at the commit that found it, s
 | Gate a cut that starts a hold | Count a recovery only after a cut that moved someone (on paper) | Such a cut would still restart a hold that is running. The gate costs a round trip only at a site where someone waits for uplink. |
 | Correct the tie afterwards | Tie only after a round trip to the new agent (on paper) | That message can be late too. |
 | A leader's clock is ahead only if it has been so for 2 s | Believe the others at once | Built first. Their readings arrive late after a partition, and one of 10,000 `fallback` seeds dated records 4 s back. |
-| Put an unconfirmed fallback back under the lease | Always put it back | Built first (`Put an unconfirmed fallback back with a lost table`). One of 4,000 `fallback` seeds then had a site fall back 851 ms after it was cut off, for a cut that had lasted 7 ms. |
+| Put an unconfirmed fallback back under the lease | Always put it back | Built first (`8fb1270f`). One of 4,000 `fallback` seeds then had a site fall back 851 ms after it was cut off, for a cut that had lasted 7 ms. |
 | | Never put it back, as before | If it was delivered, its viewers rise unmeasured and its number is used twice. The agent cannot tell the two cases apart. |
 
 ## Wrong guesses

@@ -1,23 +1,25 @@
 # Findings that are still open
 
 These are the wrong answers that we know of in 0.4.0. [The manual](../docs/performance.md#the-promises) has the size of the last campaigns, and the goals of speed that are missed.
-No seed is named, since any change to timing gives a seed another history.
+A seed replays its finding only at the commit that is named, since any change to timing gives it another history.
 
 ## The simulation
 
 | Finding | What is known |
 |---|---|
 | A mend leaves a viewer low until it is measured, which breaks `priority`. | The site had lost its forwarder and its owner together, so it could not know whether it had installed a lowering that was on its way. [The mend obeys `fresh`](last-wrong-answers.md#what-is-left). It was seen in one `fallback` seed. |
+| `max_groups` lowers a premium viewer beside a higher open group, which breaks `priority`. | Default seed 2310000021, at `511b6b9e`. Its agent had been killed twice during a cut-off, and the new owner gave it a low ceiling. The checker allows for a takeover only within 8 s of the agent's fault, so this may be a false alarm. |
 
 ## Real processes
 
-All of these runs came before the last fixes.
+These runs came before the last fixes.
 
 | Run | Finding | What is known |
 |---|---|---|
+| The independent check's part `fallbacks`, at `5c79792a` | 79 of 30,394 requests had no answer within 2 s. Those that we read waited about 4 s. | The site was cut off, and its owner and forwarder were killed within 45 ms. The standby did not stand in, and seems not to have heard that the owner had gone. |
 | Every site cut at once, on overloaded machines | Up to 16 of `priority` in a run, in 7 runs of 9. | [The planner lacked measurements](priority-under-load-and-loss.md#every-site-cut-at-once), probably because late reports had put viewers' clocks in doubt. No fix is aimed at it. |
 | The same, [in later runs](overload-is-no-failure.md#measured) | One run in three had 188 needless takeovers and 122 of `priority`. | The takeovers came in its cold start, from silent pulses. The five findings that we read date from then too. |
-| An agent fails, and its standby's host is overloaded | Needless takeovers, and 6 of `priority`. | Not traced. |
+| [An agent fails](overload-is-no-failure.md#when-the-agent-fails-at-the-cut), and its standby's host is overloaded | 51 to 126 needless takeovers in a run, and 0, 1, 6 and 122 of `priority`. | Not traced. Both runs with 122 findings had a window of calls that has been taken back. A first stall of over 100 ms still costs a takeover. |
 | 80,000 viewers, with 30% loss to the controllers | 1,029, 17 and 22 late raises in three runs. | TCP's stalls left the leader without measurements. Digests now [go round by the followers](priority-under-load-and-loss.md#the-detour), but these runs were not repeated. A few viewers that missed their wave are unexplained. |
 | 80,000 viewers changing channel on 2 cores | About 40,000 requests were unsettled at the end in 7 runs of 8, and 5 broke `durable`. | The lab's own viewers ran 17 to 42 s late. |
 | `tools/rolling-upgrade.sh` | 2 of `priority` in one run, as an agent restarted. | Not traced. The checker is not told of the script's restarts, so the script allows late raises just after one. |

@@ -75,4 +75,4 @@ An operator's cut of 7 of the 375 sites, with no failure, took 18 ms at the medi
 
 - We took the second-long gaps between a delivery and its confirmation for TCP's timeouts. The kernel had dropped nothing on loopback; the lanes were waiting for the collector.
 - We gave the agents their shipped limit of 4 GB instead of a larger fixed heap. Allocation, mostly page faults, then took up to 40% of a lane.
-- An answer renumbers every fallen viewer, and we expected that second telling to matter. Pacing it (the commit "Tell new numbers in the same place at the lane's leisure") gained nothing clear, and was reverted.
+- An answer renumbers every fallen viewer, and we expected that second telling to matter. Pacing it (`986d533f`) gained nothing clear, and was reverted.

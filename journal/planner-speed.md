@@ -99,3 +99,25 @@ I expected the filter's arithmetic to dominate. Over half was waiting for the vi
 
 By the benchmark's means, 11,000 channel changes, 6,000 digests, 2,000 plans after a digest and 200 reviews a second come to under a tenth
 of a core. A controller uses about one, so most of its steady cost is outside the planner, or in caches colder than the benchmark's.
+
+## Each kind of work
+
+These figures of `PlannerBenchmark` are from before 0.4.0. One call, with its record built, going round 200,000 viewers' sites so that caches are cold. JDK 17 with a controller's collector
+and compiler flags, on a 32-core AMD EPYC VM. Both versions ran at the same time on a busy machine, where medians differ by up to a half between runs.
+
+| Work | Viewers at the site | p50, µs | p99, µs | Allocated, KB | p50 in 0.1.0 |
+|---|---|---|---|---|---|
+| A join | 667 | 2.6 | 33 | 2.8 | 1.9 |
+| A channel change | 667 | 2.9 | 25 | 2.9 | 2.6 |
+| A channel change at half of need | 667 | 111 | 311 | 44 | 40 |
+| Planning after a digest that lists 20 viewers | 667 | 17 | 78 | 8.3 | 16 |
+| A new leader's first look | 667 | 104 | 183 | 115 | 94 |
+| 667 joins in one record | 667 | 513 | 846 | 570 | 451 |
+| A review | 667 | 331 | 522 | 349 | 259 |
+| A cut to 30% of need | 667 | 331 | 580 | 344 | 346 |
+| | 5,000 | 1,683 | 2,024 | 1,680 | 1,960 |
+| A cut to 3% of need | 667 | 587 | 1,166 | 420 | 393 |
+| | 5,000 | 2,450 | 4,072 | 2,027 | 2,116 |
+
+The slow joins are those that make a channel regroup. The built-in catalog's channels have few distinct ladders; when all 400 differ,
+less is shared, and a cut takes about a third longer.

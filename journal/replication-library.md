@@ -33,7 +33,7 @@ We chose (2). Nothing outside that package names a MicroRaft type.
 
 This page once said that the rules whose mistakes lose data stay the library's. That was false. We set its votes, roles, match
 indexes and flushed index, so the order of syncs, who may vote and what counts towards a commit are ours;
-[the manual](internals/replication.md#what-is-microrafts-and-what-is-ours) has the list. What is left to the library is log matching, the
+[the manual](../docs/internals/replication.md#what-is-microrafts-and-what-is-ours) has the list. What is left to the library is log matching, the
 comparison of logs in a vote, and the bookkeeping of members. That is still worth keeping: it has had no fault in any campaign, and a
 rewrite would start those campaigns from nothing.
 
@@ -69,3 +69,24 @@ each node at 30 to 40 µs each. Measured on a busy shared machine, one node, var
 
 I first guessed that the second was not worth a change to the runtime. The commit before it, ad528a4's parent, has the single
 reading loop. What remains is nearly proportional to entries, not bytes, so the controller's batching decides the cost.
+
+## Replication alone
+
+`ReplicationBenchmark` has three processes with TLS and fsync, 12 shards and 7 MB snapshots. These are three runs at commit `46edfdf`, with the G1 collector, on one 32-core AMD EPYC virtual machine.
+
+| Load on the cluster | Commit p50 | Commit p99 | Cores per controller |
+|---|---|---|---|
+| Idle | | | 0.08-0.12 |
+| 3,000 entries/s | 0.7-0.9 ms | 1.1-6.3 ms | 0.7-0.9 |
+| 9,000 entries/s | 0.7-1.1 ms | 1.5-13 ms | 1.4-1.6 |
+| 60 MB/s | 1.0-1.6 ms | 5.4-8.7 ms | 0.9-1.2 |
+| 60 MB/s in the first 5 s after starting | 1.1-1.9 ms | 58-63 ms | 2.0-2.6 |
+
+| Longest gap in a shard's commits, nine faults each | Median | Range |
+|---|---|---|
+| Leader paused | 43 ms | 32-49 ms |
+| Leader killed | 41 ms | 33-57 ms |
+| Handing back after a pause | 13 ms | 9-33 ms |
+| Handing back after a restart | 29 ms | 24-90 ms |
+
+All three, killed and started together, served again in 2.3 to 2.5 s.

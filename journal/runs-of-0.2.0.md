@@ -101,7 +101,7 @@ A series has 20 storms. The first four rows are three series each, with differen
 | All 40,000 move: `pause --every 8 --storms 4 --share 0.03` | | 36 | 85 | 142 | 88 | 88 | 142 |
 | Very uneven sites: `pause --every 6 --storms 12 --spread 0.9` | | 29 | 73 | 131 | 85 | 78 | 131 |
 
-Kills are slowest because the controller killed one storm earlier is still [warming up](internals/replication.md#succession). The victim thus leads half of the
+Kills are slowest because the controller killed one storm earlier is still [warming up](../docs/internals/replication.md#succession). The victim thus leads half of the
 sites, and one survivor takes nearly all of them.
 
 ### The other goals
@@ -230,7 +230,7 @@ it is 1.0 s for `whatif all`, 1.2 s for `config apply` and 1.4 s for `config dif
 | Cases judged, millions | 36.6 | 21.6 | 1.4 | 19.3 | 17.4 | 4.3 | 1.1 |
 | Seeds that fail | 1 | 0 | 0 | 0 | 27 | 2 | 0 |
 
-In the other two seeds one request is never settled. The [planner's fuzzer](internals/planner.md#checks-and-figures) had 28 findings in 103 million records
+In the other two seeds one request is never settled. The [planner's fuzzer](../docs/internals/planner.md#checks) had 28 findings in 103 million records
 (`-Dseed=1000000 -Dseeds=430000`), none of them a lowered viewer that is passed over; four have been fixed since.
 
 The tests run the first 40 seeds. `PlantedBugTest` gives a running node a bug for each promise, by rewriting what it sends, and requires

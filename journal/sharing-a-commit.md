@@ -67,7 +67,7 @@ None of these shows by itself in the CPU, through that noise.
 
 | Trial | Result |
 |---|---|
-| Routine entries go to one follower at once, and to the other every 40 ms, or after 3 ms without a commit (the commit "Try sending routine entries to one follower, and to the other in batches") | Commits took 3 ms here, so the wait ran out. No CPU was saved, and commits took 3.4-4.3 ms against 2.8-3.2. It may pay where they take 1 ms |
+| Routine entries go to one follower at once, and to the other every 40 ms, or after 3 ms without a commit (`b7ce9dc7`) | Commits took 3 ms here, so the wait ran out. No CPU was saved, and commits took 3.4-4.3 ms against 2.8-3.2. It may pay where they take 1 ms |
 | A beat of 2.5 ms | The wait fell by 1.2 ms, but with a third more entries a commit took 6 ms instead of 3. One run, on a busier host |
 | Two threads for each leader; G1 with huge pages; less inlining | Nothing clear |
 | Commit notices every 100 ms instead of 20 | Not timed alone. Dropped, since followers would judge cuts by an older ledger |

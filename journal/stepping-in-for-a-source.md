@@ -21,7 +21,7 @@ And `tiercast budget ID MBPS --source NAME` still speaks as that source, numbere
 
 ## The need of a site that is cut off
 
-Without a fresh measurement a viewer's ceiling is its present tier. That is right for deciding, but it made the need equal to the load: 59 Mbit/s for 316 in an operator's trial.
+Without a fresh measurement a viewer's ceiling is its present tier. That is right for deciding, but it made the need equal to the load: 59 Mbit/s for 316 in one trial.
 Estimates now use each link as last heard. A preview of a cut still plans with what is fresh, since the real cut will.
 
 Saying only "unknown" lost, because the need matters most when the link is in trouble. A controller that never heard the site takes rationed and parked viewers to have good links.

@@ -3,7 +3,7 @@
 **Problem.** A 100 ms time-to-fit leaves about 45 ms from a leader's failure to a successor's first commit. A timed-out election
 takes 170 ms or more, and shortening its timeouts splits votes, because the random wait is all that separates candidates.
 
-**What was built** is in [the manual](internals/replication.md#succession): pulses between nodes instead of per-shard timeouts, and
+**What was built** is in [the manual](../docs/internals/replication.md#succession): pulses between nodes instead of per-shard timeouts, and
 a reported *vacancy* in place of the pre-vote. The design proposed a successor named beforehand. A named successor is behind
 whenever the other follower acknowledged last, which under load is often, and then needs a fallback timeout. A vacancy carries the
 sender's last entry, so both survivors work out the same winner in one message, and the name only breaks ties. No plain timed-out

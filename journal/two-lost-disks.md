@@ -14,7 +14,7 @@ Only the last was built.
 | Let empty replicas vote once all three have answered | It is what recovery does, but unasked it loses acknowledged decisions in silence, and a disk that was only unmounted could have been brought back. |
 | Rewrite the survivor's folder offline as a cluster of one, and add the others again | It needs a stop of the survivor, a shell on its machine and two changes of membership. In a larger cluster each shard has a different survivor. |
 | Take a backup from the survivor, and restore it | A backup needs a quorum, and a restore stops the shards that are healthy too. |
-| **Tell the empty replicas that they may vote** | An empty disk then counts as an old one, which the [start-up rule](internals/replication.md#the-start-up-rule) already handles: it votes for no log behind the survivor's. |
+| **Tell the empty replicas that they may vote** | An empty disk then counts as an old one, which the [start-up rule](../docs/internals/replication.md#the-start-up-rule) already handles: it votes for no log behind the survivor's. |
 
 The permission is one flag in memory, and a restart forgets it. A replica takes it only while it is empty and has no leader. The command names no controller, since the start-up answers already say who has the longest log.
 

@@ -1,6 +1,6 @@
 /*
  * One shard's succession, start-up rule, pledges and change of members, for the spin model checker.
- * tools/model/check runs it. journal/internals/replication.md says what it shows and what it leaves out.
+ * tools/model/check runs it. docs/internals/replication.md says what it shows and what it leaves out.
  *
  * A step is one replica acting, or one message and its answer. A replica that is down, paused or cut off is one that
  * takes no steps. Any voter may stand at any time, which covers whatever the reports of vacancies could decide.

@@ -8,7 +8,7 @@ import network
 from judge.commits import Commit, Placement, commits
 from judge.evidence import FRESH_S, Evidence, State, unless
 
-MOST_HEADROOM = 1.32  # journal/internals/link-filter.md
+MOST_HEADROOM = 1.32  # docs/internals/link-filter.md
 
 
 def moves_up_rest_on_a_fresh_report(e: Evidence) -> Iterator[str | None]:

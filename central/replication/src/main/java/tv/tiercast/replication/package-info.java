@@ -1,5 +1,5 @@
 /**
- * Replicated shards, as journal/internals/replication.md describes. The layer above sees only this package: start at
+ * Replicated shards, as docs/internals/replication.md describes. The layer above sees only this package: start at
  * {@code Cluster}.
  */
 package tv.tiercast.replication;

@@ -1,5 +1,5 @@
 /**
- * Turns viewers' reports into link states, as docs/damping.md describes. journal/internals/link-filter.md has the exact
+ * Turns viewers' reports into link states, as docs/damping.md describes. docs/internals/link-filter.md has the exact
  * rules. Start at {@code LinkFilter}.
  */
 package tv.tiercast.core.link;

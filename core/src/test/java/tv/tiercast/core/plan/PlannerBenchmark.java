@@ -21,7 +21,7 @@ import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /**
- * The figures of journal/internals/planner.md; it runs only when named with {@code -Dtest}. Each timing is of one call to the planner,
+ * The figures of journal/planner-speed.md; it runs only when named with {@code -Dtest}. Each timing is of one call to the planner,
  * record included. The calls go round 200,000 viewers' sites, so that they find the caches as cold as a controller does.
  */
 @TestMethodOrder(MethodOrderer.MethodName.class)

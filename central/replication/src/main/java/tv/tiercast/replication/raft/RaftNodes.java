@@ -38,7 +38,7 @@ final class RaftNodes {
     static void requireKnownVersion(@Nullable String found) {
         if (!LIBRARY_VERSION.equals(found)) {
             throw new IllegalStateException("replication works only with MicroRaft " + LIBRARY_VERSION + ", not "
-                    + found + "; see journal/internals/replication.md before changing it");
+                    + found + "; see docs/internals/replication.md before changing it");
         }
     }
 

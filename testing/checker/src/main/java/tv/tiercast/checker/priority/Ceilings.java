@@ -9,7 +9,7 @@ import tv.tiercast.checker.replay.ReplayedViewer;
 
 /**
  * Works out what viewers' ceilings must have been from what they reported and how they were moved, by the rules of
- * journal/internals/link-filter.md. Wherever those leave the filter a choice, it assumes the lower ceiling.
+ * docs/internals/link-filter.md. Wherever those leave the filter a choice, it assumes the lower ceiling.
  */
 final class Ceilings {
 
