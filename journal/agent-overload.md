@@ -11,7 +11,7 @@ Netty counts datagrams and not batches, so it read one. Between any two it ran a
 ## What we chose
 
 The measure is how many datagrams the lane has read without finding its socket empty. It needs no clock, and means the same
-on any CPU and with any buffer. Past 2,048 the lane gives up what it can (`Triage`): at first most reports (but see below), recalls of quiet viewers,
+on any CPU and with any buffer. Past 2,048 the lane gives up what it can (`DatagramShedder`): at first most reports (but see below), recalls of quiet viewers,
 repeats of assignments, and Hellos that are only retries standing in the queue behind the first.
 
 A socket of its own for requests was the obvious design, and we did not build it. Clients in the field know one port, and

@@ -37,7 +37,7 @@ Times are at p99, in ms, and takeovers include the cold start. Other work landed
 We did not time the heaps, the pulse, the hearing and the patience apart. The run with 188 takeovers had them all in its cold start, from silent pulses, and the five findings that we read date from then too.
 
 The goals of 150 ms for the fit and 500 for joins are missed. Joins follow the lab's own lag almost exactly: the slowest requests were sent seconds after they were due. In the 3.7 s after a link cut, one host spent
-3.2 core-seconds in the agent's lanes, 2.9 in the viewers, 2.7 in optimising compilers, 1.0 in the forwarder and 0.75 in the test network's tunnel. Building the questions and judging the answers (`Gate.release`) was 8% of the lanes, so we left the mend as it is.
+3.2 core-seconds in the agent's lanes, 2.9 in the viewers, 2.7 in optimising compilers, 1.0 in the forwarder and 0.75 in the test network's tunnel. Building the questions and judging the answers (`InstallGate.release`) was 8% of the lanes, so we left the mend as it is.
 We did not profile the leader, since no controller changed in these cuts.
 
 ## What patience costs

@@ -42,7 +42,7 @@ The second host's syncs were slow in the third and fourth rows. Without real tim
 
 ## The design
 
-`Urgency` ranks the threads on a cut's path. The process needs `LimitRTPRIO`, which the units set, or root. It goes without, and says so once, if it is refused or was started under `nice`.
+`WorkUrgency` ranks the threads on a cut's path. The process needs `LimitRTPRIO`, which the units set, or root. It goes without, and says so once, if it is refused or was started under `nice`.
 
 A real-time thread that never sleeps starves the collector and the compiler that it depends on, and the machine's other programs. `RealTimeGovernor` therefore looks four times a second, and makes all of a node's threads ordinary
 if one used over 75% of a core, or all together half of the machine. They return after a calm second.
