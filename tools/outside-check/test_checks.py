@@ -250,6 +250,18 @@ class ChecksTest(unittest.TestCase):
                 mended = change("back", version=11, rows=[row(LOW, 11, kbps)], decisions=[changed, back])
                 self.assertEqual(broken, [check for check in checks if complaints(check, asks, mended)])
 
+    def test_a_mend_may_give_an_undelivered_change_of_channel_its_own_guess_again_and_no_more(self):
+        asks = add(event("request", 49.9, viewer=LOW, key=15, channel=3))
+        check = fresh.nobody_passes_its_installed_tier_unmeasured
+        cases = (3, 2500, True, False), (3, 5000, True, True), (3, 2500, False, True), (2, 2500, True, True)
+        for channel, kbps, mend, broken in cases:
+            with self.subTest(channel=channel, kbps=kbps, mend=mend):
+                changes = (2500, 1, 15), (400, BUDGET, 0), (kbps, RECOVERY, 0)
+                records = [record(10 + n, 30_000) | {"changes": [(LOW, channel, *c, 4)]} for n, c in enumerate(changes)]
+                records[-1]["mend"] = mend
+                back = change("back", version=12, decisions=records)
+                self.assertEqual(broken, bool(complaints(check, asks, back)))
+
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits
         self.assertFalse(complaints(check, change("low lowered", budget=6000)))
