@@ -262,6 +262,21 @@ class ChecksTest(unittest.TestCase):
                 back = change("back", version=12, decisions=records)
                 self.assertEqual(broken, bool(complaints(check, asks, back)))
 
+    def test_one_who_enters_a_waiting_viewers_group_takes_its_room_unless_it_can_rise_with_it(self):
+        for link_kbps, broken in ((AMPLE_KBPS, False), (1500, True)):
+            beside = change("low resumes", rows=[row(HIGH, 6, 1000, RECOVERY), row(LOW, 6, 400, channel=HIGH)])
+            enters = change("high raised", rows=[row(LOW, 7, 1000, RECOVERY, channel=HIGH)])
+            doctors = *robbed(5500, 31), beside, enters, change("low reports", kbps=link_kbps)
+            self.assertEqual(broken, bool(complaints(priority.freed_room_goes_to_higher_ones_first, *doctors)))
+
+    def test_a_change_takes_uplink_if_its_viewer_could_share_a_group_where_it_is(self):
+        for link_kbps, broken in ((AMPLE_KBPS, False), (600, True)):
+            beside = change("low resumes", rows=[row(HIGH, 6, 1000, RECOVERY), row(LOW, 6, 400, channel=HIGH)])
+            refused = change("high raised", rows=[], refusals=[(LOW, 3, 15, 4)])
+            doctors = *robbed(2950, 31), beside, refused, change("low reports", kbps=link_kbps)
+            found = complaints(priority.refused_only_when_nothing_makes_room, *doctors)
+            self.assertEqual(broken, any(f"viewer {LOW} " in complaint for complaint in found))
+
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits
         self.assertFalse(complaints(check, change("low lowered", budget=6000)))

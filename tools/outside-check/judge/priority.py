@@ -56,13 +56,26 @@ def refused_only_when_nothing_makes_room(e: Evidence) -> Iterator[str | None]:
     for commit in commits(e):
         for viewer, (channel, _, priority) in commit.refusals:
             cost: float = commit.ledger.cost_with(viewer, channel, LOWEST, priority - 1)
-            if commit.ledger.cost(priority - 1) < cost <= commit.budget:
+            if _least_cost_if_it_stays(e, commit, viewer, priority) < cost <= commit.budget:
                 cost += commit.kept_kbps(priority) + _wanted_above(e, commit, priority)
             if cost < math.inf:
                 yield unless(
                     cost > commit.budget,
                     lambda: f"{commit}: viewer {viewer} was refused, yet {cost} of {commit.budget} would do",
                 )
+
+
+def _least_cost_if_it_stays(e: Evidence, commit: Commit, viewer: int, priority: int) -> int:
+    """It need not keep a group of its own, if its link carries one that a higher priority has on its channel."""
+    ledger, seat = commit.ledger, commit.ledger.seats.get(viewer)
+    kept = (s.kbps for s in ledger.seats.values() if seat and s.channel == seat.channel and s.priority < priority)
+    rides = any(kbps and _link_carries(e, commit, viewer, kbps) for kbps in kept)
+    with ledger.supposing({viewer: None} if rides else {}):
+        return ledger.cost(priority - 1)
+
+
+def _link_carries(e: Evidence, commit: Commit, viewer: int, kbps: int) -> bool:
+    return min(e.reported(viewer, commit.state.accepted, commit.state.accepted), default=0) >= kbps
 
 
 def _wanted_above(e: Evidence, commit: Commit, priority: int) -> int:
@@ -119,13 +132,22 @@ def _take(e: Evidence, commit: Commit, priority: int, takers: list[Placement]) -
         after = _reach(e, commit, {kind: viewer for kind, viewer in alike.items() if before[kind]}, pinned)
         for viewer, seat in below:
             if (kind := (seat, goal_kbps(e, viewer))) in after:
-                lost = before[kind] - after[kind]
+                lost = {k for k in before[kind] - after[kind] if not _takes_along(e, commit, viewer, k, pinned)}
                 if lost or (True not in cases and not parked and e.people[viewer]["habit"] != "steady"):
                     silent = not parked and is_silent(e, viewer, commit.state.accepted)
                     if (lost or silent) and (parked or surely_claims(e, viewer, commit)):
                         complaint = f"{commit}: viewer {viewer} at {seat} lost its room for {lost} to {takers[:2]}"
                         cases[silent] = complaint if lost else None
     return list(cases.items())
+
+
+def _takes_along(e: Evidence, commit: Commit, viewer: int, kbps: int, pinned: dict[int, Seat]) -> bool:
+    """Whether the tier is still in reach if those who entered the viewer's own group rise with it."""
+    group = commit.ledger.seats[viewer][:2]
+    inside = {v: seat._replace(kbps=kbps) for v, seat in pinned.items() if seat[:2] == group}
+    riders = {v: seat for v, seat in inside.items() if _link_carries(e, commit, v, kbps)}
+    with commit.ledger.supposing(pinned | riders):
+        return bool(riders) and kbps in _in_reach(e, commit.ledger, viewer, kbps, commit.budget)
 
 
 def _has_gained(placement: Placement, over_the_parked: bool) -> bool:
