@@ -277,6 +277,13 @@ class ChecksTest(unittest.TestCase):
             found = complaints(priority.refused_only_when_nothing_makes_room, *doctors)
             self.assertEqual(broken, any(f"viewer {LOW} " in complaint for complaint in found))
 
+    def test_a_repeated_request_that_leaves_a_parked_viewer_where_it_is_admits_nobody(self):
+        asks = add(event("request", 21, viewer=LOW, key=15, channel=2))
+        for key, broken in ((12, False), (15, True)):
+            again = record(6, 400) | {"changes": [(LOW, 2, 0, 1, key, 4)]}
+            shown = change("low resumes", rows=[row(LOW, 6, 0)], decisions=[again])
+            self.assertEqual(broken, bool(complaints(priority.nobody_is_admitted_to_the_slate, asks, shown)))
+
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits
         self.assertFalse(complaints(check, change("low lowered", budget=6000)))

@@ -174,7 +174,7 @@ def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: i
     takes_back = repeats and old and held and held.channel == channel != old.channel
     if held and takes_back:  # an admission that was never delivered: the viewer has been on this channel all along
         old = Seat(channel, held.kbps, held.priority)
-    requested = bool(request and not (repeats and (reranks or takes_back)))
+    requested = bool(request and not (repeats and (reranks or takes_back or old == new)))
     present_kbps = old.kbps if old else 0
     had_kbps = present_kbps
     if held and held.channel == channel:
