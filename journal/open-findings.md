@@ -16,7 +16,7 @@ These runs came before the last fixes.
 
 | Run | Finding | What is known |
 |---|---|---|
-| The independent check's part `fallbacks`, at `5c79792a` | 79 of 30,394 requests had no answer within 2 s. Those that we read waited about 4 s. | The site was cut off, and its owner and forwarder were killed within 45 ms. The standby did not stand in, and seems not to have heard that the owner had gone. |
+| The independent check's part `fallbacks`, at `5c79792a` | 79 of 30,394 requests had no answer within 2 s. Those that we read waited about 4 s. | The site was cut off, and its owner and forwarder were killed within 45 ms. By our reading, the forwarder died before it had told the standby that the owner was gone. Nobody then stands in until one of them is back, as in 0.3.0. The answers were late, and none was wrong. |
 | Every site cut at once, on overloaded machines | Up to 16 of `priority` in a run, in 7 runs of 9. | [The planner lacked measurements](priority-under-load-and-loss.md#every-site-cut-at-once), probably because late reports had put viewers' clocks in doubt. No fix is aimed at it. |
 | The same, [in later runs](overload-is-no-failure.md#measured) | One run in three had 188 needless takeovers and 122 of `priority`. | The takeovers came in its cold start, from silent pulses. The five findings that we read date from then too. |
 | [An agent fails](overload-is-no-failure.md#when-the-agent-fails-at-the-cut), and its standby's host is overloaded | 51 to 126 needless takeovers in a run, and 0, 1, 6 and 122 of `priority`. | Not traced. Both runs with 122 findings had a window of calls that has been taken back. A first stall of over 100 ms still costs a takeover. |
