@@ -50,6 +50,8 @@ The forwarder allows eight times the longest gap of the last 10 s, if that was 6
 | 75 ms | 6 | 701 | 47 |
 | 75 and 400 ms | 6 | 1,981 | 47 |
 
+Every figure here is for the limit of 2 s. It is now 1.7 s, because the independent check saw requests wait 2.1 s for the takeover from a paused owner.
+
 Requests and an operator's cut wait for the grant. A link's cut does not, for up to 40 sites a second in each lane. A first stall of over 100 ms gives no warning, and still costs a takeover.
 
 ## When the agent fails at the cut

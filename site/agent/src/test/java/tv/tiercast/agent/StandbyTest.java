@@ -207,6 +207,19 @@ class StandbyTest {
     }
 
     @Test
+    void aRequestIsAnsweredWithinTwoSecondsHoweverLateItsPausedOwnersPulsesHaveBeen() {
+        rig.run(3_000);
+        stallOwner(75);
+        stallOwner(400);
+
+        rig.agent.pause();
+        viewer.ask(6);
+
+        rig.await("the takeover", 1_800, () -> epoch() == 2);
+        assertThat(viewer.outcome(200)).isNotNull();
+    }
+
+    @Test
     void anOwnerThatIsKilledIsReplacedAtOnceHoweverLateItsPulsesHaveBeen() {
         rig.run(3_000);
         stallOwner(75);

@@ -8,7 +8,9 @@ final class PulsePatience {
     static final long CHECK_MS = 10;
 
     private static final int USUAL_CHECKS = 10;
-    private static final int MOST_CHECKS = 200;
+
+    /** A request may wait 2 s, and the standby needs some of that to take over and answer. */
+    private static final int MOST_CHECKS = 170;
 
     /** Two pulses have failed to come in their turns. */
     private static final int LATE_CHECKS = 6;
