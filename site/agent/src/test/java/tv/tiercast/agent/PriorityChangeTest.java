@@ -119,6 +119,24 @@ class PriorityChangeTest {
         assertThat(held()).isEqualTo(PREMIUM);
     }
 
+    @Test
+    void anEarlierRulingThatComesLateUndoesNoOverride() {
+        rule(BASIC);
+        version = 5;
+        rule(CRITICAL);
+        assertThat(held()).isEqualTo(BASIC);
+    }
+
+    @Test
+    void aRestoredClusterTakesTheOverridesBackOverNewLinks() {
+        rule(BASIC);
+        rig.world.network().resetLinks(rig.agent, rig.cluster);
+        rig.run(3_000);
+        version = 5;
+        rule(PREMIUM);
+        assertThat(held()).isEqualTo(PREMIUM);
+    }
+
     private void rule(Priority priority) {
         SiteKeys keys = MasterKeys.forSite(rig.controllers.masters, version++, SITE).toBuilder()
                 .setOverrides(PriorityOverrides.NONE

@@ -34,6 +34,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     long topologyVersion = UNKNOWN;
     long configVersion = UNKNOWN;
     long stallEndedMs;
+    long openedMs;
     private long presenceMs;
     private long connections;
 
@@ -113,6 +114,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void onLink(boolean up) {
         connections++;
+        openedMs = up ? clock.nowMs() : openedMs;
         presenceMs = 0;
         shards.clear();
         topologyVersion = UNKNOWN;

@@ -94,6 +94,11 @@ public final class ShardRoute {
         return route != null && (route.relay() || route.link().equals(link));
     }
 
+    /** When a link to one of the replicas last opened. */
+    public long lastOpenedMs() {
+        return replicas.stream().mapToLong(replica -> replica.openedMs).max().orElse(0);
+    }
+
     public boolean cutOff(long nowMs) {
         boolean lost = heardMs != NEVER && (route == null || nowMs - Math.max(heardMs, datagramMs) > SILENT_CUT_OFF_MS);
         return lost || nowMs - servedMs > UNSERVED_CUT_OFF_MS;

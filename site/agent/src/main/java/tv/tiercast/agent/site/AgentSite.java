@@ -116,7 +116,7 @@ public final class AgentSite implements Standing {
             LOG.error("Site {}: {}", id, lastError);
         }
         if (message.hasKeys()) {
-            keyring.onKeys(message.getKeys(), shard().isLedThrough(from));
+            keyring.onKeys(message.getKeys(), shard().isLedThrough(from), shard().lastOpenedMs(), nowMs);
         }
         if (message.hasSnapshot()) {
             gate.receive(message.getSnapshot());

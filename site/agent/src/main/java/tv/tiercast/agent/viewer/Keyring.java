@@ -25,6 +25,8 @@ public final class Keyring {
     /** What a forwarder keeps. */
     private static final int MAX_NOTE_BYTES = 64 << 10;
 
+    private static final long NEVER = Long.MIN_VALUE;
+
     final MemberFacts members;
 
     private final int site;
@@ -34,6 +36,9 @@ public final class Keyring {
     private ByteString keyBytes = ByteString.EMPTY;
     private List<Long> revokedTokens = List.of();
     private long version;
+    /** When a controller last sent this version. */
+    private long confirmedMs = NEVER;
+
     private PriorityOverrides overrides = PriorityOverrides.NONE;
     private boolean doubted = true;
 
@@ -60,10 +65,14 @@ public final class Keyring {
         return keyBytes.isEmpty() ? keyBytes : note;
     }
 
-    /** Only the leader can take them back to an earlier version, as after a restore; another replica may just be late. */
-    public void onKeys(SiteKeys sent, boolean fromLeader) {
-        if (fromLeader || sent.getVersion() >= version) {
+    /**
+     * Only a restored cluster takes them back to an earlier version, and only through its leader. It comes on new links, so
+     * unless one has opened since, the sender is just late, or its words have waited behind a partition.
+     */
+    public void onKeys(SiteKeys sent, boolean fromLeader, long linkOpenedMs, long nowMs) {
+        if (sent.getVersion() >= version || (fromLeader && linkOpenedMs > confirmedMs)) {
             set(sent);
+            confirmedMs = nowMs;
         }
         doubted = false;
     }
@@ -144,6 +153,7 @@ public final class Keyring {
         if (!bytes.equals(keyBytes)) {
             keyBytes = bytes;
             note = null;
+            confirmedMs = next.getVersion() == version ? confirmedMs : NEVER;
             version = next.getVersion();
             if (!next.getOverrides().equals(overrides.columns())) {
                 overrides = new PriorityOverrides(next.getOverrides());

@@ -30,11 +30,11 @@ class KeyringTest {
             silences.put(viewer, 200);
         }
         owner.members.noteSilences(silences);
-        owner.onKeys(keys.build(), true);
+        owner.onKeys(keys.build(), true, 0, 0);
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
         assertThat(successor().silentMs(VIEWERS.get(0))).isEqualTo(200_000);
 
-        owner.onKeys(keys.clearOverrides().build(), true);
+        owner.onKeys(keys.clearOverrides().build(), true, 0, 0);
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
     }
 
