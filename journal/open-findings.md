@@ -3,20 +3,27 @@
 These are the wrong answers that we know of in 0.4.0. [The manual](../docs/performance.md#the-promises) has the size of the last campaigns, and the goals of speed that are missed.
 A seed replays its finding only at the commit that is named, since any change to timing gives it another history.
 
-## The simulation
+## The simulation and the fuzzer
 
-| Finding | What is known |
-|---|---|
-| A mend leaves a viewer low until it is measured, which breaks `priority`. | The site had lost its forwarder and its owner together, so it could not know whether it had installed a lowering that was on its way. [The mend obeys `fresh`](last-wrong-answers.md#what-is-left). It was seen in one `fallback` seed. |
-| `max_groups` lowers a premium viewer beside a higher open group, which breaks `priority`. | Default seed 2310000021, at `511b6b9e`. Its agent had been killed twice during a cut-off, and the new owner gave it a low ceiling. The checker allows for a takeover only within 8 s of the agent's fault, so this may be a false alarm. |
+All of these break `priority`. The seeds replay at `e651b657`, unless another commit is named.
+
+| Seed | Finding | What is known |
+|---|---|---|
+| Default 3038001855 | Room is kept for a refused request for over 10 s, so a lower priority is refused. | The 10 s run on the agent's clock, which stood still during a pause of 9.2 s. The leader should move the holds' clock on by the time that was lost, as it does for a new owner. That is untried. |
+| `long` 3037100054 | A lower priority's join takes the room of a viewer whose reports are sparse. | The viewer's ceiling was only one tier up and counted as its goal, so no more room was kept. By our reading, the rule for a slow viewer's lone report set it. Such a state should keep the claim, which is untried. |
+| `long` 3048000053 | A basic viewer is raised after 12.7 s, where 11 are allowed. | A review left the viewer to its timer because the site was restless. It then ended that spell by regrouping, which stopped the timers until the next review. Reviewing again at once cured the seed in a trial. |
+| Fuzzer, `silence` -308998693 | A basic viewer is not raised into free uplink in time. | Its priority was offered room that needed a regrouping, so the draft was rejected and it got nothing. Offering it the room that needs none cured the seed in a trial. |
+| `lines` 3007100602; default 2310000021, at `511b6b9e` | A premium viewer loses room or is lowered just after a cut-off. | We take this for the checker's mistake. The agent was killed during the cut-off, so the takeover came later than the 8 s that the checker allows. Allowing for that cleared both histories in a trial. |
+| One `fallback` seed, on a build that was not kept | A mend leaves a viewer low until it is measured. | The site had lost its forwarder and its owner together, so it could not know whether it had installed a lowering that was on its way. [The mend obeys `fresh`](last-wrong-answers.md#what-is-left). |
 
 ## Real processes
 
-These runs came before the last fixes.
+Most of these runs came before the last fixes.
 
 | Run | Finding | What is known |
 |---|---|---|
 | The independent check's part `fallbacks`, at `5c79792a` | 79 of 30,394 requests had no answer within 2 s. Those that we read waited about 4 s. | The site was cut off, and its owner and forwarder were killed within 45 ms. By our reading, the forwarder died before it had told the standby that the owner was gone. Nobody then stands in until one of them is back, as in 0.3.0. The answers were late, and none was wrong. |
+| Its short run, on a starved machine | An agent that had just restarted stood still for 1.8 s, in one run of about 50. | Not traced. |
 | Every site cut at once, on overloaded machines | Up to 16 of `priority` in a run, in 7 runs of 9. | [The planner lacked measurements](priority-under-load-and-loss.md#every-site-cut-at-once), probably because late reports had put viewers' clocks in doubt. No fix is aimed at it. |
 | The same, [in later runs](overload-is-no-failure.md#measured) | One run in three had 188 needless takeovers and 122 of `priority`. | The takeovers came in its cold start, from silent pulses. The five findings that we read date from then too. |
 | [An agent fails](overload-is-no-failure.md#when-the-agent-fails-at-the-cut), and its standby's host is overloaded | 51 to 126 needless takeovers in a run, and 0, 1, 6 and 122 of `priority`. | Not traced. Both runs with 122 findings had a window of calls that has been taken back. A first stall of over 100 ms still costs a takeover. |
@@ -56,7 +63,7 @@ No hardware switch was tried. That a bridge needs Linux 5.10 is from our knowled
 ## Wrong answers that the checker allows
 
 - A site that loses its forwarder's disk while all its agents are down forgets a fallback that no controller has heard of. It may raise those viewers unmeasured, and lower recently raised ones until they are measured.
-- A request may join an open group that could have been closed to meet a higher priority's claim.
+- A request may join an open group that could have been closed to meet a higher priority's claim. The independent check found that once in each of two runs of its part `lone`.
 - At an unmeasured site, a request whose link is below every open group forces a regrouping, which can only lower others.
 - During a steady uplink's hold, a raise may take the load above the budget from before the rise. It never exceeds the real budget.
 - A takeover prolongs a silent viewer's claim by up to 5 s, and the restart of a lone agent by up to 15 s.
