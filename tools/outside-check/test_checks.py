@@ -284,6 +284,14 @@ class ChecksTest(unittest.TestCase):
             shown = change("low resumes", rows=[row(LOW, 6, 0)], decisions=[again])
             self.assertEqual(broken, bool(complaints(priority.nobody_is_admitted_to_the_slate, asks, shown)))
 
+    def test_a_mend_may_take_an_undelivered_rise_back_to_what_the_request_was_given_and_no_further(self):
+        asks = add(event("request", 49.9, viewer=LOW, key=15, channel=3))
+        for kbps, broken in ((1000, False), (400, True)):
+            changes = (1000, 1, 15), (5000, RECOVERY, 0), (kbps, 1, 0)
+            records = [record(10 + n, 30_000) | {"changes": [(LOW, 3, *c, 4)]} for n, c in enumerate(changes)]
+            back = change("back", version=12, decisions=[*records[:2], records[2] | {"mend": True}])
+            self.assertEqual(broken, bool(complaints(priority.nobody_is_lowered_past_a_tier_that_fits, asks, back)))
+
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits
         self.assertFalse(complaints(check, change("low lowered", budget=6000)))

@@ -30,6 +30,7 @@ class Placement(NamedTuple):
     requested: bool
     present_kbps: int  # what it was planned from: in a mend, no more than the viewer really held
     had_kbps: int  # only more is a gain: in a mend, no less than the viewer really held
+    given_kbps: int  # in a mend of a viewer that holds nothing of its channel yet, what its request was given
 
     @property
     def is_move(self) -> bool:
@@ -177,6 +178,16 @@ def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: i
     requested = bool(request and not (repeats and (reranks or takes_back or old == new)))
     present_kbps = old.kbps if old else 0
     had_kbps = present_kbps
+    given_kbps = 0
     if held and held.channel == channel:
         present_kbps, had_kbps = sorted((present_kbps, held.kbps))
-    return Placement(viewer, old, new, reason, requested, present_kbps, had_kbps)
+    elif mended and (given_kbps := _given_kbps(state, decision, viewer, channel)):
+        present_kbps = min(present_kbps, given_kbps)
+    return Placement(viewer, old, new, reason, requested, present_kbps, had_kbps, given_kbps)
+
+
+def _given_kbps(state: State, mend: dict, viewer: int, channel: int) -> int:
+    """By an earlier record of the same install; 0 if none shows it."""
+    changes = (change for d in state.decisions if d["version"] < mend["version"] for change in d.get("changes", ()))
+    given = [kbps for who, to, kbps, _, key, _ in changes if (who, to) == (viewer, channel) and key]
+    return given[-1] if given else 0

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import network
 from judge.commits import Commit, Placement, commits
-from judge.evidence import FRESH_S, Evidence, Holding, State, unless
+from judge.evidence import FRESH_S, Evidence, State, unless
 
 MOST_HEADROOM = 1.32  # docs/internals/link-filter.md
 
@@ -28,18 +28,8 @@ def nobody_passes_its_installed_tier_unmeasured(e: Evidence) -> Iterator[str | N
             start = _planned_from(commit)
             held = start.table.get(move.viewer) if start else None
             stays = held and held.channel == move.new.channel and held.kbps >= move.new.kbps
-            allowed_kbps = max([_guessed_kbps(commit, move.viewer, move.new.channel, held), *fresh])
+            allowed_kbps = max([move.given_kbps, *fresh])
             yield unless(stays or allowed_kbps >= move.new.kbps, lambda: f"{commit}: {move} on {fresh}")
-
-
-def _guessed_kbps(commit: Commit, viewer: int, channel: int, held: Holding | None) -> int:
-    """A mend undoes an unheard cut for a viewer that is new to its channel too, back to what its request was given."""
-    earlier = [d for d in commit.state.decisions if d["version"] <= commit.version]
-    if not earlier[-1].get("mend") or (held and held.channel == channel):
-        return 0
-    changes = (change for decision in earlier[:-1] for change in decision.get("changes", ()))
-    given = [kbps for who, to, kbps, _, key, _ in changes if (who, to) == (viewer, channel) and key]
-    return given[-1] if given else 0
 
 
 def _planned_from(commit: Commit) -> State | None:
