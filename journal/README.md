@@ -146,6 +146,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [runs-of-0.2.0](runs-of-0.2.0.md): The figures and campaigns that the manual of 0.2.0 gave.
 - [runs-of-0.3.0](runs-of-0.3.0.md): Release 0.3.0 with two million viewers, in turn with 0.2.0.
 - [runs-of-0.3.0-one-machine](runs-of-0.3.0-one-machine.md): Storms, slow controllers and large sites on one machine, against 0.2.0 and the first working version.
+- [runs-of-0.4.0](runs-of-0.4.0.md): Release 0.4.0 on the full fleet and on a quiet machine, in turn with 0.3.0, and where it is worse.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
 - [review](review.md): A newcomer's run and a design review.
 - [open-findings](open-findings.md): The wrong answers that are known and not yet cured.

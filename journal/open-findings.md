@@ -6,6 +6,7 @@ A seed replays its finding only at the commit that is named, since any change to
 ## The simulation and the fuzzer
 
 All of these break `priority`. The seeds replay at `e651b657`, unless another commit is named.
+Three trial fixes are in the history, but not in the product, since they lack scripted tests: `602ad999` cures the late raise, `223f4de4` the fuzzer's seed, and `47fcd6b7` the checker's mistake.
 
 | Seed | Finding | What is known |
 |---|---|---|
@@ -18,10 +19,16 @@ All of these break `priority`. The seeds replay at `e651b657`, unless another co
 
 ## Real processes
 
-Most of these runs came before the last fixes.
+The first six rows are of the frozen build or later. The rest came before the last fixes.
 
 | Run | Finding | What is known |
 |---|---|---|
+| [The full fleet](runs-of-0.4.0.md#the-full-fleet), on busy machines | 10 to 1,523 of `priority` in a run of storms, and 92 to 930 needless takeovers. | Not traced. Those that we read are late raises, and lowerings for a viewer's link that its reports do not bear out. |
+| The same, with all sites cut; with an agent failing | 28,978 of `priority`, 2,041 of `durable` and 1 of `fresh`; 1,100 of `priority` and 1 of `fresh`. | Not traced. The `durable` ones that we read are fallbacks that took over 5 s to reach the ledger. The lab ran 1.5 and 2.9 s late. |
+| Random faults at calm sites, on 4 starved cores | 7 findings in 2 runs of 3, one of them `fresh`. | Two are records that were never delivered, which the checker seems to date too late. Five are lowerings for the link after an outage, and were not traced. |
+| The independent check's short run, on 3 or 4 cores | A basic viewer's change was refused though it added no uplink (seed 5111846). Three more runs failed with no broken promise. | The refusal was not traced. In the others a fault did not fire, or the harness waited in vain for a takeover. Most runs on so few cores are spoiled. |
+| `tiercast demo` on 2 cores that other programs also used | 2 of `durable`, for fallbacks that reached the ledger late. | The lab ran 4 s late. Eight runs on 2 cores of their own kept every promise. |
+| A site of 50,000 under repeated link cuts, on a busy machine | 12 changes of leader with no fault, and a check that had not ended after 100 s. | Not traced. |
 | The independent check's part `fallbacks`, at `5c79792a` | 79 of 30,394 requests had no answer within 2 s. Those that we read waited about 4 s. | The site was cut off, and its owner and forwarder were killed within 45 ms. By our reading, the forwarder died before it had told the standby that the owner was gone. Nobody then stands in until one of them is back, as in 0.3.0. The answers were late, and none was wrong. |
 | Its short run, on a starved machine | An agent that had just restarted stood still for 1.8 s, in one run of about 50. | Not traced. |
 | Every site cut at once, on overloaded machines | Up to 16 of `priority` in a run, in 7 runs of 9. | [The planner lacked measurements](priority-under-load-and-loss.md#every-site-cut-at-once), probably because late reports had put viewers' clocks in doubt. No fix is aimed at it. |
