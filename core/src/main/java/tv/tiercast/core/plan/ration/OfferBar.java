@@ -8,6 +8,7 @@ import tv.tiercast.core.ledger.Priorities;
  */
 public final class OfferBar {
     private int firstBarred = Priorities.COUNT;
+    private int firstNarrowed = Priorities.COUNT;
     private boolean draftRejected;
 
     void startDraft() {
@@ -23,9 +24,15 @@ public final class OfferBar {
     }
 
     void reject(int rank) {
-        if (rank < firstBarred) {
-            firstBarred = rank;
+        if (rank < firstBarred && !draftRejected) {
+            firstBarred = narrows(rank) ? rank : firstBarred;
+            firstNarrowed = Math.min(firstNarrowed, rank);
             draftRejected = true;
         }
+    }
+
+    /** Before a rank is barred, it is offered only the room that needs no regrouping. */
+    boolean narrows(int rank) {
+        return rank >= firstNarrowed;
     }
 }

@@ -336,6 +336,9 @@ public final class Rationing {
         // Nobody is lowered while the real budget has room, so under a long hold only what is free can be spent within
         // the cap.
         long freeKbps = holds.placingCapKbps(rank) < budgetKbps ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
+        if (bar.narrows(rank)) {
+            freeKbps = Math.min(freeKbps, roomAsItStandsKbps(rank, channels, capKbps));
+        }
         UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank), freeKbps);
         long roomKbps = Math.min(freeKbps, roomKbps(rank, capKbps));
         long shortRoomKbps = Math.min(freeKbps, shortRoomKbps(rank, channels, capKbps));
