@@ -52,9 +52,15 @@ public final class Outages {
 
     /** A failed owner's successor may come well after the fault has ended, and viewers can find it only then. */
     void onNewOwner(long atUs) {
-        if (any(atUs - REFILL_US, atUs, span -> span.hits(Fault.Target.AGENT))) {
+        if (any(atUs - REFILL_US, atUs, span -> span.hits(Fault.Target.AGENT) || putsOffTakeover(span))) {
             takeoversUs.add(atUs);
         }
+    }
+
+    /** No successor can claim a site while it is cut off. */
+    private boolean putsOffTakeover(FaultSpan outage) {
+        return outage.fault().getKind() == Fault.Kind.CUT_OFF
+                && any(outage.fromUs(), outage.untilUs(), span -> span.hits(Fault.Target.AGENT));
     }
 
     public List<FaultSpan> during(long fromUs, long untilUs) {
