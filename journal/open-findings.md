@@ -19,7 +19,7 @@ Three trial fixes are in the history, but not in the product, since they lack sc
 
 ## Real processes
 
-The first six rows are of the frozen build or later. The rest came before the last fixes.
+The first seven rows are of the frozen build or later. The rest came before the last fixes.
 
 | Run | Finding | What is known |
 |---|---|---|
@@ -28,6 +28,7 @@ The first six rows are of the frozen build or later. The rest came before the la
 | Random faults at calm sites, on 4 starved cores | 7 findings in 2 runs of 3, one of them `fresh`. | Two are records that were never delivered, which the checker seems to date too late. Five are lowerings for the link after an outage, and were not traced. |
 | The independent check's short run, on 3 or 4 cores | A basic viewer's change was refused though it added no uplink (seed 5111846). Three more runs failed with no broken promise. | The refusal was not traced. In the others a fault did not fire, or the harness waited in vain for a takeover. Most runs on so few cores are spoiled. |
 | `tiercast demo` on 2 cores that other programs also used | 2 of `durable`, for fallbacks that reached the ledger late. | The lab ran 4 s late. Eight runs on 2 cores of their own kept every promise. |
+| `StandbyIT`, beside three other test runs | It failed once, since the standby had taken the site with no fault. | Not traced. It is probably a needless takeover while another agent started. |
 | A site of 50,000 under repeated link cuts, on a busy machine | 12 changes of leader with no fault, and a check that had not ended after 100 s. | Not traced. |
 | The independent check's part `fallbacks`, at `5c79792a` | 79 of 30,394 requests had no answer within 2 s. Those that we read waited about 4 s. | The site was cut off, and its owner and forwarder were killed within 45 ms. By our reading, the forwarder died before it had told the standby that the owner was gone. Nobody then stands in until one of them is back, as in 0.3.0. The answers were late, and none was wrong. |
 | Its short run, on a starved machine | An agent that had just restarted stood still for 1.8 s, in one run of about 50. | Not traced. |
