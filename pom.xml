@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>tv.tiercast</groupId>
   <artifactId>tiercast</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Tiercast</name>
   <description>Puts live-TV viewers in multicast quality tiers, within each site's uplink budget.</description>
@@ -27,6 +27,7 @@
     <module>site/agent</module>
     <module>site/forwarder</module>
     <module>client</module>
+    <module>testing/support</module>
     <module>testing/simulator</module>
     <module>testing/checker</module>
     <module>testing/lab</module>
@@ -282,6 +283,23 @@
   </build>
 
   <profiles>
+    <!-- Every module that has tests may use the tests' annotations. -->
+    <profile>
+      <id>has-tests</id>
+      <activation>
+        <file>
+          <exists>${basedir}/src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>tv.tiercast</groupId>
+          <artifactId>tiercast-test-support</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- Also runs the tests that need chromium and chromedriver on the PATH. -->
     <profile>
       <id>browser</id>

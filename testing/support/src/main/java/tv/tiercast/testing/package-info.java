@@ -1,0 +1,2 @@
+/** Annotations for the tests of every module. */
+package tv.tiercast.testing;
