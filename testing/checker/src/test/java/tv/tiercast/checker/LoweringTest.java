@@ -156,6 +156,21 @@ class LoweringTest {
     }
 
     @Test
+    void aLateRecordIsJudgedByTheReportsOfItsOwnTime() {
+        for (double plannedS : new double[] {11, 23.9}) {
+            Story story = new Story().at(1).measures(2, 50_000);
+            story.plannedAtS = 1;
+            story.joins(2, 1, 4_500).at(8).measures(2, 2_000).at(12).measures(2, 50_000);
+            story.plannedAtS = plannedS;
+            assertThat(story.at(24)
+                            .delivers(holds(2, 1, 1_500, Reason.OWN_LINK))
+                            .broken()
+                            .contains("priority"))
+                    .isEqualTo(plannedS > 12);
+        }
+    }
+
+    @Test
     void aMendLowersNobodyWhoseReportsShowAmpleRoom() {
         for (int linkKbps : new int[] {5_000, 50_000}) {
             Story story =

@@ -32,6 +32,18 @@ class RaisingTest {
     }
 
     @Test
+    void aRaiseThatIsTakenBackUndeliveredEndsNoWait() {
+        for (int mendedKbps : new int[] {4_500, 400}) {
+            Story story = recovered(AMPLE).waitsUntil(14).reported(1, AMPLE, AMPLE, AMPLE);
+            story.commits(holds(1, 1, 4_500, RECOVERY)).reported(1, AMPLE, AMPLE, AMPLE);
+            story.mends(holds(1, 1, mendedKbps, Reason.HOLD_DOWN)).waitsUntil(20);
+            assertThat(story.verdict().violations().stream()
+                            .anyMatch(found -> found.toString().contains("it was left at")))
+                    .isEqualTo(mendedKbps == 400);
+        }
+    }
+
+    @Test
     void aWaitCountsFromALaterRiseOnlyIfAnEqualHasTakenTheEarlierRoom() {
         assertThat(risesWhileItWaits(true).waitsUntil(21).broken()).isEmpty();
         assertThat(risesWhileItWaits(true).waitsUntil(24).broken()).containsExactly("priority");

@@ -64,6 +64,9 @@ final class Story {
     /** How long the history goes on after the window. */
     int settlingS;
 
+    /** If not 0, records bear a time of day: this many seconds after the story began. */
+    double plannedAtS;
+
     private long nowUs;
     private long version;
     private long budgetKbps = 10_000;
@@ -284,7 +287,9 @@ final class Story {
     }
 
     private Story commits(SiteRecord.Builder record, Holding.Builder... holdings) {
-        record.setVersion(++version).setConfigVersion(configVersion);
+        record.setVersion(++version)
+                .setConfigVersion(configVersion)
+                .setWallMs(plannedAtS == 0 ? 0 : 1_800_000_000_000L + Math.round(plannedAtS * 1e3));
         for (Holding.Builder holding : holdings) {
             netEffect.put(holding.getViewer(), holding.setNumber(version));
             record.addChanges(Change.newBuilder()

@@ -121,6 +121,9 @@ public final class PriorityRule implements PromiseRule {
                 && step.versionBefore() == site.table().version()) {
             checkFallback(step, now.occupancy().catalog());
         }
+        step.moves().stream()
+                .filter(move -> !move.from().sameGroup(move.to()))
+                .forEach(move -> raising.onDelivered(move.viewer()));
         checkEndedCuts(step);
         loweredAnyway.clear();
     }
@@ -240,7 +243,11 @@ public final class PriorityRule implements PromiseRule {
         for (Placement placement : commit.placements()) {
             if (!placement.from().sameGroup(placement.to())) {
                 after.occupancy().move(placement.viewer(), placement.from(), placement.to());
-                raising.onPlaced(placement.viewer(), after);
+                if (placement.isMove() && (commit.replanned() || commit.kind() == Commit.Kind.MEND)) {
+                    raising.onPlacedOnPaper(placement.viewer(), after);
+                } else {
+                    raising.onPlaced(placement.viewer(), after);
+                }
             }
         }
         return after;

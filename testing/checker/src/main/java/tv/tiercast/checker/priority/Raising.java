@@ -40,11 +40,21 @@ final class Raising {
     /** Starts afresh for a viewer whose place or catalog has changed. */
     void onPlaced(ReplayedViewer viewer, PassedOver state) {
         waiting.forget(viewer);
+        onPlacedOnPaper(viewer, state);
+    }
+
+    /** The move may be taken back before it is delivered, or take such a move back, so the viewer waits on. */
+    void onPlacedOnPaper(ReplayedViewer viewer, PassedOver state) {
         if (state.isShort(viewer)) {
             shortfalls.put(viewer, new Shortfall());
         } else {
             shortfalls.remove(viewer);
         }
+    }
+
+    /** The viewer receives another group now. */
+    void onDelivered(ReplayedViewer viewer) {
+        waiting.forget(viewer);
     }
 
     /** The viewer lost a tier that its link could carry. It was for budget if that tier's rate is not free. */

@@ -20,10 +20,12 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 final class CommitFeed {
     private final ReplayedSite site;
     private final List<PromiseRule> rules;
+    private final RecordDates dates;
     private long version;
     private long configVersion;
     private long budgetKbps;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
+    private long undatedAfterUs;
     private long acceptedUs;
     private long atUs;
     private long lastVersion;
@@ -35,6 +37,7 @@ final class CommitFeed {
     CommitFeed(ReplayedSite site, List<PromiseRule> rules) {
         this.site = site;
         this.rules = rules;
+        this.dates = new RecordDates(site);
     }
 
     /** Call before the table changes. {@code held} gives what the forwarder was delivering to a viewer. */
@@ -42,10 +45,7 @@ final class CommitFeed {
         atUs = deliveredUs;
         acceptedUs = deliveredUs - delivery.getSavingUs();
         lastVersion = delivery.getVersion();
-        if (lastVersion > version) {
-            decidedAfterUs = Math.max(
-                    decidedAfterUs, site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs));
-        }
+        undatedAfterUs = dates.plannedAfterUs(acceptedUs);
         lastMendVersion = delivery.getDecisionsList().stream()
                 .map(Decision::getRecord)
                 .filter(record -> record.getMendId() != 0)
@@ -55,9 +55,11 @@ final class CommitFeed {
         for (Decision decision : delivery.getDecisionsList()) {
             if (decision.getSnapshot().getVersion() > version) {
                 hidden = false;
+                decidedAfterUs = Math.max(decidedAfterUs, undatedAfterUs);
                 budgetKbps = decision.getBudgetKbps();
                 onSnapshot(decision.getSnapshot());
             } else if (decision.getRecord().getVersion() == version + 1 && !hidden) {
+                decidedAfterUs = Math.max(decidedAfterUs, dates.plannedAfterUs(decision.getRecord(), acceptedUs));
                 if (decision.getRecord().getMendId() != 0) {
                     startFromFallback(decision.getRecord(), version + 1 == lastMendVersion, held);
                 }
@@ -72,6 +74,7 @@ final class CommitFeed {
         if (delivery.getVersion() <= version) {
             return;
         }
+        decidedAfterUs = Math.max(decidedAfterUs, undatedAfterUs);
         boolean inStep = !step.afterGap() && step.versionBefore() == version && !hidden;
         hidden = delivery.getFallbackNumber() != 0;
         Kind kind = !inStep ? Kind.JUMP : delivery.getVersion() == version + 1 ? Kind.RECORD : Kind.INSTALL;

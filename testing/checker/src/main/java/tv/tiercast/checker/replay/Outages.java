@@ -11,7 +11,7 @@ import tv.tiercast.checker.history.FaultSpan;
 /** The faults that may have touched one site. Any controller's fault may touch every site. */
 public final class Outages {
     /** The longest that a record takes from its planner to the forwarder, while no fault is in its way. */
-    private static final long TRANSIT_US = 1_000_000;
+    static final long TRANSIT_US = 1_000_000;
 
     /** Time for a site to find its leader again after a fault has begun or ended. */
     private static final long FAILOVER_US = 2_000_000;

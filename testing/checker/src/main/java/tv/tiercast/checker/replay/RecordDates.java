@@ -1,0 +1,38 @@
+package tv.tiercast.checker.replay;
+
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/**
+ * Tells how early a record may have been planned. Where no fault explains a delay, the record's own time of day shows it,
+ * against the quickest record since the last fault, which may have changed the leader or its clock.
+ */
+final class RecordDates {
+    private final ReplayedSite site;
+
+    /** The least by which the forwarder's acceptance was ahead of a record's time of day. */
+    private long quickestUs = Long.MAX_VALUE;
+
+    private long lastUs = Long.MIN_VALUE / 2;
+
+    RecordDates(ReplayedSite site) {
+        this.site = site;
+    }
+
+    /** The same for what bears no date. */
+    long plannedAfterUs(long acceptedUs) {
+        return site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs);
+    }
+
+    long plannedAfterUs(SiteRecord record, long acceptedUs) {
+        boolean comparable = record.getWallMs() != 0 && site.outages().calm(lastUs, acceptedUs);
+        lastUs = acceptedUs;
+        if (!comparable) {
+            quickestUs = Long.MAX_VALUE;
+            return plannedAfterUs(acceptedUs);
+        }
+        long tookUs = acceptedUs - record.getWallMs() * 1_000;
+        quickestUs = Math.min(quickestUs, tookUs);
+        long lateUs = tookUs - quickestUs;
+        return Math.min(plannedAfterUs(acceptedUs), acceptedUs - lateUs - Outages.TRANSIT_US / 2);
+    }
+}
