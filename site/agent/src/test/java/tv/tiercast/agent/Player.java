@@ -12,6 +12,7 @@ import java.util.Map;
 import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.SessionHost;
 import tv.tiercast.client.ViewerSession;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
@@ -30,7 +31,7 @@ final class Player implements SessionHost {
     final List<Identify.Cause> hints = new ArrayList<>();
     final List<Long> leaves = new ArrayList<>();
     final long id;
-    final ViewerSession session;
+    ViewerSession session;
     Assignment assignment = Assignment.getDefaultInstance();
     Answer settled;
     int bandwidthKbps = 50_000;
@@ -55,7 +56,7 @@ final class Player implements SessionHost {
     private final Map<InetSocketAddress, Long> writtenUs = new HashMap<>();
 
     private final AgentRig rig;
-    private final Ticket ticket;
+    private Ticket ticket;
     private final byte[] buffer = new byte[Datagrams.MAX_BYTES];
     private DatagramPort port;
 
@@ -66,6 +67,13 @@ final class Player implements SessionHost {
         session = new ViewerSession(ticket, "tv", this);
         changeAddress();
         rig.homeLoop.every(1, SECONDS, this::report);
+    }
+
+    /** Says Hello with this ticket, from the same address. */
+    void renew(Ticket next) {
+        ticket = next;
+        session = new ViewerSession(next, "tv", this);
+        ask(Ledger.MAX_CHANNEL + 1); // the agent refuses this by itself
     }
 
     void changeAddress() {

@@ -39,6 +39,21 @@ class PriorityChangeTest {
     }
 
     @Test
+    void soDoesOneWhoseAgentHadTheSiteBeforeItsForwarderWasBack() {
+        rule(CRITICAL);
+        viewer.reporting = false;
+        viewer.deaf = true;
+        rig.forwarder.kill();
+        rig.agent.restart();
+        rig.run(8_000);
+        assertThat(ledger.owner().getEpoch()).isEqualTo(2);
+        rig.forwarder.restart();
+        rig.run(4_000);
+        rule(null);
+        assertThat(held()).isEqualTo(STANDARD);
+    }
+
+    @Test
     void aRevokedViewerThatIsNotWatchingIsRefusedByTheNextAgentToo() {
         viewer.tune(0);
         rule(PriorityOverrides.REVOKED);

@@ -2,6 +2,7 @@ package tv.tiercast.agent.site;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,7 +79,6 @@ public final class AgentSite implements Standing {
         this.lane = lane;
         ownership = new SiteOwnership(lane.platform()::randomLong);
         ownerDetector = new OwnerFailureDetector(id, ownership, lane);
-        claimer = new OwnershipClaimer(ownership, ownerDetector, lane);
         keyring = new Keyring(id, lane.platform()::wallMs);
         backlog = new InstallBacklog(id);
         gate = new InstallGate(backlog);
@@ -87,6 +87,7 @@ public final class AgentSite implements Standing {
         fallback = new SiteFallback(
                 ownerDetector, backlog, installer, audience, lane.viewers().ladders(), lane.fallbacks());
         briefings = new Briefings(id, audience.briefs(), backlog, lane.forwarder());
+        claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane);
         concerns = new SiteConcerns(id, audience, lane.log());
         digests = new Digests(audience, backlog);
         leaderClient = new LeaderClient(id, ownership, backlog, gate, audience, digests, fallback);
@@ -103,6 +104,11 @@ public final class AgentSite implements Standing {
     /** Whether it waits for the forwarder, in order to fall back. */
     public boolean isFallingBack() {
         return fallback.state().isUnderWay();
+    }
+
+    /** Whether it owns the site, and has viewers left to describe to a new standby. */
+    public boolean isBriefing() {
+        return audience.briefs().isInRound();
     }
 
     public ViewerMessageHandler reception() {
@@ -346,10 +352,18 @@ public final class AgentSite implements Standing {
 
     private void onApplied(Applied applied) {
         if (applied.hasNote()) {
-            keyring.onNote(applied.getNote(), ownership.owned());
+            onNote(applied.getNote(), applied.getVersion());
         }
         installer.onApplied(applied, ownership.epoch());
         observe(backlog.owner());
+    }
+
+    /** An owner that has caught up knows better than any note, and so does any agent whose table is later than the note's. */
+    private void onNote(ByteString note, long tableVersion) {
+        if (keyring.isEmpty()
+                || (!caughtUp && tableVersion >= backlog.installed().version())) {
+            keyring.onNote(note, ownership.owned());
+        }
     }
 
     private void onTable(Table table) {
@@ -357,7 +371,7 @@ public final class AgentSite implements Standing {
         audience.addresses().onTable(table);
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
-        keyring.onNote(table.getNote(), ownership.owned());
+        onNote(table.getNote(), table.getSnapshot().getVersion());
         // A reading from an old disk may be that of a cut which ended long ago.
         if (!table.getCapacity().getAssumed()
                 || table.getSnapshot().getVersion() >= backlog.installed().version()) {

@@ -17,6 +17,9 @@ final class Briefings {
     /** Two clocks may drift apart by one part in this many. */
     private static final long DRIFT = 1_000;
 
+    /** An owner that has not spoken of a round for this long will not finish one. */
+    private static final long ROUND_PATIENCE_MS = 3_000;
+
     private final int site;
     private final ViewerBriefs viewers;
     private final InstallBacklog backlog;
@@ -26,6 +29,8 @@ final class Briefings {
     private long ownerClockId;
     private long ownerMs;
     private long aheadOfOwnerMs;
+    private long roundEndedFor;
+    private long roundHeardMs = Long.MAX_VALUE;
 
     Briefings(int site, ViewerBriefs viewers, InstallBacklog backlog, ForwarderLink forwarder) {
         this.site = site;
@@ -50,7 +55,9 @@ final class Briefings {
                             .setClockId(clockId)
                             .setNowMs(nowMs)
                             .setForwarderUs(forwarder.deadlineUs(nowMs))
-                            .addAllViewers(briefs))
+                            .addAllViewers(briefs)
+                            .setListeners(listeners)
+                            .setMore(viewers.isInRound()))
                     .build());
         }
     }
@@ -61,9 +68,21 @@ final class Briefings {
 
     void take(Briefing briefing, long nowMs) {
         briefing.getViewersList().forEach(brief -> viewers.take(brief, nowMs));
+        roundEndedFor = briefing.getMore() ? 0 : briefing.getListeners();
+        roundHeardMs = briefing.getMore() ? nowMs : roundHeardMs;
         if (briefing.getForwarderUs() != 0) {
             readClock(briefing, nowMs);
         }
+    }
+
+    /**
+     * As an agent that would take the site from a healthy owner: whether that has viewers left to describe.
+     *
+     * @param ownersListeners the fingerprint that it has of its listeners once it has seen us; 0 if there is no such owner
+     */
+    boolean awaitsRound(long ownersListeners, long nowMs) {
+        roundHeardMs = Math.min(roundHeardMs, nowMs);
+        return ownersListeners != 0 && ownersListeners != roundEndedFor && nowMs - roundHeardMs < ROUND_PATIENCE_MS;
     }
 
     /** A briefing that was held up would make measurements look young, so the most cautious reading stands. */

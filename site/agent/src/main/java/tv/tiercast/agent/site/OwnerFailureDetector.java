@@ -237,6 +237,15 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
         return listeners;
     }
 
+    /** What another, living owner has for {@link #listeners} once we are on the roster; 0 if there is no such owner. */
+    long ownersListeners() {
+        Attendance owner = colleagues == null ? null : colleagues.owner();
+        if (colleagues == null || owner == null) {
+            return 0;
+        }
+        return colleagues.fingerprintWithout(owner.getLaneId()) + (colleagues.isAlive(lane.id()) ? 0 : lane.id());
+    }
+
     @Override
     public @Nullable Redirect toUs() {
         return toUs;

@@ -18,6 +18,7 @@ final class OwnershipClaimer {
 
     private final SiteOwnership ownership;
     private final OwnerFailureDetector ownerDetector;
+    private final Briefings briefings;
     private final LaneServices lane;
     private boolean seizing;
     private boolean turnCame;
@@ -26,9 +27,11 @@ final class OwnershipClaimer {
     /** The cause of the last claim. It may have passed by the time that the claim is granted. */
     private @Nullable String claimedFor;
 
-    OwnershipClaimer(SiteOwnership ownership, OwnerFailureDetector ownerDetector, LaneServices lane) {
+    OwnershipClaimer(
+            SiteOwnership ownership, OwnerFailureDetector ownerDetector, Briefings briefings, LaneServices lane) {
         this.ownership = ownership;
         this.ownerDetector = ownerDetector;
+        this.briefings = briefings;
         this.lane = lane;
         this.seizing = lane.role() == StartingRole.TAKE_OVER;
     }
@@ -49,12 +52,18 @@ final class OwnershipClaimer {
         return why;
     }
 
-    /** How often to ask now. Sites with a healthy owner are seized one after another, so their viewers come in turn. */
+    /**
+     * How often to ask now. A site with a healthy owner is seized once that has told us of every viewer, and such sites
+     * go one after another, so that their viewers come in turn.
+     */
     long everyMs(int viewers, long nowMs) {
         String newCause = ownerDetector.cause(nowMs);
         causeSinceMs = cause == null ? nowMs : causeSinceMs;
         cause = newCause;
-        turnCame |= seizing && (cause != null || lane.takeovers().draw(viewers, nowMs));
+        turnCame |= seizing
+                && (cause != null
+                        || (!briefings.awaitsRound(ownerDetector.ownersListeners(), nowMs)
+                                && lane.takeovers().draw(viewers, nowMs)));
         if (cause != null) {
             return nowMs == causeSinceMs ? 1 : nowMs - causeSinceMs < EAGER_FOR_MS ? EAGER_EVERY_MS : CLAIM_EVERY_MS;
         }

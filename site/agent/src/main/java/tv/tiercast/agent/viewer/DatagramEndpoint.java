@@ -62,6 +62,11 @@ final class DatagramEndpoint implements ViewerEndpoint {
     }
 
     @Override
+    public ViewerEndpoint under(Credential ticket) {
+        return new DatagramEndpoint(replyPort, scratch, datagramAddress(), site, viewer, ticket.key());
+    }
+
+    @Override
     public InetSocketAddress datagramAddress() {
         return new InetSocketAddress(ipv6 != null ? ipv6 : InetAddresses.fromInteger(ipv4), port);
     }

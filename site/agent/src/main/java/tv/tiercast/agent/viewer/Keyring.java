@@ -77,15 +77,22 @@ public final class Keyring {
         doubted = false;
     }
 
-    /** An owner has its keys from the controllers, and reads a note only if it has none. A standby follows the notes. */
+    /**
+     * Takes the facts about members from another agent's note. An owner has its keys from the controllers, and takes the
+     * note's only if it has none.
+     */
     public void onNote(ByteString found, boolean owned) {
-        if (keys.isEmpty() || (!owned && !found.isEmpty())) {
-            try {
-                set(DiscardUnknownFieldsParser.wrap(SiteKeys.parser()).parseFrom(found));
-                members.read(found, overrides);
-            } catch (InvalidProtocolBufferException e) {
-                LOG.warn("Site {}: the forwarder's note is unreadable; waiting for keys from a controller", site);
+        if (found.isEmpty()) {
+            return;
+        }
+        try {
+            SiteKeys noted = DiscardUnknownFieldsParser.wrap(SiteKeys.parser()).parseFrom(found);
+            if (keys.isEmpty() || !owned) {
+                set(noted);
             }
+            members.read(found, overridesOf(noted));
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("Site {}: the forwarder's note is unreadable; waiting for keys from a controller", site);
         }
     }
 
@@ -155,14 +162,17 @@ public final class Keyring {
             note = null;
             confirmedMs = next.getVersion() == version ? confirmedMs : NEVER;
             version = next.getVersion();
-            if (!next.getOverrides().equals(overrides.columns())) {
-                overrides = new PriorityOverrides(next.getOverrides());
-            }
+            overrides = overridesOf(next);
             keys = next.getKeysList().stream()
                     .filter(key -> !key.getSecret().isEmpty())
                     .map(key -> new SiteKey(site, key))
                     .toList();
         }
+    }
+
+    /** The very ones in use, if they are the same. */
+    private PriorityOverrides overridesOf(SiteKeys sent) {
+        return sent.getOverrides().equals(overrides.columns()) ? overrides : new PriorityOverrides(sent.getOverrides());
     }
 
     private @Nullable SiteKey find(int id) {

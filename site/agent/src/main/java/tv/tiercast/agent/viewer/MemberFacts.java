@@ -3,6 +3,7 @@ package tv.tiercast.agent.viewer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +13,17 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.standby.Silences;
+import tv.tiercast.protocol.standby.StrandedMembers;
 import tv.tiercast.protocol.standby.TicketPriorities;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 
-/** What a later agent could not learn from a silent member: what its ticket gives it, and how long it has been silent. */
+/** What a later agent could not learn from a silent member: what its ticket gives it, where it may be stranded, and how long it has been silent. */
 final class MemberFacts {
     /** An older count may be from an old disk, or have been overtaken by a sign of life that was never saved. */
     private static final long COUNT_LASTS_MS = 30_000;
+
+    /** The tags and lengths around an address and its viewers. */
+    private static final int GROUP_BYTES = 16;
 
     /** The fields' tags and lengths, and the date. */
     private static final int FRAMING_BYTES = 48;
@@ -26,6 +31,8 @@ final class MemberFacts {
     private final LongSupplier wallMs;
     private final Map<Long, Priority> ticketPriorities = new TreeMap<>();
     private Map<Long, Integer> silentS = new LinkedHashMap<>(0);
+    private Map<Long, String> lastAgents = new LinkedHashMap<>(0);
+    private String unlistedAt = "";
     private long countedWallMs;
     private boolean changed;
 
@@ -58,6 +65,19 @@ final class MemberFacts {
         countedWallMs = wallMs.getAsLong();
     }
 
+    /** The earlier agent that this member may still be writing to, if any. */
+    @Nullable
+    String lastAgentOf(long viewer) {
+        return lastAgents.getOrDefault(viewer, unlistedAt.isEmpty() ? null : unlistedAt);
+    }
+
+    /** Replaces the last list. */
+    void noteStranded(Map<Long, String> stranded) {
+        changed |= !stranded.equals(lastAgents) || !unlistedAt.isEmpty();
+        lastAgents = stranded;
+        unlistedAt = "";
+    }
+
     void onHeard(long viewer) {
         changed |= silentS.remove(viewer) != null;
     }
@@ -71,7 +91,13 @@ final class MemberFacts {
     void read(ByteString found, PriorityOverrides overrides) throws InvalidProtocolBufferException {
         TicketPriorities note = TicketPriorities.parseFrom(found);
         Silences silences = Silences.parseFrom(found);
+        StrandedMembers stranded = StrandedMembers.parseFrom(found);
         changed = true;
+        lastAgents = new LinkedHashMap<>();
+        for (StrandedMembers.Group group : stranded.getGroupsList()) {
+            group.getViewersList().forEach(viewer -> lastAgents.put(viewer, group.getLastAgent()));
+        }
+        unlistedAt = stranded.getUnlistedAt();
         ticketPriorities.clear();
         PriorityOverrides others = new PriorityOverrides(note.getOthers());
         others.viewers().forEach(viewer -> noteTicketPriority(viewer, others.get(viewer)));
@@ -98,12 +124,27 @@ final class MemberFacts {
             overridden[row] = (byte) (own == null ? 0 : own.getNumber());
         }
         note.setOverridden(ByteString.copyFrom(overridden));
-        int roomBytes = mostBytes - FRAMING_BYTES - overridden.length;
+        String anyAgent = lastAgents.values().stream().findFirst().orElse(unlistedAt);
+        int roomBytes = mostBytes - FRAMING_BYTES - overridden.length - bytesOf(anyAgent);
         for (Map.Entry<Long, Priority> other : others.entrySet()) {
             roomBytes -= bytesOf(other.getKey(), other.getValue().getNumber());
             if (roomBytes >= 0) {
                 note.getOthersBuilder().addViewer(other.getKey()).addPriority(other.getValue());
             }
+        }
+        StrandedMembers.Builder stranded = StrandedMembers.newBuilder().setUnlistedAt(unlistedAt);
+        Map<String, StrandedMembers.Group.Builder> groups = new HashMap<>();
+        for (Map.Entry<Long, String> member : lastAgents.entrySet()) {
+            roomBytes -= CodedOutputStream.computeUInt64SizeNoTag(member.getKey())
+                    + (groups.containsKey(member.getValue()) ? 0 : bytesOf(member.getValue()));
+            if (roomBytes < 0) {
+                stranded.setUnlistedAt(anyAgent);
+                break;
+            }
+            groups.computeIfAbsent(
+                            member.getValue(),
+                            agent -> stranded.addGroupsBuilder().setLastAgent(agent))
+                    .addViewers(member.getKey());
         }
         Silences.Builder silences = Silences.newBuilder();
         for (Map.Entry<Long, Integer> silence : silentS.entrySet()) {
@@ -114,7 +155,14 @@ final class MemberFacts {
                         .setCountedWallMs(countedWallMs);
             }
         }
-        return note.build().toByteString().concat(silences.build().toByteString());
+        return note.build()
+                .toByteString()
+                .concat(stranded.build().toByteString())
+                .concat(silences.build().toByteString());
+    }
+
+    private static int bytesOf(String agent) {
+        return agent.isEmpty() ? 0 : GROUP_BYTES + CodedOutputStream.computeStringSizeNoTag(agent);
     }
 
     private static int bytesOf(long viewer, int value) {

@@ -29,6 +29,11 @@ final class PriorityKeeper {
         this.keyring = keyring;
     }
 
+    /** Any viewer may have shown the last owner a newer ticket than we have, so the ledger stands until it speaks here. */
+    void onGained() {
+        sessions.all().forEach(session -> session.setProven(false));
+    }
+
     /** An earlier agent may have left some of this undone. */
     void onCaughtUp() {
         applied = null;
@@ -60,12 +65,12 @@ final class PriorityKeeper {
             keyring.members.noteTicketPriority(session.viewer, null);
             return true;
         }
-        Credential ticket = session.provenTicket();
         Priority held = ledger.priority(slot);
-        Priority own = ticket != null && !keyring.expired(ticket)
-                ? ticket.priority()
-                : requireNonNullElse(keyring.members.ticketPriorityOf(session.viewer), held);
         Priority override = keyring.priorityOf(session.viewer, null);
+        Priority noted = keyring.members.ticketPriorityOf(session.viewer);
+        // An inherited ticket counts only if neither the note nor the ledger says what the viewer's own priority is.
+        Credential ticket = noted == null && held == override ? session.credential() : session.provenTicket();
+        Priority own = ticket != null && !keyring.expired(ticket) ? ticket.priority() : requireNonNullElse(noted, held);
         Priority wanted = requireNonNullElse(override, own);
         keyring.members.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
         if (wanted == held && session.strayNumber == 0) {

@@ -80,7 +80,7 @@ public final class Session extends SessionRow {
         return credential;
     }
 
-    /** The ticket in use, once more than a Hello has shown it. */
+    /** The ticket in use, once more than a Hello has shown it. A new owner counts only what it is shown as the owner. */
     @Nullable
     Credential provenTicket() {
         return proven() ? credential : null;

@@ -53,6 +53,7 @@ public final class SilenceWatch {
     void onGained(String lastAgent) {
         lastOwner = lastAgent;
         gainedAtMs = sessions.runningMs();
+        countAtMs = gainedAtMs;
         silent = 0;
     }
 
@@ -61,6 +62,9 @@ public final class SilenceWatch {
         if (member.endpoint() == null && member.briefedSilenceMs() == 0) {
             sessions.restartSilence(member);
             member.setBriefedSilenceMs(facts.silentMs(member.viewer));
+        }
+        if (member.endpoint() == null && member.lastAgent == null) {
+            member.lastAgent = facts.lastAgentOf(member.viewer);
         }
         sessions.resumeSilence(member);
     }
@@ -124,5 +128,18 @@ public final class SilenceWatch {
             }
         }
         facts.noteSilences(toNote);
+        noteStranded();
+    }
+
+    /** The ledger tells the next owner only of our own address. */
+    private void noteStranded() {
+        String here = agents.self().getAddress();
+        Map<Long, String> lastAgents = new LinkedHashMap<>();
+        for (Session session : stranded) {
+            if (session.lastAgent != null && !session.lastAgent.equals(here)) {
+                lastAgents.put(session.viewer, session.lastAgent);
+            }
+        }
+        facts.noteStranded(lastAgents);
     }
 }

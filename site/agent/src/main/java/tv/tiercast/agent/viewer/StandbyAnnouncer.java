@@ -20,7 +20,9 @@ final class StandbyAnnouncer {
     /** A viewer that changes agent says Hello, confirms and checks in, so calling it counts as this many notices. */
     private static final int NOTICES_IN_A_CALL = 4;
 
+    /** After these, the rounds go on only for stranded viewers, which may be asleep and have no other way to find us. */
     private static final int ROUNDS = 6;
+
     private static final long FIRST_PAUSE_MS = 1_000;
     /** A storm's moves go first. */
     private static final long AFTER_TAKEOVER_MS = 300;
@@ -52,6 +54,7 @@ final class StandbyAnnouncer {
     private long callWaitingMs;
     private int round;
     private int next;
+    private boolean calledStranded;
 
     StandbyAnnouncer(Sessions sessions, AssignmentAnnouncer announcer, AgentAddresses agents, Allowance notices) {
         this.sessions = sessions;
@@ -89,6 +92,15 @@ final class StandbyAnnouncer {
         session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);
         if (standby != null) {
             reply.setStandby(standby);
+        }
+    }
+
+    /** The viewer has changed address. Behind a NAT, no standby can reach it there until it has checked in again. */
+    void askForCheckIn(ViewerEndpoint viewer) {
+        for (int i = 0; standby != null && i < STANDBY_NOTICES; i++) {
+            viewer.send(ToViewer.newBuilder()
+                    .setStandby(standby.toBuilder().setId(standby.getId() + viewer.fingerprint()))
+                    .build());
         }
     }
 
@@ -136,15 +148,19 @@ final class StandbyAnnouncer {
         for (List<Session> all = sessions.all(); next < all.size(); next++) {
             Session session = all.get(next);
             ViewerEndpoint to = session.endpoint();
-            if (to != null && needsNotice(session)) {
+            boolean stranded = session.isMember() && session.lastAgent != null && agents.toUs() != null;
+            if (to != null && needsNotice(session) && (round < ROUNDS || stranded)) {
                 if (!notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
                     return;
                 }
                 notify(session, to, nowMs);
+                calledStranded |= stranded;
             }
         }
         next = 0;
-        dueMs = ++round < ROUNDS ? nowMs + (FIRST_PAUSE_MS << (round - 1)) : NEVER;
+        round = Math.min(ROUNDS, round + 1);
+        dueMs = round < ROUNDS || calledStranded ? nowMs + (FIRST_PAUSE_MS << Math.min(round - 1, ROUNDS - 2)) : NEVER;
+        calledStranded = false;
     }
 
     private void callWaiting(long nowMs) {

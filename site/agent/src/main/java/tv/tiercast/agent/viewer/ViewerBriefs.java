@@ -26,6 +26,7 @@ public final class ViewerBriefs {
     private final ViewerLane lane;
     private final ArrayDeque<Session> due = new ArrayDeque<>(0);
     private boolean listenedTo;
+    private int leftOfRound;
 
     ViewerBriefs(int site, Sessions sessions, ViewerLane lane) {
         this.site = site;
@@ -44,10 +45,16 @@ public final class ViewerBriefs {
         return due.isEmpty();
     }
 
+    /** Whether some viewer has not been described since the last {@link #restart}. */
+    public boolean isInRound() {
+        return leftOfRound > 0;
+    }
+
     /** Starts again with every viewer, or stops if nobody listens. */
     public void restart(boolean anyListener) {
         listenedTo = anyListener;
         due.clear();
+        leftOfRound = 0;
         if (!anyListener) {
             return;
         }
@@ -58,6 +65,7 @@ public final class ViewerBriefs {
                 session.setContactChanged(true); // it has probably gone, and agents must not hand it on for ever
             }
         }
+        leftOfRound = due.size();
     }
 
     /** As many of the waiting briefs as may go now. */
@@ -70,6 +78,7 @@ public final class ViewerBriefs {
         while (briefs.size() < count) {
             briefs.add(describe(due.remove(), nowMs));
         }
+        leftOfRound = Math.max(0, leftOfRound - count);
         return briefs;
     }
 
@@ -90,8 +99,8 @@ public final class ViewerBriefs {
         if (session.number() == brief.getNumber()) {
             session.filter().restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
         }
-        // Behind a NAT, only the address from which it checked in here is of any use.
-        if (brief.hasContact() && session.checkInClockId == 0) {
+        if (brief.hasContact()
+                && (session.checkInClockId == 0 || !brief.getContact().getSecondHand())) {
             settle(session, brief.getContact());
         }
     }
@@ -110,7 +119,9 @@ public final class ViewerBriefs {
                 contact.getKeyId(),
                 contact.getExpiresS(),
                 contact.getTicketPort());
-        session.settleAt(ticket, lane.door().endpoint(address, site, session.viewer, ticket));
+        ViewerEndpoint briefed = lane.door().endpoint(address, site, session.viewer, ticket);
+        ViewerEndpoint known = session.checkInClockId == 0 ? null : session.endpoint();
+        session.settleAt(ticket, known == null ? briefed : TwoAddresses.of(known, briefed, ticket));
         session.away = true;
     }
 
@@ -138,7 +149,8 @@ public final class ViewerBriefs {
                     .setPriority(ticket.priority())
                     .setKeyId(ticket.keyId())
                     .setExpiresS(ticket.expiresS())
-                    .setTicketPort(ticket.port());
+                    .setTicketPort(ticket.port())
+                    .setSecondHand(!session.proven());
         }
         return brief.build();
     }

@@ -15,6 +15,11 @@ public interface ViewerEndpoint {
         return null;
     }
 
+    /** The same way, for a viewer that now holds this ticket. */
+    default ViewerEndpoint under(Credential ticket) {
+        return this;
+    }
+
     /** Differs when the viewer has changed address. Comparing it touches no other object. */
     long fingerprint();
 

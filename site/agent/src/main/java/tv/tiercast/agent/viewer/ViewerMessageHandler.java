@@ -274,7 +274,7 @@ public final class ViewerMessageHandler {
         }
         if (desk.isNew(session, request, nowMs)) {
             session.setNewestMessageMs(Math.max(session.newestMessageMs(), request.getId() / 1_000));
-            session.settleAt(ticket, from);
+            settle(session, ticket, from);
             sessions.heard(session);
             desk.onNew(session, ticket, request, nowMs);
         } else {
@@ -310,13 +310,21 @@ public final class ViewerMessageHandler {
     }
 
     /** The newest message says where the viewer is. Returns whether this is it. */
-    private static boolean locate(Session session, Credential ticket, long stampMs, ViewerEndpoint from) {
+    private boolean locate(Session session, Credential ticket, long stampMs, ViewerEndpoint from) {
         if (stampMs <= session.newestMessageMs()) {
             return false;
         }
         session.setNewestMessageMs(stampMs);
-        session.settleAt(ticket, from);
+        settle(session, ticket, from);
         return true;
+    }
+
+    private void settle(Session session, Credential ticket, ViewerEndpoint from) {
+        boolean moved = session.proven() && session.fingerprint() != from.fingerprint();
+        session.settleAt(ticket, from);
+        if (moved && !from.isLossless()) {
+            standbyAnnouncer.askForCheckIn(from);
+        }
     }
 
     /** Returns whether it is the newest report. One that is too old for the filter is still a sign of life. */

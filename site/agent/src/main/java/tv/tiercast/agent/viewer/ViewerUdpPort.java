@@ -58,7 +58,12 @@ public final class ViewerUdpPort implements ViewerLane.Door {
 
     @Override
     public ViewerEndpoint endpoint(InetSocketAddress address, int site, long viewer, Credential ticket) {
-        return new DatagramEndpoint(port.replyPort(), out, address, site, viewer, ticket.key());
+        return new DatagramEndpoint(port, out, address, site, viewer, ticket.key());
+    }
+
+    /** The way back to the sender of the datagram that is being handled. */
+    private ViewerEndpoint sender(InetSocketAddress from, int site, long viewer, Credential ticket) {
+        return new DatagramEndpoint(port.replyPort(), out, from, site, viewer, ticket.key());
     }
 
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
@@ -148,7 +153,7 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         }
         Credential ticket = session == null ? null : session.sealerOf(data, length);
         if (session != null && ticket != null) {
-            ViewerEndpoint sender = endpoint(from, site, viewer, ticket);
+            ViewerEndpoint sender = sender(from, site, viewer, ticket);
             session.clock().noteSleep(sleptUntilMs);
             boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)
@@ -189,8 +194,7 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         if (message.hasCheckIn()) {
             return checkIn(reception, message, from, data, ticket, nowMs);
         }
-        reception.onHello(
-                viewer, ticket, hello.getNonce(), endpoint(from, Datagrams.site(data), viewer, ticket), nowMs);
+        reception.onHello(viewer, ticket, hello.getNonce(), sender(from, Datagrams.site(data), viewer, ticket), nowMs);
         return null;
     }
 
@@ -202,7 +206,7 @@ public final class ViewerUdpPort implements ViewerLane.Door {
             Credential ticket,
             long nowMs) {
         long viewer = Datagrams.viewer(data);
-        ViewerEndpoint sender = endpoint(from, Datagrams.site(data), viewer, ticket);
+        ViewerEndpoint sender = sender(from, Datagrams.site(data), viewer, ticket);
         reception.onCheckIn(viewer, ticket, message.getClockId(), message.getCheckIn(), sender, nowMs);
         return null;
     }

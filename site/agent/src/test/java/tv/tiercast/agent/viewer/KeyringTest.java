@@ -38,6 +38,18 @@ class KeyringTest {
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
     }
 
+    @Test
+    void theNoteNamesStrandedMembersAndOnlyWhenItIsFullTakesAllForStranded() {
+        owner.onKeys(SiteKeys.newBuilder().setVersion(1).build(), true, 0, 0);
+        owner.members.noteStranded(Map.of(1L, "a:7500", 2L, "b:7500"));
+        assertThat(List.of(1L, 2L, 3L)).map(successor()::lastAgentOf).containsExactly("a:7500", "b:7500", null);
+
+        Map<Long, String> crowd = new LinkedHashMap<>();
+        LongStream.range(0, 20_000).forEach(i -> crowd.put(Ticket.MAX_VIEWER - i, "a:7500"));
+        owner.members.noteStranded(crowd);
+        assertThat(crowd.keySet()).map(successor()::lastAgentOf).containsOnly("a:7500");
+    }
+
     private MemberFacts successor() {
         ByteString note = owner.note();
         assertThat(note.size()).isLessThanOrEqualTo(64 << 10);

@@ -1,0 +1,161 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.SITE;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
+
+/** What a new owner knows of a viewer must be what the last one knew, or else change nothing. */
+class InheritedFactsTest {
+    private static final Address SECOND = Address.loopback(7501);
+    private static final int CROWD = 6_000;
+
+    private final AgentRig rig = new AgentRig();
+    private final Player viewer = rig.watching(1, 5);
+
+    @Test
+    void aViewerThatRenewedItsTicketSinceItCheckedInHearsTheNewOwner() {
+        viewer.behindNat = true;
+        checkIn();
+        viewer.checksIn = false;
+        renewAs(CRITICAL);
+
+        assertHearsOfAMoveAfterATakeover();
+    }
+
+    @Test
+    void aTicketThatTheLastOwnerNeverPassedOnKeepsItsPriority() {
+        Machine standby = checkIn();
+        viewer.checksIn = false;
+        rig.world.network().partition(standby, rig.forwarder);
+        renewAs(CRITICAL);
+        viewer.reporting = false;
+        viewer.deaf = true;
+        rig.agent.kill();
+        rig.forwarder.restart();
+        rig.world.network().healAll();
+        rig.run(10_000);
+
+        assertThat(rig.controllers.ledger.owner().getViewerAddress()).isEqualTo(SECOND.toString());
+        assertThat(rig.holdings.get(1L).getPriority()).isEqualTo(CRITICAL);
+    }
+
+    @Test
+    void aRenewalThatTheLastOwnerCouldNotCommitCountsOnceTheViewerSpeaks() {
+        checkIn();
+        rig.controllers.settlesRequests = false;
+        viewer.renew(SiteKey.derive(rig.master, SITE).issue(1, CRITICAL, 0));
+        rig.run(2_000);
+        assertThat(rig.holdings.get(1L).getPriority()).isEqualTo(STANDARD);
+        rig.agent.kill();
+        rig.controllers.settlesRequests = true;
+        rig.run(3_000);
+
+        assertThat(rig.holdings.get(1L).getPriority()).isEqualTo(CRITICAL);
+    }
+
+    @Test
+    void aViewerThatMovedSinceItCheckedInHearsTheNewOwner() {
+        checkIn();
+        viewer.checksIn = false;
+        viewer.changeAddress();
+        rig.run(2_000);
+
+        assertHearsOfAMoveAfterATakeover();
+    }
+
+    @Test
+    void aViewerBehindANatChecksInAgainWhenItMoves() {
+        viewer.behindNat = true;
+        checkIn();
+        viewer.changeAddress();
+        rig.run(2_500);
+
+        assertHearsOfAMoveAfterATakeover();
+    }
+
+    @Test
+    void aStrandedViewerOutlastsARestartOfTheNewOwner() {
+        rig.agent.kill();
+        Machine second = rig.startStandby("second", SECOND);
+        rig.run(8_000);
+        second.restart();
+        rig.run(300_000);
+
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void aViewerThatSleptWhileItsOnlyAgentMovedIsCalledWhenItWakes() {
+        viewer.reporting = false;
+        viewer.deaf = true;
+        rig.startRival("rival", SECOND);
+        rig.run(5_000);
+        rig.agent.kill();
+        rig.run(100_000);
+        viewer.reporting = true;
+        viewer.deaf = false;
+
+        rig.await("the call", 17_000, () -> viewer.agent.equals(SECOND.resolve()));
+    }
+
+    @Test
+    void anAgentThatIsToldToTakeALargeSiteFirstHearsOfItsLastViewer() {
+        Player last = lowerTheLastOfACrowd();
+        rig.startRival("rival", SECOND);
+        rig.run(6_000);
+
+        assertIsHeldDownAtTheSecondAgent(last);
+    }
+
+    private Player lowerTheLastOfACrowd() {
+        Change first = rig.controllers.log.stream()
+                .flatMap(record -> record.getChangesList().stream())
+                .findFirst()
+                .orElseThrow();
+        SiteRecord.Builder crowd = SiteRecord.newBuilder();
+        for (int id = 100; id < 100 + CROWD; id++) {
+            crowd.addChanges(first.toBuilder().setViewer(id));
+        }
+        rig.controllers.commit(crowd);
+        Player last = rig.watching(2, 5);
+        rig.controllers.move(2, 800, 0);
+        rig.run(100);
+        return last;
+    }
+
+    private void assertIsHeldDownAtTheSecondAgent(Player player) {
+        assertThat(player.agent).isEqualTo(SECOND.resolve());
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(player.id)))
+                .isEqualTo(800);
+    }
+
+    private Machine checkIn() {
+        Machine standby = rig.startStandby("standby", SECOND);
+        rig.run(4_000);
+        assertThat(viewer.checkIns).isNotEmpty();
+        return standby;
+    }
+
+    private void renewAs(Priority priority) {
+        viewer.renew(SiteKey.derive(rig.master, SITE).issue(1, priority, 0));
+        rig.run(2_000);
+        assertThat(rig.controllers.ledger.priority(rig.controllers.ledger.slotOf(1)))
+                .isEqualTo(priority);
+    }
+
+    private void assertHearsOfAMoveAfterATakeover() {
+        rig.controllers.move(1, 800, 0);
+        rig.agent.kill();
+        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+    }
+}
