@@ -31,8 +31,7 @@ public final class ControllerNode {
     /** Prepares a founding member's folder. Every founder gets the same members, shards and settings. */
     public static void create(
             Platform platform, Path folder, int id, List<Member> members, int shards, Settings first) {
-        ClusterOperator.check(first);
-        Cluster.create(platform, folder, id, members, shards, first.toByteString());
+        Cluster.create(platform, folder, id, members, shards, ClusterOperator.encode(first, null));
     }
 
     /** Keeps the code for cuts compiled, at about a hundredth of a core. Simulated time has no use for it. */

@@ -1,11 +1,15 @@
 package tv.tiercast.runtime;
 
+import java.util.regex.Pattern;
 import com.google.common.net.InetAddresses;
 import java.net.InetSocketAddress;
 
 /** A host and port, written {@code host:port}, or {@code [::1]:port} for an IPv6 address. The host has no brackets. */
 public record Address(String host, int port) {
     public static final String LOOPBACK = "127.0.0.1";
+
+    /** Whatever this allows, {@link #parse} reads back as {@link #toString} wrote it. */
+    private static final Pattern HOST = Pattern.compile("[\\w.:%-]{1,255}");
 
     public Address {
         if (host.startsWith("[") && host.endsWith("]")) {
@@ -14,6 +18,9 @@ public record Address(String host, int port) {
         // The zone is left out, as it may name an interface of another machine.
         if (host.contains(":") && !InetAddresses.isInetAddress(host.replaceFirst("%.*", ""))) {
             throw new BadInputException("'" + host + "' is not a host; write an IPv6 address and port as [::1]:7100");
+        }
+        if (!host.isEmpty() && !HOST.matcher(host).matches()) {
+            throw new BadInputException("'" + host + "' is neither a host name nor an IP address");
         }
         if (host.isEmpty() || port < 0 || port > 65_535) {
             throw new BadInputException("'" + host + ":" + port + "' is not a host and a port from 0 to 65535");

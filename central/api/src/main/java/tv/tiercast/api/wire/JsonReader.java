@@ -146,7 +146,7 @@ public final class JsonReader {
             String key = key(path, keys);
             Message.Builder entry = into.newBuilderForField(field);
             FieldDescriptor valueField = find(entry, "value", path);
-            entry.setField(find(entry, "key", path), key)
+            entry.setField(find(entry, "key", path), Scalars.whole(key, path))
                     .setField(valueField, value(entry, valueField, path + "." + key));
             into.addRepeatedField(field, entry.build());
         }

@@ -20,7 +20,7 @@ final class Scalars {
     static Object parse(FieldDescriptor field, String text, String path) {
         try {
             return switch (field.getType()) {
-                case STRING -> text;
+                case STRING -> whole(text, path);
                 case BYTES -> ByteString.copyFrom(Base64.getDecoder().decode(text));
                 case BOOL -> bool(text);
                 case DOUBLE -> finite(text);
@@ -34,6 +34,14 @@ final class Scalars {
         } catch (IllegalArgumentException e) {
             throw new BadInputException("'" + path + "' must be " + wanted(field) + ", not '" + shorten(text) + "'", e);
         }
+    }
+
+    /** JSON can escape half of a character, which UTF-8 cannot hold and protobuf would store as a question mark. */
+    static String whole(String text, String path) {
+        if (!Written.isWhole(text)) {
+            throw new BadInputException("'" + path + "' has half of a character, as when an emoji is cut in two");
+        }
+        return text;
     }
 
     /** Keeps an error short whatever it quotes. */

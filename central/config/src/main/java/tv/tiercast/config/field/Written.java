@@ -38,4 +38,9 @@ public final class Written {
     public static String quoted(String text) {
         return "'" + Ascii.truncate(text, MAX_QUOTED_CHARS, "...") + "'";
     }
+
+    /** Whether it has no unpaired surrogate, and so can be stored as it is. */
+    public static boolean isWhole(String text) {
+        return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
+    }
 }

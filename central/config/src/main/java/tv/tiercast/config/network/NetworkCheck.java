@@ -1,5 +1,6 @@
 package tv.tiercast.config.network;
 
+import tv.tiercast.config.field.Written;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -94,6 +95,7 @@ public final class NetworkCheck {
                         && name.length() <= MAX_NAME_CHARS
                         && name.chars().noneMatch(Character::isISOControl),
                 what + " must be 1 to " + MAX_NAME_CHARS + " characters, with no control characters");
+        require(Written.isWhole(name), what + " has half of a character, as when an emoji is cut in two");
     }
 
     private static void require(boolean condition, String problem) {

@@ -1,5 +1,7 @@
 package tv.tiercast.controller.call;
 
+import tv.tiercast.protocol.config.NetworkConfig;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,12 +52,27 @@ public final class ClusterOperator implements Operator {
         this.nextCall = platform.randomLong();
     }
 
-    /** Throws {@link BadInputException} for settings that no controller could run on. */
-    public static void check(Settings settings) {
-        Lineup.of(settings.getConfig());
-        if (settings.getTicketKeysCount() == 0 || settings.getTicketKeysVersion() == 0) {
+    /**
+     * Encodes settings, and checks them as every controller will read them back, which need not be as they are in memory.
+     * Throws {@link BadInputException} for settings that no controller could run on.
+     *
+     * @param running needs no second check
+     */
+    public static ByteString encode(Settings settings, @Nullable NetworkConfig running) {
+        ByteString bytes = settings.toByteString();
+        Settings read;
+        try {
+            read = Settings.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new BadInputException("the settings could not be read back: " + e.getMessage(), e);
+        }
+        if (!read.getConfig().equals(running)) {
+            Lineup.of(read.getConfig());
+        }
+        if (read.getTicketKeysCount() == 0 || read.getTicketKeysVersion() == 0) {
             throw new BadInputException("a cluster needs at least one ticket key");
         }
+        return bytes;
     }
 
     /** Called once the first directory is known. */
@@ -84,12 +101,7 @@ public final class ClusterOperator implements Operator {
 
     @Override
     public CompletableFuture<Boolean> updateSettings(Settings next) {
-        Settings present = settings();
-        if (next.getConfig().getVersion() != present.getConfig().getVersion()
-                || next.getTicketKeysVersion() != present.getTicketKeysVersion()) {
-            check(next);
-        }
-        return cluster.updateSettings(next.getRevision(), next.toByteString());
+        return cluster.updateSettings(next.getRevision(), encode(next, settings().getConfig()));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package tv.tiercast.controller.node;
 
+import tv.tiercast.runtime.BadInputException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -26,6 +29,8 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** One version of the directory, with its settings compiled. Immutable, so all loops share it. */
 public final class ClusterView {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);
+
     private final Directory directory;
     private final Settings settings;
     private final Lineup lineup;
@@ -36,23 +41,23 @@ public final class ClusterView {
     /** Reuses whatever has not changed since {@code previous}. */
     public ClusterView(Directory directory, @Nullable ClusterView previous) {
         this.directory = directory;
-        this.settings = previous != null && previous.settings.getRevision() == directory.settingsVersion()
+        Settings stored = previous != null && previous.settings.getRevision() == directory.settingsVersion()
                 ? previous.settings
                 : parse(directory);
+        if (previous != null && previous.lineup.version() == stored.getConfig().getVersion()) {
+            this.lineup = previous.lineup;
+            this.sites = previous.sites;
+        } else {
+            this.lineup = compile(stored);
+            this.sites = sitesBy(lineup.config().getSitesList());
+        }
+        this.settings = stored.toBuilder().setConfig(lineup.config()).build();
         this.restored = previous != null
                 ? previous.restored
                 : settings.getRestoredDeclarationsList().stream()
                         .collect(groupingBy(
                                 SiteDeclaration::getSite, mapping(SiteDeclaration::getDeclaration, toList())));
         settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
-        NetworkConfig config = settings.getConfig();
-        if (previous != null && previous.lineup.version() == config.getVersion()) {
-            this.lineup = previous.lineup;
-            this.sites = previous.sites;
-        } else {
-            this.lineup = Lineup.of(config);
-            this.sites = sitesBy(config.getSitesList());
-        }
     }
 
     private ClusterView(ClusterView whole, int site) {
@@ -135,6 +140,28 @@ public final class ClusterView {
 
     private SiteOverrides overridesOf(int site) {
         return overrides.getOrDefault(site, SiteOverrides.getDefaultInstance());
+    }
+
+    /**
+     * Releases up to 0.4.0 could commit a configuration that does not compile, and never answered that call. The one before
+     * it then runs under its number, on every controller alike, and the next change of the settings saves that.
+     */
+    private static Lineup compile(Settings stored) {
+        try {
+            return Lineup.of(stored.getConfig());
+        } catch (BadInputException e) {
+            if (stored.getEarlierConfigsCount() == 0) {
+                throw e;
+            }
+            long version = stored.getConfig().getVersion();
+            NetworkConfig earlier = stored.getEarlierConfigs(0);
+            LOG.error(
+                    "Version {} of the configuration cannot run, so it now has the contents of version {}: {}",
+                    version,
+                    earlier.getVersion(),
+                    e.getMessage());
+            return Lineup.of(earlier.toBuilder().setVersion(version).build());
+        }
     }
 
     private static Settings parse(Directory directory) {

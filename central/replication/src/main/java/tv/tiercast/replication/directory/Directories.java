@@ -1,5 +1,6 @@
 package tv.tiercast.replication.directory;
 
+import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Placement;
@@ -9,6 +10,8 @@ import tv.tiercast.runtime.Address;
 
 /** Translates between a directory and its stored form. */
 public final class Directories {
+    private static final Address UNREADABLE = new Address("unreadable.invalid", 0);
+
     private Directories() {}
 
     public static Directory view(DirectoryState state) {
@@ -45,9 +48,18 @@ public final class Directories {
     private static Member view(DirectoryState.Controller member) {
         return new Member(
                 member.getId(),
-                Address.parse(member.getPeerAddress()),
-                Address.parse(member.getSiteAddress()),
-                Address.parse(member.getApiAddress()));
+                address(member.getPeerAddress()),
+                address(member.getSiteAddress()),
+                address(member.getApiAddress()));
+    }
+
+    /** Releases up to 0.4.0 committed addresses that cannot be read. Such a member never ran, and can be removed. */
+    private static Address address(String stored) {
+        try {
+            return Address.parse(stored);
+        } catch (BadInputException e) {
+            return UNREADABLE;
+        }
     }
 
     private static Placement view(DirectoryState.Replicas replicas) {
