@@ -60,6 +60,12 @@ public interface Cluster {
     /** Sends a message to another controller, in order but with no promise of delivery. */
     void send(int to, int shard, ByteString message);
 
+    /**
+     * Completes with true once the handler has been given every directory that was committed before this call, or with
+     * false if the keepers cannot confirm that. It costs one commit, which all callers of the moment share.
+     */
+    CompletableFuture<Boolean> confirm();
+
     /** Replaces the settings if they are still at that version, and tells whether it did. */
     CompletableFuture<Boolean> updateSettings(long expectedVersion, ByteString settings);
 

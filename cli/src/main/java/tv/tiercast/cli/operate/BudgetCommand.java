@@ -138,7 +138,9 @@ public final class BudgetCommand extends ClientCommand {
             case SUPERSEDED ->
                 "no effect: this source has made a newer declaration; 'site ID --json' shows its sequence";
             case REFUSED -> "refused: " + site.getError();
-            default -> "unknown: its shard has no quorum. It may yet take effect, and is safe to repeat";
+            default ->
+                "unknown: " + (site.getError().isEmpty() ? "its shard has no quorum" : site.getError())
+                        + ". It may yet take effect, and is safe to repeat";
         };
     }
 }

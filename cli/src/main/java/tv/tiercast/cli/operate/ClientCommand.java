@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.wire.JsonWriter;
+import tv.tiercast.api.wire.Staleness;
 import tv.tiercast.cli.Screen;
 
 /** A command that talks to a running cluster, and prints for people or as JSON. */
@@ -40,6 +41,9 @@ abstract class ClientCommand implements Callable<Integer> {
 
     /** Prints the answer, and returns the exit status of success. */
     <M extends Message> int show(M answer, BiConsumer<M, Screen> forPeople) {
+        if (Staleness.isMarked(answer)) {
+            progress("warning: no quorum could confirm the cluster's settings, so this may be out of date");
+        }
         Screen screen = new Screen();
         if (!json) {
             forPeople.accept(answer, screen);

@@ -1,8 +1,8 @@
 package tv.tiercast.runtime;
 
-import java.util.regex.Pattern;
 import com.google.common.net.InetAddresses;
 import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
 
 /** A host and port, written {@code host:port}, or {@code [::1]:port} for an IPv6 address. The host has no brackets. */
 public record Address(String host, int port) {

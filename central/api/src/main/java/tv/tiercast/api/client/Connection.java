@@ -1,6 +1,5 @@
 package tv.tiercast.api.client;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +7,7 @@ import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import tv.tiercast.api.model.Problem;
@@ -37,17 +37,31 @@ final class Connection {
     static final class Unavailable extends RuntimeException {
         private static final long serialVersionUID = 1L;
 
+        /** The controller has said that the call changed nothing. */
+        final boolean noEffect;
+
         Unavailable(String message) {
+            this(message, false);
+        }
+
+        Unavailable(String message, boolean noEffect) {
             super(message);
+            this.noEffect = noEffect;
         }
     }
 
     <Q extends Message, A extends Message> A call(Endpoint<Q, A> endpoint, Q request, int timeoutMs) {
+        return call(endpoint, request, timeoutMs, () -> true);
+    }
+
+    /** {@code maySend} is asked once the connection is open. Until then the controller has seen nothing of the call. */
+    <Q extends Message, A extends Message> A call(
+            Endpoint<Q, A> endpoint, Q request, int timeoutMs, BooleanSupplier maySend) {
         if (!room.tryAcquire()) {
             throw new Unavailable(this + ": " + MAX_CALLS_AT_ONCE + " calls are still unanswered");
         }
         try {
-            return exchange(endpoint, request, timeoutMs);
+            return exchange(endpoint, request, timeoutMs, maySend);
         } catch (IOException e) {
             throw new Unavailable(this + ": " + (e.getMessage() == null ? e.toString() : e.getMessage()));
         } finally {
@@ -55,8 +69,8 @@ final class Connection {
         }
     }
 
-    private <Q extends Message, A extends Message> A exchange(Endpoint<Q, A> endpoint, Q request, int timeoutMs)
-            throws IOException {
+    private <Q extends Message, A extends Message> A exchange(
+            Endpoint<Q, A> endpoint, Q request, int timeoutMs, BooleanSupplier maySend) throws IOException {
         HttpsURLConnection http = (HttpsURLConnection)
                 URI.create(url + endpoint.target(request)).toURL().openConnection(Proxy.NO_PROXY);
         http.setSSLSocketFactory(sockets);
@@ -69,6 +83,13 @@ final class Connection {
         if (endpoint.hasBody()) {
             http.setRequestProperty("Content-Type", Endpoint.PROTOBUF);
             http.setDoOutput(true);
+        }
+        http.connect();
+        if (!maySend.getAsBoolean()) {
+            http.disconnect();
+            throw new Unavailable(this + ": the call has ended", true);
+        }
+        if (endpoint.hasBody()) {
             try (OutputStream out = http.getOutputStream()) {
                 request.writeTo(out);
             }
@@ -83,20 +104,21 @@ final class Connection {
                     endpoint.answer(), endpoint.answer().newBuilderForType().mergeFrom(body));
         }
         boolean explained = Endpoint.PROTOBUF.equals(http.getContentType()) && endpoint.kind() != Endpoint.Kind.OPEN;
-        throw refusal(status, explained ? cause(body) : "HTTP status " + status);
+        throw refusal(
+                status,
+                explained
+                        ? Problem.parseFrom(body)
+                        : Problem.newBuilder().setError("HTTP status " + status).build());
     }
 
-    private static String cause(byte[] body) throws InvalidProtocolBufferException {
-        return Problem.parseFrom(body).getError();
-    }
-
-    private RuntimeException refusal(int status, String cause) {
+    private RuntimeException refusal(int status, Problem problem) {
+        String cause = problem.getError();
         if (status == 404 && cause.startsWith("there is no call")) {
-            return new Unavailable(this + " runs an earlier release: " + cause);
+            return new Unavailable(this + " runs an earlier release: " + cause, true);
         }
         return switch (status) {
             case 400, 404, 413 -> new BadInputException(cause);
-            case 429, 503 -> new Unavailable(this + ": " + cause);
+            case 429, 503 -> new Unavailable(this + ": " + cause, status == 429 || problem.getNoEffect());
             default -> new OperationFailedException(cause);
         };
     }

@@ -16,8 +16,10 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLSocketFactory;
+import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetRequest;
@@ -33,6 +35,7 @@ import tv.tiercast.api.model.TicketRequest;
 import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.Staleness;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.BadInputException;
@@ -151,12 +154,16 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     private CompletableFuture<BudgetAnswer> untilKnown(BudgetRequest request) {
-        return hedged(
-                Endpoints.BUDGETS,
-                request,
+        Predicate<BudgetAnswer> known = answer ->
+                answer.getSitesList().stream().noneMatch(site -> site.getState() == BudgetOutcome.State.UNKNOWN);
+        if (request.getDryRun()) {
+            return hedged(Endpoints.BUDGETS, request, DECLARING, known);
+        }
+        DeclarationCopies copies = new DeclarationCopies();
+        return copies.conclude(hedged(
+                to -> copies.send(maySend -> to.call(Endpoints.BUDGETS, request, TIMEOUT_MS, maySend)),
                 DECLARING,
-                answer -> answer.getSitesList().stream()
-                        .noneMatch(site -> site.getState() == BudgetOutcome.State.UNKNOWN));
+                known));
     }
 
     /** Tells, for each site at which it is committed, whether it is also in force. */
@@ -233,9 +240,14 @@ public final class OperatorClient implements AutoCloseable {
 
     private <Q extends Message, A extends Message> CompletableFuture<A> hedged(
             Endpoint<Q, A> endpoint, Q request, HedgedCall.Pace pace, Predicate<A> settled) {
+        return hedged(to -> to.call(endpoint, request, TIMEOUT_MS), pace, settled);
+    }
+
+    private <A> CompletableFuture<A> hedged(
+            Function<Connection, A> attempt, HedgedCall.Pace pace, Predicate<A> settled) {
         List<Connection> order = new ArrayList<>(controllers);
         Collections.rotate(order, -preferred);
-        return new HedgedCall<>(order, to -> to.call(endpoint, request, TIMEOUT_MS), settled, pace, threads, timer)
+        return new HedgedCall<>(order, attempt, settled, pace, threads, timer)
                 .start()
                 .thenApply(won -> {
                     preferred = controllers.indexOf(won.by());
@@ -252,6 +264,9 @@ public final class OperatorClient implements AutoCloseable {
 
     /** The controller that answers first may be the one that is cut off from the rest. */
     private static boolean hasQuorum(Message answer) {
+        if (Staleness.isMarked(answer) || (answer instanceof AuditTrail trail && trail.getIncomplete())) {
+            return false;
+        }
         if (answer instanceof Leaders leaders) {
             return leaders.getLeadersList().stream().anyMatch(leader -> leader >= 0);
         }

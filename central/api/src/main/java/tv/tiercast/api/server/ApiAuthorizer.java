@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -25,6 +26,7 @@ final class ApiAuthorizer {
     static final String WARM_UP = "(warm-up)";
 
     private final Supplier<Access> access;
+    private final Runnable confirm;
     private final LongSupplier nowNanos;
     private final String warmUpToken = BearerTokens.generate();
     private final ByteString warmUpHash = BearerTokens.hash(warmUpToken);
@@ -34,8 +36,10 @@ final class ApiAuthorizer {
 
     private record Caller(String name, Endpoint.Kind kind) {}
 
-    ApiAuthorizer(Supplier<Access> access, LongSupplier nowNanos) {
+    /** @param confirm brings {@code access} up to date, or throws */
+    ApiAuthorizer(Supplier<Access> access, Runnable confirm, LongSupplier nowNanos) {
         this.access = access;
+        this.confirm = confirm;
         this.nowNanos = nowNanos;
         for (Endpoint.Kind kind : Endpoint.Kind.values()) {
             room.put(kind, new Semaphore(kind.callsAtOnce));
@@ -69,29 +73,37 @@ final class ApiAuthorizer {
         }
     }
 
-    private String authorize(Endpoint.Kind kind, @Nullable String authorization) {
+    /** Returns the name of the token, if it may make such a call now. */
+    String authorize(Endpoint.Kind kind, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new ApiException(401, "this call needs the header 'Authorization: Bearer TOKEN'");
         }
         // Comparing hashes tells a timing attacker nothing about a token.
         ByteString hash =
                 BearerTokens.hash(authorization.substring(BEARER.length()).strip());
-        for (TokenHash token : access.get().getTokensList()) {
-            if (token.getSha256().equals(hash)) {
-                if (!kind.roles.contains(token.getRole())) {
-                    throw new ApiException(
-                            403,
-                            "the token '" + token.getName() + "' is "
-                                    + JsonWriter.label(token.getRole()).replace('_', '-')
-                                    + "; this call needs the role " + kind.rolesInWords());
-                }
-                return token.getName();
-            }
-        }
         if (kind == Endpoint.Kind.BUDGET && hash.equals(warmUpHash)) {
             return WARM_UP;
         }
-        throw new ApiException(401, "the token is not one of this cluster's, or was revoked");
+        TokenHash token = find(hash)
+                .or(() -> {
+                    confirm.run();
+                    return find(hash);
+                })
+                .orElseThrow(() -> new ApiException(401, "the token is not one of this cluster's, or was revoked"));
+        if (!kind.roles.contains(token.getRole())) {
+            throw new ApiException(
+                    403,
+                    "the token '" + token.getName() + "' is "
+                            + JsonWriter.label(token.getRole()).replace('_', '-')
+                            + "; this call needs the role " + kind.rolesInWords());
+        }
+        return token.getName();
+    }
+
+    private Optional<TokenHash> find(ByteString hash) {
+        return access.get().getTokensList().stream()
+                .filter(token -> token.getSha256().equals(hash))
+                .findFirst();
     }
 
     private synchronized int count(Caller caller) {

@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
                     .setNameFormat("api-timer-%d")
                     .build());
     private final Backend backend;
+    private final SettingsGate settings;
     private final ApiAuthorizer gate;
     private final BodyReader bodies = new BodyReader();
     private final List<Route<?, ?>> routes;
@@ -57,7 +58,8 @@ public final class ApiServer implements AutoCloseable {
 
     private ApiServer(ControllerNode node, Credentials credentials, Address address) {
         backend = new Backend(node);
-        gate = new ApiAuthorizer(backend::access, System::nanoTime);
+        settings = new SettingsGate(backend, credentials::identity);
+        gate = new ApiAuthorizer(backend::access, settings::confirmForStranger, System::nanoTime);
         FleetQueries fleet = new FleetQueries(backend);
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
         routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer), credentials);
@@ -81,6 +83,8 @@ public final class ApiServer implements AutoCloseable {
         }
         server.timer.scheduleWithFixedDelay(
                 server.listener::refresh, CERTIFICATE_CHECK_S, CERTIFICATE_CHECK_S, TimeUnit.SECONDS);
+        server.timer.scheduleWithFixedDelay(
+                server.settings::lookForRevocation, 0, CERTIFICATE_CHECK_S, TimeUnit.SECONDS);
         server.timer.execute(() -> new WarmUp(server.backend, server.gate.warmUpToken(), credentials)
                 .run(new Address(address.host(), server.port())));
         server.timer.execute(QueryWarmUp::run);
@@ -111,7 +115,7 @@ public final class ApiServer implements AutoCloseable {
             config.routes.addHttpHandler(
                     HandlerType.findOrCreate(route.endpoint().method()),
                     route.endpoint().path(),
-                    http -> route.serve(http, admit(http, route.endpoint().kind()), gate, bodies));
+                    http -> route.serve(http, admit(http, route.endpoint().kind()), gate, settings, bodies));
         }
         config.routes.get("/metrics", http -> {
             admit(http, Endpoint.Kind.READ);
@@ -130,6 +134,9 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private String admit(Context http, Endpoint.Kind kind) {
+        if (kind != Endpoint.Kind.OPEN) {
+            settings.requireOwnCertificate();
+        }
         String who = gate.admit(kind, http.header("Authorization"), http.req().getRemoteAddr());
         if (kind != Endpoint.Kind.OPEN) {
             listener.onToken(http, who);
@@ -167,7 +174,11 @@ public final class ApiServer implements AutoCloseable {
         } else if (status == 429) {
             http.header("Retry-After", "1");
         }
-        Route.reply(http, status, Problem.newBuilder().setError(cause).build());
+        Problem.Builder problem = Problem.newBuilder().setError(cause);
+        if (error instanceof ApiException failure && failure.hasNoEffect()) {
+            problem.setNoEffect(true);
+        }
+        Route.reply(http, status, problem.build());
     }
 
     private static int statusOf(Exception error) {

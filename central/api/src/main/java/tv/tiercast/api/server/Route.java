@@ -11,17 +11,35 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import tv.tiercast.api.model.Health;
+import tv.tiercast.api.server.SettingsGate.Need;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonReader;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.runtime.BadInputException;
 
-/** An endpoint with what answers it, given the request and the caller's name. */
-record Route<Q extends Message, A extends Message>(Endpoint<Q, A> endpoint, BiFunction<Q, String, A> handler) {
-    /** {@code who} has been admitted. */
-    void serve(Context http, String who, ApiAuthorizer gate, BodyReader bodies) {
-        Function<byte[], A> call = body -> gate.run(endpoint.kind(), () -> handler.apply(read(http, body), who));
+/** An endpoint with what a request needs of the settings, and what answers it, given the caller's name. */
+record Route<Q extends Message, A extends Message>(
+        Endpoint<Q, A> endpoint, Function<Q, Need> need, BiFunction<Q, String, A> handler) {
+    Route(Endpoint<Q, A> endpoint, BiFunction<Q, String, A> handler) {
+        this(endpoint, Need.CONFIRMED, handler);
+    }
+
+    Route(Endpoint<Q, A> endpoint, Need need, BiFunction<Q, String, A> handler) {
+        this(endpoint, request -> need, handler);
+    }
+
+    /** {@code who} has been admitted. Its token is checked again last of all, since the body may have taken any time. */
+    void serve(Context http, String who, ApiAuthorizer gate, SettingsGate settings, BodyReader bodies) {
+        Function<byte[], A> call = body -> gate.run(endpoint.kind(), () -> {
+            Q request = read(http, body);
+            return settings.answer(need.apply(request), () -> {
+                if (endpoint.kind() != Endpoint.Kind.OPEN) {
+                    gate.authorize(endpoint.kind(), http.header("Authorization"));
+                }
+                return handler.apply(request, who);
+            });
+        });
         A answer = endpoint.hasBody()
                 ? bodies.withBody(http, who, endpoint.kind().maxBodyBytes, call)
                 : call.apply(new byte[0]);

@@ -1,6 +1,10 @@
 package tv.tiercast.api.server;
 
 import java.util.List;
+import tv.tiercast.api.model.BackupRequest;
+import tv.tiercast.api.model.BudgetEntry;
+import tv.tiercast.api.model.BudgetRequest;
+import tv.tiercast.api.server.SettingsGate.Need;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
 import tv.tiercast.api.service.BudgetCalls;
@@ -19,7 +23,7 @@ import tv.tiercast.api.service.ViewerCalls;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.runtime.keys.Credentials;
 
-/** Which code answers which endpoint. */
+/** Which code answers which endpoint. One that names no {@link Need} is answered only from confirmed settings. */
 final class Routes {
     private Routes() {}
 
@@ -37,23 +41,24 @@ final class Routes {
         Replanner replanner = new Replanner(backend, fleet);
         ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit);
         return List.of(
-                new Route<>(Endpoints.READY, (none, who) -> status.health()),
-                new Route<>(Endpoints.LIVE, (none, who) -> status.health()),
-                new Route<>(Endpoints.STATUS, (none, who) -> status.status()),
-                new Route<>(Endpoints.LEADERS, (none, who) -> status.leaders()),
-                new Route<>(Endpoints.SAFE_TO_RESTART, (request, who) -> restarts.judge(request)),
-                new Route<>(Endpoints.SITES, (request, who) -> fleet.sites(request)),
-                new Route<>(Endpoints.SITE, (request, who) -> sites.site(request)),
-                new Route<>(Endpoints.LEDGER, (request, who) -> sites.ledger(request)),
-                new Route<>(Endpoints.VIEWER, (request, who) -> viewers.viewer(request)),
+                new Route<>(Endpoints.READY, Need.NOTHING, (none, who) -> status.health()),
+                new Route<>(Endpoints.LIVE, Need.NOTHING, (none, who) -> status.health()),
+                new Route<>(Endpoints.STATUS, Need.PREFERRED, (none, who) -> status.status()),
+                new Route<>(Endpoints.LEADERS, Need.NOTHING, (none, who) -> status.leaders()),
+                new Route<>(Endpoints.SAFE_TO_RESTART, Need.PREFERRED, (request, who) -> restarts.judge(request)),
+                new Route<>(Endpoints.SITES, Need.PREFERRED, (request, who) -> fleet.sites(request)),
+                new Route<>(Endpoints.SITE, Need.PREFERRED, (request, who) -> sites.site(request)),
+                new Route<>(Endpoints.LEDGER, Need.FOR_REFUSALS, (request, who) -> sites.ledger(request)),
+                new Route<>(Endpoints.VIEWER, Need.PREFERRED, (request, who) -> viewers.viewer(request)),
                 new Route<>(
                         Endpoints.BUDGETS,
+                        Routes::ofBudgets,
                         (request, who) -> budgets.declare(
                                 who.equals(ApiAuthorizer.WARM_UP)
                                         ? request.toBuilder().setDryRun(true).build()
                                         : request,
                                 who)),
-                new Route<>(Endpoints.READINGS, (request, who) -> budgets.readings(request, who)),
+                new Route<>(Endpoints.READINGS, Need.FOR_REFUSALS, (request, who) -> budgets.readings(request, who)),
                 new Route<>(Endpoints.WHAT_IF, (request, who) -> replanner.whatIf(request)),
                 new Route<>(Endpoints.CONFIG, (request, who) -> configs.config(request)),
                 new Route<>(Endpoints.CONFIG_HISTORY, (none, who) -> configs.history()),
@@ -72,12 +77,26 @@ final class Routes {
                 new Route<>(Endpoints.TOKEN_REVOKE, tokens::revoke),
                 new Route<>(Endpoints.REVOCATIONS, (none, who) -> revocations.list()),
                 new Route<>(Endpoints.REVOCATION_ADD, revocations::add),
-                new Route<>(Endpoints.AUDIT, (none, who) -> audit.trail()),
+                new Route<>(Endpoints.AUDIT, Need.PREFERRED, (none, who) -> audit.trail()),
                 new Route<>(Endpoints.CONTROLLER_ADD, members::add),
                 new Route<>(Endpoints.CONTROLLER_DRAIN, members::drain),
-                new Route<>(Endpoints.CONTROLLER_GONE, members::gone),
-                new Route<>(Endpoints.RECOVER, (empty, who) -> members.recover(who)),
+                new Route<>(Endpoints.CONTROLLER_GONE, Need.RESCUE, members::gone),
+                new Route<>(Endpoints.RECOVER, Need.RESCUE, (empty, who) -> members.recover(who)),
                 new Route<>(Endpoints.CONTROLLER_REMOVE, members::remove),
-                new Route<>(Endpoints.BACKUP, (none, who) -> members.backup(who)));
+                new Route<>(
+                        Endpoints.BACKUP,
+                        (BackupRequest request) -> request.getWithoutQuorum() ? Need.RESCUE : Need.CONFIRMED,
+                        members::backup));
+    }
+
+    /** A cut that names its sites' numbers and figures waits for nothing but its shards. */
+    private static Need ofBudgets(BudgetRequest request) {
+        return request.getBudgetsList().stream().allMatch(Routes::isSpeltOut) ? Need.FOR_REFUSALS : Need.PREFERRED;
+    }
+
+    private static boolean isSpeltOut(BudgetEntry entry) {
+        return (entry.hasKbps() || entry.hasWithdraw())
+                && (entry.hasSite()
+                        || (entry.hasSites() && entry.getSites().chars().noneMatch(Character::isLetter)));
     }
 }

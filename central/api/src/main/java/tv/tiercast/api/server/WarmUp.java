@@ -69,7 +69,7 @@ final class WarmUp {
         BudgetRequest.Builder request =
                 BudgetRequest.newBuilder().setSource("warm-up").setSequence(1).setDryRun(true);
         backend.someSites(SITES)
-                .forEach(site -> request.addBudgetsBuilder().setSite(site).setKbps(1_000_000));
+                .forEach(site -> request.addBudgetsBuilder().setSite(site).setKbps(1));
         return request.build();
     }
 

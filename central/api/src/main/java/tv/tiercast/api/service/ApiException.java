@@ -6,9 +6,16 @@ public final class ApiException extends RuntimeException {
 
     private final int status;
 
+    private final boolean noEffect;
+
     public ApiException(int status, String message) {
+        this(status, message, false);
+    }
+
+    private ApiException(int status, String message, boolean noEffect) {
         super(message, null, false, false);
         this.status = status;
+        this.noEffect = noEffect;
     }
 
     static ApiException notFound(String message) {
@@ -21,6 +28,19 @@ public final class ApiException extends RuntimeException {
 
     public static ApiException unavailable(String message) {
         return new ApiException(503, message);
+    }
+
+    /** A 503 for a call that has changed nothing, and never will. */
+    public static ApiException unanswerable(String message) {
+        return new ApiException(503, message, true);
+    }
+
+    static ApiException revokedToken() {
+        return new ApiException(401, "the token was revoked");
+    }
+
+    public boolean hasNoEffect() {
+        return noEffect;
     }
 
     public int status() {

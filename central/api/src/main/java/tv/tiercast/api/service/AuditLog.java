@@ -57,7 +57,7 @@ public final class AuditLog {
     Settings change(String who, String action, String detail, UnaryOperator<Settings> edit) {
         AuditEntry entry = AuditEntries.of(who, action, detail);
         Settings changed = SettingsWriter.update(backend, before -> {
-            Settings after = edit.apply(before);
+            Settings after = edit.apply(requireToken(who, before));
             long version = after.getConfig().getVersion();
             boolean newConfig = version != before.getConfig().getVersion();
             return AuditEntries.addedTo(
@@ -89,7 +89,8 @@ public final class AuditLog {
             AuditEntries.log(asked);
             notes.save(new Note(asked, false)); // it must work without a quorum
         } else {
-            SettingsWriter.update(backend, settings -> AuditEntries.addedTo(settings, List.of(asked)));
+            SettingsWriter.update(
+                    backend, settings -> AuditEntries.addedTo(requireToken(who, settings), List.of(asked)));
         }
         boolean changed;
         try {
@@ -104,5 +105,14 @@ public final class AuditLog {
         } else {
             notes.save(new Note(asked, true));
         }
+    }
+
+    /** A revocation may have got in first, after the call was admitted. */
+    private static Settings requireToken(String who, Settings settings) {
+        if (Backend.accessOf(settings).getTokensList().stream()
+                .noneMatch(token -> token.getName().equals(who))) {
+            throw ApiException.revokedToken();
+        }
+        return settings;
     }
 }

@@ -29,7 +29,7 @@ public final class Backend {
         this.node = node;
     }
 
-    int id() {
+    public int id() {
         return node.cluster().id();
     }
 
@@ -42,7 +42,7 @@ public final class Backend {
         return operator().expiryAfter(0);
     }
 
-    List<String> enforcedRevocations() {
+    public List<String> enforcedRevocations() {
         return node.revocations();
     }
 
@@ -63,6 +63,16 @@ public final class Backend {
         return directory;
     }
 
+    /** Waits until {@link #settings} and {@link #directory} hold all that was committed before; false if that is in doubt. */
+    public boolean confirm(long patienceMs) {
+        return await(cluster().confirm().completeOnTimeout(false, patienceMs, TimeUnit.MILLISECONDS));
+    }
+
+    public long configVersion() {
+        return settings().getConfig().getVersion();
+    }
+
+    /** This controller's copy. The server has it confirmed wherever an answer rests on it. */
     Settings settings() {
         return parsed().settings();
     }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.model.Backup;
+import tv.tiercast.api.model.BackupRequest;
 import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.api.model.ControllerId;
 import tv.tiercast.api.model.DrainRequest;
@@ -16,7 +17,6 @@ import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.query.Query;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
@@ -65,15 +65,11 @@ public final class MembershipCalls {
     }
 
     /** Ledgers are left out: every site holds its own, and a restored cluster adopts them. */
-    public Backup backup(String who) {
+    public Backup backup(BackupRequest request, String who) {
+        BackupParts parts = BackupParts.gather(backend, audit, request.getWithoutQuorum());
         Directory directory = backend.directory();
-        Collection<ShardQueries.Answer> answers = new ShardQueries(backend)
-                .sweep(page -> Query.newBuilder().setDeclarations(page))
-                .values();
-        if (answers.size() < directory.shardCount()) {
-            throw ApiException.unavailable("some shards did not answer, so the backup would lack their budgets");
-        }
-        List<AuditEntry> trail = audit.trail().getEntriesList();
+        Collection<ShardQueries.Answer> answers = parts.declarations().values();
+        List<AuditEntry> trail = parts.trail().getEntriesList();
         Settings.Builder settings =
                 SettingsWriter.withAccess(
                                 backend.settings(),
@@ -82,9 +78,10 @@ public final class MembershipCalls {
                         .clearRestoredDeclarations();
         answers.forEach(
                 answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()));
-        audit.note(who, "backup", "");
+        audit.note(who, "backup", parts.mayLack().isEmpty() ? "" : "without a quorum");
         ByteString bytes = settings.build().toByteString();
-        return Backup.newBuilder()
+        Backup.Builder backup = Backup.newBuilder();
+        return (parts.mayLack().isEmpty() ? backup : backup.setMayLack(parts.mayLack()))
                 .setFormat(JsonFiles.FORMAT)
                 .setWallMs(System.currentTimeMillis())
                 .addAllControllers(directory.members().stream()

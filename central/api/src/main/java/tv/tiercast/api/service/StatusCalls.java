@@ -17,6 +17,7 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.Totals;
 import tv.tiercast.api.wire.MemberAddresses;
+import tv.tiercast.api.wire.Staleness;
 import tv.tiercast.controller.operator.HealthCheck;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -52,10 +53,11 @@ public final class StatusCalls {
         Leaders.Builder leaders = Leaders.newBuilder()
                 .setController(backend.id())
                 .addAllLeaders(Collections.nCopies(backend.directory().shardCount(), Replica.NOBODY));
-        for (ClusterStatus.Shard shard : backend.cluster().status().shards()) {
+        ClusterStatus replication = backend.cluster().status();
+        for (ClusterStatus.Shard shard : replication.shards()) {
             leaders.setLeaders(shard.shard(), shard.served() ? shard.leader() : Replica.NOBODY);
         }
-        return leaders.build();
+        return replication.directory().served() ? leaders.build() : Staleness.marked(leaders.build());
     }
 
     public Health health() {

@@ -107,7 +107,7 @@ public final class TicketCalls {
         }));
     }
 
-    /** The addresses are a courtesy: a ticket needs no quorum. */
+    /** The addresses are a courtesy: a ticket needs no quorum of the site's shard. */
     private SiteState stateOf(int site) {
         try {
             Reply reply = shards.about(site, Query.newBuilder().setState(site)).reply();

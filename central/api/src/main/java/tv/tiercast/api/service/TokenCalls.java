@@ -33,7 +33,7 @@ public final class TokenCalls {
         return tokens().getTokensList().stream()
                 .filter(token -> token.getName().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new ApiException(401, "the token was revoked"));
+                .orElseThrow(ApiException::revokedToken);
     }
 
     public Token add(Token request, String who) {

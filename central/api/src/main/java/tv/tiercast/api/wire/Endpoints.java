@@ -2,6 +2,7 @@ package tv.tiercast.api.wire;
 
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.Backup;
+import tv.tiercast.api.model.BackupRequest;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetRequest;
 import tv.tiercast.api.model.ConfigChange;
@@ -320,11 +321,11 @@ public final class Endpoints {
             Empty.getDefaultInstance(),
             "Forgets a controller that holds no shard");
 
-    public static final Endpoint<Empty, Backup> BACKUP = new Endpoint<>(
+    public static final Endpoint<BackupRequest, Backup> BACKUP = new Endpoint<>(
             "GET",
             "/v1/backup",
             Kind.CHANGE,
-            Empty.getDefaultInstance(),
+            BackupRequest.getDefaultInstance(),
             Backup.getDefaultInstance(),
             "All that a restore needs, secrets included");
 

@@ -20,6 +20,7 @@ class ApiAuthorizerTest {
                     .addTokens(BearerTokens.record("r", Role.READ_ONLY, "reader"))
                     .addTokens(BearerTokens.record("o", Role.OPERATOR, "operator"))
                     .build(),
+            () -> {},
             nowNanos::get);
 
     @Test

@@ -32,6 +32,7 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.real.RealPlatform;
 
@@ -120,6 +121,10 @@ final class ThreeControllers implements AutoCloseable {
         HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .join();
         return new Response(response.statusCode(), response.body(), response.headers());
+    }
+
+    LinkGuard guardOf(int id) {
+        return platforms.get(id).network().guard();
     }
 
     void stop(int id) {

@@ -1,12 +1,12 @@
 package tv.tiercast.config.network;
 
-import tv.tiercast.config.field.Written;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tv.tiercast.config.field.TierFields;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;

@@ -1,8 +1,7 @@
 package tv.tiercast.controller.call;
 
-import tv.tiercast.protocol.config.NetworkConfig;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.runtime.BadInputException;
@@ -66,7 +66,7 @@ public final class ClusterOperator implements Operator {
         } catch (InvalidProtocolBufferException e) {
             throw new BadInputException("the settings could not be read back: " + e.getMessage(), e);
         }
-        if (!read.getConfig().equals(running)) {
+        if (running == null || !read.getConfig().equals(running)) {
             Lineup.of(read.getConfig());
         }
         if (read.getTicketKeysCount() == 0 || read.getTicketKeysVersion() == 0) {
@@ -101,7 +101,8 @@ public final class ClusterOperator implements Operator {
 
     @Override
     public CompletableFuture<Boolean> updateSettings(Settings next) {
-        return cluster.updateSettings(next.getRevision(), encode(next, settings().getConfig()));
+        return cluster.updateSettings(
+                next.getRevision(), encode(next, settings().getConfig()));
     }
 
     @Override

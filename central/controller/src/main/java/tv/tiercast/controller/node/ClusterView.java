@@ -1,8 +1,5 @@
 package tv.tiercast.controller.node;
 
-import tv.tiercast.runtime.BadInputException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -14,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteOverrides;
@@ -25,6 +24,7 @@ import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.Directory;
+import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** One version of the directory, with its settings compiled. Immutable, so all loops share it. */

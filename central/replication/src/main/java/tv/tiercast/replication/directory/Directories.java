@@ -1,12 +1,12 @@
 package tv.tiercast.replication.directory;
 
-import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.wire.DirectoryState;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BadInputException;
 
 /** Translates between a directory and its stored form. */
 public final class Directories {

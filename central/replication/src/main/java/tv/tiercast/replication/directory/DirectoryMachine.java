@@ -2,7 +2,10 @@ package tv.tiercast.replication.directory;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tv.tiercast.replication.Replica;
@@ -14,6 +17,7 @@ public final class DirectoryMachine implements ShardMachine {
     private final Replica replica;
     private final Consumer<DirectoryState> onCommitted;
     private DirectoryState state = DirectoryState.getDefaultInstance();
+    private final Map<Long, Runnable> awaitingProof = new HashMap<>();
     private long proposedVersion;
 
     public DirectoryMachine(Replica replica, Consumer<DirectoryState> onCommitted) {
@@ -31,6 +35,18 @@ public final class DirectoryMachine implements ShardMachine {
         }
     }
 
+    /**
+     * Runs the task once everything that was committed before this call has been applied here, or never if this replica
+     * does not lead. The proof is an entry without a version, which changes nothing and bears the question's number.
+     */
+    public void afterProof(long question, Runnable task) {
+        if (!awaitingProof.containsKey(question)
+                && replica.proposeQuietly(
+                        DirectoryState.newBuilder().addChanges(question).build().toByteString())) {
+            awaitingProof.put(question, task);
+        }
+    }
+
     /** After a recovery the log may lack directories that were committed, and that other controllers have passed on. */
     public void catchUpWith(DirectoryState committed) {
         if (committed.getVersion() > state.getVersion()) {
@@ -41,7 +57,12 @@ public final class DirectoryMachine implements ShardMachine {
     @Override
     public void apply(long index, ByteString entry) {
         DirectoryState next = parse(entry);
-        if (next.getVersion() > state.getVersion()) {
+        if (next.getVersion() == 0) {
+            next.getChangesList().stream()
+                    .map(awaitingProof::remove)
+                    .filter(Objects::nonNull)
+                    .forEach(Runnable::run);
+        } else if (next.getVersion() > state.getVersion()) {
             state = next.getSettingsVersion() == state.getSettingsVersion()
                     ? next.toBuilder().setSettings(state.getSettings()).build()
                     : next;
@@ -64,6 +85,7 @@ public final class DirectoryMachine implements ShardMachine {
     @Override
     public void onRoleChange() {
         proposedVersion = 0;
+        awaitingProof.clear();
     }
 
     @Override

@@ -34,6 +34,7 @@ import tv.tiercast.replication.mesh.Mesh;
 import tv.tiercast.replication.mesh.MeshHandler;
 import tv.tiercast.replication.shard.ShardReplica;
 import tv.tiercast.replication.store.NodeStore;
+import tv.tiercast.replication.wire.ConfirmAnswer;
 import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.replication.wire.DirectoryState;
 import tv.tiercast.replication.wire.Load;
@@ -56,6 +57,7 @@ public final class ClusterNode implements Cluster {
     private final Roster roster;
     private final Mesh mesh;
     private final Editor editor;
+    private final Confirmations confirmations;
     private final HostedReplicas shards;
     private final ShardReports reports = new ShardReports();
     private final ShareTuner tuner = new ShareTuner();
@@ -72,6 +74,7 @@ public final class ClusterNode implements Cluster {
         folder.directory().ifPresent(roster::adopt);
         mesh = new Mesh(platform, settings.id(), settings.routes(), new Peers());
         editor = new Editor(mesh.loopOf(NO_SHARD), platform::randomLong, this::offer);
+        confirmations = new Confirmations(loop(), roster, this::status, platform::randomLong, this::route);
         shards = new HostedReplicas(settings.id(), roster, mesh, editor);
     }
 
@@ -106,6 +109,11 @@ public final class ClusterNode implements Cluster {
         route(
                 to,
                 PeerMessage.newBuilder().setShard(shard).setApplication(message).build());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirm() {
+        return confirmations.confirm();
     }
 
     @Override
@@ -267,12 +275,14 @@ public final class ClusterNode implements Cluster {
         requireNonNull(handler).onDirectory(directory);
         shards.onDirectory(directory);
         editor.onDirectory(roster.state());
+        confirmations.proceed();
     }
 
     private void upkeep() {
         long nowMs = loop().nowMs();
         roster.tick(nowMs);
         reports.tick(roster.directory(), nowMs);
+        confirmations.tick();
         if (keeper != null && keeper.leads()) {
             keeper.catchUpWith(roster.state());
             roster.declaredGone().forEach(id -> editor.suggest(Edit.gone(id)));
@@ -310,8 +320,28 @@ public final class ClusterNode implements Cluster {
                     keeper.onOffer(message.getProposeDirectory());
                 }
             });
+        } else if (message.hasConfirmQuestion()) {
+            loop().execute(() -> prove(from, message.getConfirmQuestion()));
+        } else if (message.hasConfirmAnswer()) {
+            loop().execute(() -> confirmations.onAnswer(message.getConfirmAnswer()));
         } else {
             shards.deliver(from, message);
+        }
+    }
+
+    private void prove(int asker, long question) {
+        if (keeper != null) {
+            keeper.afterProof(question, () -> {
+                ConfirmAnswer.Builder answer = ConfirmAnswer.newBuilder()
+                        .setQuestion(question)
+                        .setDirectoryVersion(roster.directory().version());
+                route(
+                        asker,
+                        PeerMessage.newBuilder()
+                                .setShard(NO_SHARD)
+                                .setConfirmAnswer(answer)
+                                .build());
+            });
         }
     }
 
@@ -339,6 +369,7 @@ public final class ClusterNode implements Cluster {
         @Override
         public void onNotice(int from, Link link, Notice notice) {
             reports.onNotice(from, notice);
+            confirmations.onNotice(from, notice);
             if (notice.hasDirectory()) {
                 adopt(notice.getDirectory());
             } else {
@@ -353,7 +384,7 @@ public final class ClusterNode implements Cluster {
 
         @Override
         public Notice notice(boolean withDirectory) {
-            Notice.Builder notice = roster.notice(withDirectory);
+            Notice.Builder notice = roster.notice(withDirectory).setConfirms(true);
             ShardReports.describe(id(), roster.directory(), shards.status(), notice);
             return notice.build();
         }

@@ -1,0 +1,111 @@
+package tv.tiercast.api.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.SignedRevocation;
+import tv.tiercast.api.server.ThreeControllers.Response;
+import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.runtime.Address;
+
+/** The tests share a cluster, and each leaves less of it. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SettingsGateTest {
+    private static ThreeControllers cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        cluster = new ThreeControllers(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @Order(1)
+    void aRevokedTokenCannotFinishTheCallThatItHeldOpen() throws IOException {
+        String token = cluster.call("POST", "/v1/tokens", "{'name': 'leaver', 'role': 'operator'}")
+                .json()
+                .get("token")
+                .asText();
+        String body = "{\"budgets\": [{\"site\": 0, \"kbps\": 5}]}";
+        Address api = cluster.members.get(0).apiAddress();
+        try (Socket held = new Socket(api.host(), api.port())) {
+            held.getOutputStream()
+                    .write(
+                            ("POST /v1/budgets HTTP/1.1\r\nHost: x\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: "
+                                            + body.length() + "\r\nAuthorization: Bearer " + token + "\r\n\r\n")
+                                    .getBytes(US_ASCII));
+            assertThat(held.getInputStream().readNBytes(12)).asString(US_ASCII).isEqualTo("HTTP/1.1 100");
+            assertThat(cluster.call("DELETE", "/v1/tokens/leaver", "").status()).isEqualTo(200);
+            held.getOutputStream().write(body.getBytes(US_ASCII));
+
+            assertThat(held.getInputStream().readAllBytes()).asString(US_ASCII).contains("HTTP/1.1 401");
+        }
+        assertThat(cluster.get("/v1/sites/0").json().at("/budget/declarations")).isEmpty();
+    }
+
+    @Test
+    @Order(2)
+    void aControllerWhoseCertificateIsRevokedAnswersNothing() throws Exception {
+        try (OperatorClient first =
+                        new OperatorClient(cluster.profile().withControllers(cluster.members.subList(0, 1)));
+                OperatorClient last =
+                        new OperatorClient(cluster.profile().withControllers(cluster.members.subList(2, 3)))) {
+            String revocation = cluster.keys.revoke("controller-2", false).toText();
+            first.call(
+                    Endpoints.REVOCATION_ADD,
+                    SignedRevocation.newBuilder().setRevocation(revocation).build());
+            cluster.guardOf(2).revoke(List.of(revocation));
+
+            ThreeControllers.await(() -> String.valueOf(catchThrowable(() -> last.call(Endpoints.STATUS)))
+                    .contains("the certificate of controller 2 is revoked"));
+        }
+    }
+
+    @Test
+    @Order(3)
+    void aLoneControllerVouchesForNothingThatRestsOnItsSettings() {
+        cluster.stop(2);
+        cluster.stop(1);
+
+        for (String call : List.of(
+                "GET /v1/config ",
+                "GET /v1/tokens ",
+                "GET /v1/backup ",
+                "GET /v1/sites/77 ",
+                "DELETE /v1/tokens/nobody ",
+                "PUT /v1/config {'roll_back_to': 1}",
+                "POST /v1/tickets {'viewer': 7, 'site': '0'}",
+                "POST /v1/budgets {'budgets': [{'site': 77, 'kbps': 5}]}",
+                "POST /v1/budgets {'budgets': [{'site': 0, 'kbps': 250000000}]}")) {
+            String[] words = call.split(" ", 3);
+            Response response = cluster.call(words[0], words[1], words[2]);
+            assertThat(response.status()).as(call).isEqualTo(503);
+            assertThat(response.json().path("no_effect").asBoolean()).as(call).isTrue();
+        }
+        assertThat(cluster.call("tct_new", "GET", "/v1/status", "").status()).isEqualTo(503);
+        assertThat(cluster.get("/v1/status").json().path("settings_stale").asBoolean())
+                .isTrue();
+        assertThat(cluster.get("/v1/backup?without_quorum=true")
+                        .json()
+                        .path("may_lack")
+                        .asText())
+                .contains("tokens", "budgets of the sites in shards 0-2");
+    }
+}
