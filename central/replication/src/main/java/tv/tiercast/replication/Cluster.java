@@ -91,4 +91,7 @@ public interface Cluster {
     CompletableFuture<Directory> remove(int id);
 
     ClusterStatus status();
+
+    /** Whether a write has been under way for seconds. Until it ends, this controller neither leads nor counts as serving. */
+    boolean hasHungDisk();
 }

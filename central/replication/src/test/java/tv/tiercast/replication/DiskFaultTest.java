@@ -1,5 +1,6 @@
 package tv.tiercast.replication;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -126,6 +127,38 @@ class DiskFaultTest {
         full.disk().unfill();
         full.restart();
         cluster.awaitSettled(0);
+    }
+
+    @Test
+    void aLeaderWhoseDiskHangsGivesWaySoThatARestartedReplicaCounts() {
+        ReplicationCluster cluster = ReplicationCluster.started(11, 3, 1);
+        cluster.awaitSettled(0);
+        cluster.machine(0).disk().setSyncTime(Duration.ofMinutes(1));
+        cluster.run(100);
+        cluster.machine(2).kill();
+        cluster.run(1_500);
+        cluster.machine(2).restart();
+        cluster.awaitProgress();
+        assertThat(cluster.leader(0)).isNotEqualTo(0);
+
+        cluster.machine(0).disk().setSyncTime(Duration.ofMillis(1));
+        cluster.loaded = false;
+        cluster.run(90_000);
+        cluster.loaded = true;
+        cluster.awaitSettled(0);
+    }
+
+    @Test
+    void anIdleFollowerWhoseDiskHangsDoesNotCountAsServing() {
+        ReplicationCluster cluster = ReplicationCluster.started(12, 3, 1);
+        cluster.awaitSettled(0);
+        cluster.loaded = false;
+        cluster.run(1_000);
+        cluster.machine(1).disk().setSyncTime(Duration.ofMinutes(1));
+        cluster.run(11_000);
+        assertThat(cluster.node(1).cluster.hasHungDisk()).isTrue();
+        assertThat(cluster.node(2).cluster.status().serves(1, 0)).isFalse();
+        assertThat(cluster.node(2).cluster.status().serves(0, 0)).isTrue();
     }
 
     @Test

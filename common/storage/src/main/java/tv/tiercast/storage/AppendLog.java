@@ -42,6 +42,7 @@ public final class AppendLog {
     private boolean releasing;
     private boolean abandoned;
     private volatile long syncNanos;
+    private volatile long finishedWrites;
 
     /** Receives the records found on disk, oldest first. */
     public interface Reader {
@@ -198,6 +199,32 @@ public final class AppendLog {
         return syncNanos;
     }
 
+    /** Changes whenever a write has become durable. */
+    long finishedWrites() {
+        return finishedWrites;
+    }
+
+    synchronized boolean isWaitingForDisk() {
+        return durable < end;
+    }
+
+    /** Makes a write that adds nothing to the log, to learn whether the disk still answers. */
+    void probe() {
+        writer.execute(() -> {
+            try {
+                segments.touch();
+                writer.execute(this::countWrite);
+            } catch (IOException e) {
+                onFailure.accept(e);
+            }
+        });
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // only the writer's loop changes it
+    private void countWrite() {
+        finishedWrites++;
+    }
+
     private void write() {
         Batch batch = takeBatch();
         if (batch.records().isEmpty()) {
@@ -227,6 +254,7 @@ public final class AppendLog {
         synchronized (this) {
             durable = position;
         }
+        countWrite();
         releaseWaiters();
         if (syncNanos < SLOW_SYNC_NANOS) {
             writeIfDue();

@@ -22,6 +22,7 @@ final class LogRecovery {
     private final List<Segment> segments = new ArrayList<>();
     private long start;
     private long end;
+    private int lastBatchOffset;
     private @Nullable String unreadable;
 
     /** A file that holds batches up to log position {@code end}, in its first {@code usedBytes}. */
@@ -60,6 +61,11 @@ final class LogRecovery {
         if (!segments.isEmpty()) {
             Segment last = segments.get(segments.size() - 1);
             try (DiskFile file = disk.open(names.of(last.number()))) {
+                // After a failed sync the system may still show the last batch, and yet never write it unless told
+                // again.
+                ByteBuffer batch = ByteBuffer.allocate((int) last.usedBytes() - lastBatchOffset);
+                file.read(lastBatchOffset, batch);
+                file.write(lastBatchOffset, batch.flip());
                 file.truncate(last.usedBytes());
                 file.sync();
             }
@@ -90,6 +96,7 @@ final class LogRecovery {
                 reader.onRecord(end, record);
                 end += span;
             }
+            lastBatchOffset = offset;
             offset += batch.fileBytes();
         }
         for (int at = skipZeros(bytes, offset); at < bytes.limit(); at = skipZeros(bytes, at + 1)) {

@@ -91,6 +91,14 @@ final class Segments {
         });
     }
 
+    /** Writes a zero where the next batch will go, and waits until it is durable. */
+    void touch() throws IOException {
+        if (!stopped) {
+            current.file().write(offset, ByteBuffer.allocate(1));
+            current.file().sync();
+        }
+    }
+
     void dropBefore(long position) {
         upkeep.execute(() -> {
             try {

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.storage.DiskWatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -74,6 +75,7 @@ public final class ForwarderNode {
                     share));
         }
         first.every(COMPACTION_CHECK_MS, MILLISECONDS, () -> folder.tend(lanes));
+        first.every(DiskWatch.TICK_MS, MILLISECONDS, () -> folder.log().watchDisk());
         AtomicInteger links = new AtomicInteger();
         listener = platform.network()
                 .listen(

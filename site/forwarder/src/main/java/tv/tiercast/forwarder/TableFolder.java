@@ -15,7 +15,7 @@ import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.UnknownFormatException;
 
 /**
- * The forwarder's data folder. While its disk is full or failing, the forwarder delivers from memory, since the
+ * The forwarder's data folder. While its disk is full, failing or hung, the forwarder delivers from memory, since the
  * controllers have every record on their own disks. When there is room again, the tables are saved anew.
  */
 final class TableFolder {
@@ -94,7 +94,7 @@ final class TableFolder {
             retryAtMs = nowMs + RETRY_MS;
             TableLog next = new TableLog(compactAfterBytes);
             next.open(loops, disk, new TreeMap<>());
-            LOG.info("The disk has room again; saving every table");
+            LOG.info("The disk takes writes again; saving every table");
             log = next;
             next.compact(lanes);
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.storage.DiskWatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class TableLog {
     private final AtomicBoolean compacting = new AtomicBoolean();
     private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
     private volatile @Nullable AppendLog opened;
+    private volatile @Nullable DiskWatch watch;
     private volatile long compactAt;
 
     TableLog(long compactAfterBytes) {
@@ -56,8 +58,20 @@ final class TableLog {
         }
         compactAt = log.start() + compactAfterBytes;
         opened = log;
+        watch = new DiskWatch(log);
         if (failure() != null) {
             log.abandon();
+        }
+    }
+
+    /** Gives up on a disk that has hung, as on one that fails. Call it every {@link DiskWatch#TICK_MS}. */
+    void watchDisk() {
+        DiskWatch disk = watch;
+        if (disk != null && failure() == null) {
+            disk.tick();
+            if (disk.isHung()) {
+                onFailure(new IOException("its disk has not finished a write in " + DiskWatch.HUNG_S + " s"));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import static tv.tiercast.forwarder.ForwarderRig.place;
 import static tv.tiercast.forwarder.ForwarderRig.record;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -90,6 +91,26 @@ class ForwarderDiskTest {
         Table table = agent.open(0);
         assertThat(table.getSnapshot().getVersion()).isEqualTo(100);
         assertIsATrueTable(table, 0);
+    }
+
+    @Test
+    void behindAHungDiskItGoesOnFromMemoryAndSavesAgainWhenTheDiskAnswers() {
+        ForwarderRig rig = new ForwarderRig(1);
+        ForwarderRig.Peer agent = rig.connect(Role.AGENT, "all");
+        agent.open(0);
+        rig.forwarder.disk().setSyncTime(ofSeconds(30));
+        IntStream.range(0, 8_000).forEach(round -> sendRound(rig, agent, round));
+        assertThat(confirmedVersion(agent, 3)).isEqualTo(1_000);
+        assertThat(agent.last(ForwarderEvent::hasInstalled, ForwarderEvent::getSavedVersion))
+                .isZero();
+        assertThat(concerns(agent)).singleElement().asString().contains("has not finished a write");
+
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(1));
+        rig.world.runFor(ofSeconds(90));
+        rig.forwarder.powerLoss();
+        rig.forwarder.restart();
+        assertThat(rig.connect(Role.AGENT, "all").open(3).getSnapshot().getVersion())
+                .isEqualTo(1_000);
     }
 
     @Test

@@ -91,8 +91,14 @@ public final class RestartSafety {
 
     static @Nullable String ofForwarder(SiteState site) {
         NodeVitals forwarder = vitals(site, "forwarder");
-        return forwarder != null && forwarder.hasDiskFreeBytes() && forwarder.getDiskFreeBytes() < LEAST_DISK_BYTES
-                ? "the forwarder's disk is full, so it may come back with an old table"
+        if (forwarder == null) {
+            return null;
+        }
+        if (forwarder.hasDiskFreeBytes() && forwarder.getDiskFreeBytes() < LEAST_DISK_BYTES) {
+            return "the forwarder's disk is full, so it may come back with an old table";
+        }
+        return forwarder.getConcernsList().stream().anyMatch(one -> one.getName().equals("tables_unsaved"))
+                ? "the forwarder cannot save its tables, so it may come back with an old one, or not at all"
                 : null;
     }
 

@@ -46,6 +46,13 @@ class RestartSafetyTest {
                 .isNull();
     }
 
+    @Test
+    void aForwarderThatCannotSaveItsTablesMayNotComeBack() {
+        NodeVitals.Builder forwarder = NodeVitals.newBuilder().setRole("forwarder").setDiskFreeBytes(1L << 30);
+        forwarder.addConcernsBuilder().setName("tables_unsaved");
+        assertThat(RestartSafety.ofForwarder(with(forwarder))).contains("cannot save its tables");
+    }
+
     private static SiteState with(NodeVitals.Builder vitals) {
         return SiteState.newBuilder().addVitals(vitals).build();
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.call;
 
+import tv.tiercast.storage.DiskWatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,11 @@ public record Vitals(
                         false,
                         status.freeDiskBytes() >= MIN_FREE_DISK_BYTES,
                         (status.freeDiskBytes() >> 20) + " MiB free"),
+                check(
+                        "disk_hung",
+                        false,
+                        !cluster.hasHungDisk(),
+                        "its disk has not finished a write in " + DiskWatch.HUNG_S + " s"),
                 check(
                         "clock",
                         false,

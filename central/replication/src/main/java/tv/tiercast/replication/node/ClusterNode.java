@@ -1,5 +1,6 @@
 package tv.tiercast.replication.node;
 
+import tv.tiercast.storage.DiskWatch;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -193,6 +194,11 @@ public final class ClusterNode implements Cluster {
                 store.freeBytes());
     }
 
+    @Override
+    public boolean hasHungDisk() {
+        return store.watch().isHung();
+    }
+
     private <T> CompletableFuture<T> edit(Edit edit, Function<Editor.Outcome, T> answer) {
         CompletableFuture<T> result = new CompletableFuture<>();
         relay(edit, done -> result.complete(answer.apply(done)), result);
@@ -224,6 +230,7 @@ public final class ClusterNode implements Cluster {
         publish();
         shards.loaded().thenRun(() -> loop().execute(requireNonNull(handler)::onLoaded));
         loop().every(UPKEEP_MS, MILLISECONDS, this::upkeep);
+        loop().every(DiskWatch.TICK_MS, MILLISECONDS, store.watch()::tick);
     }
 
     private ShardMachine openMachine(Replica replica) {

@@ -43,6 +43,7 @@ final class LeaderTracker {
     boolean served() {
         return beat.getServed()
                 && !shard.loader.isBehind()
+                && !shard.disk.isHung()
                 && livingLeader() != Replica.NOBODY
                 && shard.raft.commitIndex() >= catchUpTo
                 && !Positions.isBehind(shard.raft.last(), startup.floor());

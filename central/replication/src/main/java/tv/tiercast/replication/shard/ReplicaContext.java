@@ -1,5 +1,6 @@
 package tv.tiercast.replication.shard;
 
+import tv.tiercast.storage.DiskWatch;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -18,16 +19,18 @@ final class ReplicaContext {
     final ReplicaHost host;
     final RaftCore raft;
     final Loader loader;
+    final DiskWatch disk;
     final Slowness slowness = new Slowness(this);
     private final BooleanSupplier warmingUp;
     private long nowMs;
 
-    ReplicaContext(int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, BooleanSupplier warmingUp) {
+    ReplicaContext(int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, BooleanSupplier warmingUp) {
         this.number = number;
         this.loop = loop;
         this.host = host;
         this.raft = raft;
         this.loader = loader;
+        this.disk = disk;
         this.warmingUp = warmingUp;
     }
 

@@ -73,7 +73,7 @@ public final class ShardReplica implements Replica {
         loader = new Loader(loop, this::settle);
         effects = new RaftEffectRunner(host, loop, log, loader);
         raft = new RaftCore(number, host.self(), stored.checkpoint(), effects);
-        shard = new ReplicaContext(number, loop, host, raft, loader, this::isWarmingUp);
+        shard = new ReplicaContext(number, loop, host, raft, loader, store.watch(), this::isWarmingUp);
         absencePledges =
                 new AbsencePledges(shard, log, stored.checkpoint().getPledges(), random, this::store, this::floor);
         startup = new StartupRule(shard, absencePledges, random.nextLong());

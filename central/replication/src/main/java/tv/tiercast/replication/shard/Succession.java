@@ -60,7 +60,7 @@ final class Succession {
     }
 
     boolean canStand() {
-        return shard.raft.isVoter() && mayVoteFor(shard.raft.last());
+        return shard.raft.isVoter() && !shard.disk.isHung() && mayVoteFor(shard.raft.last());
     }
 
     void onVacancy(int from, int term, Vacancy vacancy) {

@@ -1,5 +1,6 @@
 package tv.tiercast.replication.store;
 
+import tv.tiercast.storage.DiskWatch;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class NodeStore {
     private final Platform platform;
     private final DataFolder folder;
     private final AppendLog log;
+    private final DiskWatch watch;
     private final Map<Integer, StoredShard> found;
     private final Map<Integer, Long> neededFrom = new TreeMap<>();
 
@@ -31,6 +33,7 @@ public final class NodeStore {
         this.folder = folder;
         Recovery recovery = new Recovery(folder, hasOtherCopies);
         log = recovery.run(platform);
+        watch = new DiskWatch(log);
         found = recovery.shards();
         found.forEach(
                 (shard, stored) -> neededFrom.put(shard, stored.checkpoint().getLogPosition()));
@@ -38,6 +41,10 @@ public final class NodeStore {
 
     public AppendLog log() {
         return log;
+    }
+
+    public DiskWatch watch() {
+        return watch;
     }
 
     /** Hands over the shards found on disk; a second call finds none. */
