@@ -65,7 +65,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
                 new Counters(),
                 new PeerFormats());
         this.guard = platform.network().guard();
-        this.port = new SitePort(platform, node, shards);
+        this.port = new SitePort(platform, node, shards, cluster::hasCheckedDirectory);
     }
 
     @Nullable

@@ -53,6 +53,20 @@ class SiteProtocolTest {
     }
 
     @Test
+    void aControllerThatHasMetNoOtherSinceItsStartSendsNoTopology() {
+        cluster.controllers.forEach(controller -> controller.kill());
+        cluster.start(0);
+        cluster.run(2000);
+        TestAgent fresh = new TestAgent(cluster.world, 1, SiteSet.ALL);
+        cluster.run(1000);
+        assertThat(cluster.operator(0).counters().get("agent_links")).isPositive();
+        assertThat(fresh.topologiesHeard).isZero();
+        cluster.start(1);
+        cluster.run(500);
+        assertThat(fresh.topologiesHeard).isPositive();
+    }
+
+    @Test
     void aStandbyWaitsForTheOwnersSilence() {
         TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
         standby.standby = true;

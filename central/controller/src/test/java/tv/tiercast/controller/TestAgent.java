@@ -45,6 +45,7 @@ final class TestAgent implements LinkHandler {
     boolean installs = true;
     long installedVersion;
     long lateMs;
+    int topologiesHeard;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean datesFrames = true;
     Priority priority = Priority.STANDARD;
@@ -168,6 +169,7 @@ final class TestAgent implements LinkHandler {
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
         }
+        topologiesHeard += frame.hasTopology() ? 1 : 0;
         if (frame.hasPresence()) {
             links.put(frame.getPresence().getController(), link);
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tv.tiercast.replication.node.ClusterNode;
 import tv.tiercast.replication.node.Founding;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
@@ -91,6 +92,12 @@ public interface Cluster {
     CompletableFuture<Directory> remove(int id);
 
     ClusterStatus status();
+
+    /** Whether the directory has been compared with those of other controllers since the start. Until then it may be old. */
+    boolean hasCheckedDirectory();
+
+    /** The peer addresses from which that comparison still awaits an answer. */
+    List<Address> awaitedPeers();
 
     /** Whether a write has been under way for seconds. Until it ends, this controller neither leads nor counts as serving. */
     boolean hasHungDisk();

@@ -11,8 +11,8 @@ import tv.tiercast.runtime.Address;
  *
  * @param listen where to accept other controllers' links; null for this member's peer address, and
  *     port 0 for that address's port
- * @param peers peer addresses of other controllers. They are needed only when the folder is empty: the
- *     controller then learns the directory from them, if it is listed in it.
+ * @param peers peer addresses of other controllers. An empty folder gets its directory
+ *     from them, and any other compares its own with theirs.
  * @param routes from an advertised address to the one to dial in its place
  */
 public record ClusterSettings(

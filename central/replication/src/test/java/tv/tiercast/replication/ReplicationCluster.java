@@ -125,6 +125,10 @@ final class ReplicationCluster {
                 .filter(other -> other != id)
                 .mapToObj(other -> member(other).peerAddress())
                 .toList();
+        start(id, peers);
+    }
+
+    void start(int id, List<Address> peers) {
         machine(id).start(platform -> new Node(platform, new ClusterSettings(id, FOLDER, null, peers, Map.of())));
     }
 

@@ -57,7 +57,8 @@ public final class ControllerCommand implements Runnable {
             names = "--peer",
             split = ",",
             paramLabel = "HOST:PORT",
-            description = "Peer ports of other controllers, from which an empty folder is filled.")
+            description = "Peer ports of other controllers, from which an empty folder is filled, and with"
+                    + " which any other is compared.")
     private List<Address> peers = new ArrayList<>();
 
     @Option(

@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.storage.DiskWatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -22,6 +21,7 @@ import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
 import tv.tiercast.runtime.Urgency;
+import tv.tiercast.storage.DiskWatch;
 
 /**
  * Holds the forwarding tables of one or many sites. It saves each change before it confirms it, or has

@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.storage.DiskWatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.DamagedFileException;
+import tv.tiercast.storage.DiskWatch;
 import tv.tiercast.storage.UnknownFormatException;
 
 /**

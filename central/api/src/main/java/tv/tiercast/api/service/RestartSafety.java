@@ -97,7 +97,8 @@ public final class RestartSafety {
         if (forwarder.hasDiskFreeBytes() && forwarder.getDiskFreeBytes() < LEAST_DISK_BYTES) {
             return "the forwarder's disk is full, so it may come back with an old table";
         }
-        return forwarder.getConcernsList().stream().anyMatch(one -> one.getName().equals("tables_unsaved"))
+        return forwarder.getConcernsList().stream()
+                        .anyMatch(one -> one.getName().equals("tables_unsaved"))
                 ? "the forwarder cannot save its tables, so it may come back with an old one, or not at all"
                 : null;
     }

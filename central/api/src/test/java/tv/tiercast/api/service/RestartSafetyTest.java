@@ -48,7 +48,8 @@ class RestartSafetyTest {
 
     @Test
     void aForwarderThatCannotSaveItsTablesMayNotComeBack() {
-        NodeVitals.Builder forwarder = NodeVitals.newBuilder().setRole("forwarder").setDiskFreeBytes(1L << 30);
+        NodeVitals.Builder forwarder =
+                NodeVitals.newBuilder().setRole("forwarder").setDiskFreeBytes(1L << 30);
         forwarder.addConcernsBuilder().setName("tables_unsaved");
         assertThat(RestartSafety.ofForwarder(with(forwarder))).contains("cannot save its tables");
     }

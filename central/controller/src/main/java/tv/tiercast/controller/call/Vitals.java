@@ -1,6 +1,5 @@
 package tv.tiercast.controller.call;
 
-import tv.tiercast.storage.DiskWatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,9 @@ import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.storage.DiskWatch;
 
 /** A running controller's counters and health checks. Any thread may read them. */
 public record Vitals(
@@ -80,7 +81,7 @@ public record Vitals(
                 node.counters().get(Counter.PLANNER_FAILURES) + node.counters().get(Counter.RECORDS_REJECTED);
         long offsetMs = node.clock().offsetMs();
         return List.of(
-                check("directory", true, status.directory().served(), "the directory has no quorum from here"),
+                check("directory", true, status.directory().served(), whyNoDirectory()),
                 check("shards", true, unserved.isEmpty(), "shards without a quorum from here: " + unserved),
                 check("peers", false, missing.isEmpty(), "controllers out of reach: " + missing),
                 check("load", false, shedding.isEmpty(), "shards that shed reports: " + shedding),
@@ -100,6 +101,12 @@ public record Vitals(
                         Math.abs(offsetMs) <= MAX_CLOCK_OFFSET_MS,
                         offsetMs + " ms from the other controllers"),
                 check("planner", false, faults == 0, faults + " plans failed since the start; see the log"));
+    }
+
+    private String whyNoDirectory() {
+        List<Address> awaited = cluster.awaitedPeers();
+        return "the directory has no quorum from here"
+                + (awaited.isEmpty() ? "" : ", and has yet to be compared with those at " + awaited);
     }
 
     boolean isUnserved(int shard) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.protocol.site.AgentFrame;
@@ -38,6 +39,10 @@ final class LinkLane implements LinkHandler {
     private final LostCatalog lostCatalog;
     private final Announcements announcements;
     private final Map<Integer, ? extends HostedShard> shards;
+
+    /** An old directory would send agents to controllers that are gone, so until then they are told nothing of it. */
+    private final BooleanSupplier directoryChecked;
+
     private final Map<Link, AgentLink> links = new LinkedHashMap<>();
     private final AgentOutbox outbox = new AgentOutbox();
     private final AtomicLong changedShards = new AtomicLong();
@@ -53,7 +58,8 @@ final class LinkLane implements LinkHandler {
             ProbePort probes,
             LostCatalog lostCatalog,
             Announcements announcements,
-            Map<Integer, ? extends HostedShard> shards) {
+            Map<Integer, ? extends HostedShard> shards,
+            BooleanSupplier directoryChecked) {
         this.loop = loop;
         this.node = node;
         this.guard = guard;
@@ -62,6 +68,7 @@ final class LinkLane implements LinkHandler {
         this.lostCatalog = lostCatalog;
         this.announcements = announcements;
         this.shards = shards;
+        this.directoryChecked = directoryChecked;
         new LinkRounds<>(loop, PRESENCE_MS, links.values(), this::beat);
     }
 
@@ -104,7 +111,9 @@ final class LinkLane implements LinkHandler {
         links.put(link, agent);
         linkCount = links.size();
         guard.keepInformed(link, Announcements::revocations);
-        agent.send(announcements.wholeNetwork(node.fleet()));
+        if (announcedDirectory != 0) {
+            agent.send(announcements.wholeNetwork(node.fleet()));
+        }
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
@@ -204,10 +213,13 @@ final class LinkLane implements LinkHandler {
     }
 
     private void announceNetwork() {
+        if (!directoryChecked.getAsBoolean()) {
+            return;
+        }
         ClusterView fleet = node.fleet();
         if (fleet.directory().version() != announcedDirectory) {
             sendToAll(
-                    fleet.lineup().version() != announcedConfig
+                    announcedDirectory == 0 || fleet.lineup().version() != announcedConfig
                             ? announcements.wholeNetwork(fleet)
                             : Announcements.topology(fleet));
             announcedDirectory = fleet.directory().version();

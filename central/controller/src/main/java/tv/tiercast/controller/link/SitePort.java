@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
@@ -26,7 +27,11 @@ public final class SitePort implements LinkHandler {
     private final AtomicInteger accepted = new AtomicInteger();
 
     /** Starts the lanes; {@code shards} is read from all of them. */
-    public SitePort(Platform platform, NodeContext node, Map<Integer, ? extends HostedShard> shards) {
+    public SitePort(
+            Platform platform,
+            NodeContext node,
+            Map<Integer, ? extends HostedShard> shards,
+            BooleanSupplier directoryChecked) {
         this.network = platform.network();
         this.probes = new ProbePort(platform);
         Announcements announcements = new Announcements();
@@ -40,7 +45,8 @@ public final class SitePort implements LinkHandler {
                     probes,
                     lostCatalog,
                     announcements,
-                    shards));
+                    shards,
+                    directoryChecked));
         }
     }
 

@@ -66,6 +66,7 @@ final class InboundLinks implements LinkHandler {
     void announce() {
         byte[] notice = handler.notice(false).toByteArray();
         callers.keySet().forEach(link -> link.send(notice));
+        callers.forEach(this::introduce);
     }
 
     @Override
@@ -143,8 +144,15 @@ final class InboundLinks implements LinkHandler {
             link.moveTo(lanes.apply(caller.getLane()), new ShardLane(caller.getFrom()));
         }
         link.send(handler.notice(false).toByteArray());
+        introduce(link, caller);
         if (caller.getLane() == Mesh.PULSE_LANE) {
             detector.onPulseOpened(caller.getFrom());
+        }
+    }
+
+    private void introduce(Link link, Hello caller) {
+        if (caller.getCluster() != 0 && caller.getLane() == Mesh.CONTROL_LANE) {
+            handler.onCaller(caller, link);
         }
     }
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -83,16 +83,20 @@ public final class Mesh {
         return shardLoops.get(shard % FAMILIES * homes + (shard + shard / 12) % homes);
     }
 
-    /** Dials controllers of an unknown cluster, only to hear their notices, until {@link #join}. */
+    /** Dials controllers of an unknown cluster, only to hear their notices, until {@link #dropSeeds}. */
     public void dialSeeds(List<Address> addresses) {
-        Hello hello = self.toBuilder().setLane(CONTROL_LANE).build();
+        Hello hello = self.toBuilder().clearCluster().setLane(CONTROL_LANE).build();
         addresses.forEach(address -> seeds.add(
-                dial(address, hello, () -> {}, (link, notice) -> handler.onNotice(Replica.NOBODY, link, notice))));
+                dial(address, hello, () -> {}, (link, notice) -> handler.onSeedNotice(address, link, notice))));
+    }
+
+    public void dropSeeds() {
+        seeds.forEach(OutboundLink::stop);
+        seeds.clear();
     }
 
     /** Starts accepting links. It may block briefly. */
     public void join(long cluster, Address listen) {
-        seeds.forEach(OutboundLink::stop);
         self = self.toBuilder().setCluster(cluster).build();
         inbox = new InboundLinks(
                 inboxLoop, lane -> lanes.get(shardLane(lane - FIRST_SHARD_LANE)), self, handler, prober);
@@ -160,7 +164,10 @@ public final class Mesh {
     }
 
     private OutboundLink dial(Address address, Hello hello, Runnable onOpened, BiConsumer<Link, Notice> onNotice) {
-        return new OutboundLink(route(address), lanes.get(hello.getLane()), hello, onOpened, onNotice)
+        Supplier<Hello> dated = () -> hello.toBuilder()
+                .setDirectoryVersion(handler.directoryVersion())
+                .build();
+        return new OutboundLink(route(address), lanes.get(hello.getLane()), dated, onOpened, onNotice)
                 .start(platform.network());
     }
 

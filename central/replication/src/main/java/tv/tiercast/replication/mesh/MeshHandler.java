@@ -2,12 +2,14 @@ package tv.tiercast.replication.mesh;
 
 import java.util.List;
 import java.util.Optional;
+import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 
-/** What the mesh tells and asks its node. Only {@link #onNotice} comes on a known loop; none may be slow. */
+/** What the mesh tells and asks its node. Only notices come on a known loop; none may be slow. */
 public interface MeshHandler {
     void onMessage(int from, PeerMessage message);
 
@@ -19,6 +21,14 @@ public interface MeshHandler {
 
     /** On the control loop. A fetch may be sent on the link. */
     void onNotice(int from, Link link, Notice notice);
+
+    /** The same from an address that was dialled only to compare directories. It may belong to another cluster. */
+    void onSeedNotice(Address seed, Link link, Notice notice);
+
+    /** Told every 250 ms of each controller that has dialled this one. A notice may be sent on the link. */
+    void onCaller(Hello caller, Link link);
+
+    long directoryVersion();
 
     /** Asked for every 100 ms, on one loop, with the time so far that the process has stood still. Empty if it would mislead. */
     Optional<Load> measureLoad(long nowNanos, long stalledNanos);

@@ -2,6 +2,7 @@ package tv.tiercast.replication.mesh;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +24,15 @@ final class OutboundLink implements LinkHandler {
 
     private final Address address;
     private final Loop loop;
-    private final Hello hello;
+    private final Supplier<Hello> hello;
     private final Runnable onOpened;
     private final BiConsumer<Link, Notice> onNotice;
     private @Nullable Redialer redialer;
     private volatile @Nullable Link open;
     private String lastProblem = "";
 
-    OutboundLink(Address address, Loop loop, Hello hello, Runnable onOpened, BiConsumer<Link, Notice> onNotice) {
+    OutboundLink(
+            Address address, Loop loop, Supplier<Hello> hello, Runnable onOpened, BiConsumer<Link, Notice> onNotice) {
         this.address = address;
         this.loop = loop;
         this.hello = hello;
@@ -74,7 +76,7 @@ final class OutboundLink implements LinkHandler {
             giveUp(link, link.peer().name() + " is not a controller");
             return;
         }
-        link.send(hello.toByteArray());
+        link.send(hello.get().toByteArray());
     }
 
     @Override
@@ -104,7 +106,7 @@ final class OutboundLink implements LinkHandler {
     }
 
     private void giveUp(Link link, String problem) {
-        if (!problem.equals(lastProblem) && hello.getLane() == Mesh.CONTROL_LANE) {
+        if (!problem.equals(lastProblem) && hello.get().getLane() == Mesh.CONTROL_LANE) {
             LOG.error("Cannot work with the controller at {}: {}", address, problem);
             lastProblem = problem;
         }

@@ -1,6 +1,5 @@
 package tv.tiercast.replication.node;
 
-import tv.tiercast.storage.DiskWatch;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -38,6 +37,7 @@ import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.wire.ConfirmAnswer;
 import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.replication.wire.DirectoryState;
+import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -46,16 +46,21 @@ import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.storage.DiskWatch;
 
 /** Joins a controller's disk, links, replicas and directory. Its own state belongs to the control loop. */
 public final class ClusterNode implements Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterNode.class);
     private static final long UPKEEP_MS = 200;
 
+    /** A controller whose directory lists no other waits this long for any that have joined since to dial it. */
+    private static final long AWAIT_CALLERS_MS = 2_000;
+
     private final Platform platform;
     private final ClusterSettings settings;
     private final NodeStore store;
     private final Roster roster;
+    private final DirectoryCheck check;
     private final Mesh mesh;
     private final Editor editor;
     private final Confirmations confirmations;
@@ -65,6 +70,8 @@ public final class ClusterNode implements Cluster {
     private volatile @Nullable ClusterHandler handler;
     private @Nullable DirectoryMachine keeper;
     private long unlistedInVersion;
+    private boolean begun;
+    private boolean discarding;
 
     public ClusterNode(Platform platform, ClusterSettings settings) {
         this.platform = platform;
@@ -73,21 +80,28 @@ public final class ClusterNode implements Cluster {
         store = folder.store();
         roster = new Roster(settings.id());
         folder.directory().ifPresent(roster::adopt);
+        check = new DirectoryCheck(settings.id(), settings.peers(), roster);
         mesh = new Mesh(platform, settings.id(), settings.routes(), new Peers());
         editor = new Editor(mesh.loopOf(NO_SHARD), platform::randomLong, this::offer);
         confirmations = new Confirmations(loop(), roster, this::status, platform::randomLong, this::route);
-        shards = new HostedReplicas(settings.id(), roster, mesh, editor);
+        shards = new HostedReplicas(settings.id(), roster, check, mesh, editor);
     }
 
     @Override
     public void start(ClusterHandler above) {
         handler = above;
-        if (roster.directory().version() == 0) {
-            loop().execute(() -> mesh.dialSeeds(settings.peers()));
-        } else {
+        Directory stored = roster.directory();
+        if (stored.version() != 0) {
             listen();
-            loop().execute(this::begin);
         }
+        loop().execute(() -> {
+            mesh.dialSeeds(check.seeds());
+            if (stored.members().size() == 1) {
+                loop().schedule(AWAIT_CALLERS_MS, MILLISECONDS, this::beginOnce);
+            } else if (stored.version() != 0) {
+                beginOnce();
+            }
+        });
     }
 
     @Override
@@ -195,6 +209,16 @@ public final class ClusterNode implements Cluster {
     }
 
     @Override
+    public boolean hasCheckedDirectory() {
+        return check.isDone();
+    }
+
+    @Override
+    public List<Address> awaitedPeers() {
+        return check.awaited();
+    }
+
+    @Override
     public boolean hasHungDisk() {
         return store.watch().isHung();
     }
@@ -225,7 +249,17 @@ public final class ClusterNode implements Cluster {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
-    private void begin() {
+    private void beginOnce() {
+        if (begun) {
+            return;
+        }
+        begun = true;
+        reviewCheck();
+        if (!check.isDone() && Roster.hasOneKeeper(roster.directory())) {
+            LOG.warn(
+                    "This disk may be older than the cluster, so nothing is served until {} have answered",
+                    check.awaited());
+        }
         shards.start(store, platform::randomLong, this::openMachine);
         publish();
         shards.loaded().thenRun(() -> loop().execute(requireNonNull(handler)::onLoaded));
@@ -243,7 +277,7 @@ public final class ClusterNode implements Cluster {
 
     private void adopt(DirectoryState newer) {
         long known = roster.directory().version();
-        if (newer.getVersion() <= known) {
+        if (newer.getVersion() <= known || discarding) {
             return;
         }
         Directory directory = Directories.view(newer);
@@ -256,9 +290,50 @@ public final class ClusterNode implements Cluster {
                 DirectoryFile.newBuilder().setMember(id()).setDirectory(newer).build());
         if (known == 0) {
             listen();
-            begin();
-        } else {
+        }
+        if (begun) {
             publish();
+        } else {
+            beginOnce();
+        }
+    }
+
+    /**
+     * A founder with an old disk that nobody could reach at its start takes itself for the whole cluster. What it has decided
+     * since then is no part of the real one's history, and must not reach it.
+     */
+    private void onPeersDirectory(DirectoryState theirs) {
+        Directory own = roster.directory();
+        boolean theyAreAlone = theirs.getKeepers().getIdsCount() == 1;
+        if (own.version() != 0 && theirs.getCluster() != roster.state().getCluster()) {
+            LOG.error("A peer belongs to another cluster, or was created with other members, shards or settings");
+        } else if (keeper != null && keeper.leads() && Roster.hasOneKeeper(own) && !theyAreAlone) {
+            if (!discarding) {
+                discarding = true;
+                store.discardAndStop(
+                        DirectoryFile.newBuilder()
+                                .setMember(id())
+                                .setDirectory(theirs)
+                                .build(),
+                        "this controller has served alone from a disk that is older than its cluster's other members."
+                                + " Its shards are set aside, and it will copy theirs when it is started again");
+            }
+        } else if (own.version() == 0 || Roster.hasOneKeeper(own) || !theyAreAlone) {
+            adopt(theirs);
+        }
+    }
+
+    private void onCompared(Address peer) {
+        check.onCompared(peer);
+        reviewCheck();
+    }
+
+    private void reviewCheck() {
+        if (begun) {
+            check.review();
+        }
+        if (check.isDone()) {
+            mesh.dropSeeds();
         }
     }
 
@@ -288,6 +363,7 @@ public final class ClusterNode implements Cluster {
     private void upkeep() {
         long nowMs = loop().nowMs();
         roster.tick(nowMs);
+        reviewCheck();
         reports.tick(roster.directory(), nowMs);
         confirmations.tick();
         if (keeper != null && keeper.leads()) {
@@ -321,6 +397,8 @@ public final class ClusterNode implements Cluster {
         int shard = message.getShard();
         if (message.hasApplication()) {
             loopOf(shard).execute(() -> requireNonNull(handler).onMessage(from, shard, message.getApplication()));
+        } else if (message.hasDirectory()) {
+            loop().execute(() -> onPeersDirectory(message.getDirectory()));
         } else if (message.hasProposeDirectory()) {
             loop().execute(() -> {
                 if (keeper != null) {
@@ -378,10 +456,49 @@ public final class ClusterNode implements Cluster {
             reports.onNotice(from, notice);
             confirmations.onNotice(from, notice);
             if (notice.hasDirectory()) {
-                adopt(notice.getDirectory());
+                onPeersDirectory(notice.getDirectory());
             } else {
                 roster.onNotice(link, notice, loop().nowMs());
             }
+            if (notice.getWantsDirectory()) {
+                link.send(PeerMessage.newBuilder()
+                        .setShard(NO_SHARD)
+                        .setDirectory(roster.state())
+                        .build()
+                        .toByteArray());
+            }
+            if (notice.getDirectoryVersion() <= directoryVersion()) {
+                roster.directory().member(from).map(Member::peerAddress).ifPresent(ClusterNode.this::onCompared);
+            }
+        }
+
+        @Override
+        public void onSeedNotice(Address seed, Link link, Notice notice) {
+            if (notice.hasDirectory()) {
+                onPeersDirectory(notice.getDirectory());
+            }
+            if (notice.hasDirectory() || notice.getDirectoryVersion() <= directoryVersion()) {
+                onCompared(seed);
+            } else if (!check.hasCompared(seed) || directoryVersion() == 0) {
+                roster.fetch(link, loop().nowMs());
+            }
+        }
+
+        @Override
+        public void onCaller(Hello caller, Link link) {
+            loop().execute(() -> {
+                if (roster.wantsDirectoryOf(caller, loop().nowMs())) {
+                    link.send(notice(false).toBuilder()
+                            .setWantsDirectory(true)
+                            .build()
+                            .toByteArray());
+                }
+            });
+        }
+
+        @Override
+        public long directoryVersion() {
+            return roster.directory().version();
         }
 
         @Override

@@ -32,14 +32,16 @@ import tv.tiercast.runtime.Loop;
 final class HostedReplicas implements ReplicaHost {
     private final int self;
     private final Roster roster;
+    private final DirectoryCheck check;
     private final Mesh mesh;
     private final Editor editor;
     private final LoadMeter meter = new LoadMeter();
     private volatile Map<Loop, ShardLoop> loops = Map.of();
 
-    HostedReplicas(int self, Roster roster, Mesh mesh, Editor editor) {
+    HostedReplicas(int self, Roster roster, DirectoryCheck check, Mesh mesh, Editor editor) {
         this.self = self;
         this.roster = roster;
+        this.check = check;
         this.mesh = mesh;
         this.editor = editor;
     }
@@ -111,6 +113,11 @@ final class HostedReplicas implements ReplicaHost {
     @Override
     public boolean hasNewestDirectory() {
         return roster.hasNewestDirectory();
+    }
+
+    @Override
+    public boolean hasCheckedDirectory() {
+        return check.isDone();
     }
 
     @Override

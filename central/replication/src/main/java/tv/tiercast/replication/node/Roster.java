@@ -11,6 +11,7 @@ import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.directory.Directories;
 import tv.tiercast.replication.directory.Edit;
 import tv.tiercast.replication.wire.DirectoryState;
+import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.BadInputException;
@@ -139,10 +140,34 @@ final class Roster {
             declareGone(notice.getGoneList());
         } else if (notice.getDirectoryVersion() > directory.version()) {
             announcedVersion = Math.max(announcedVersion, notice.getDirectoryVersion());
-            if (fetchedMs == null || nowMs - fetchedMs >= FETCH_MS) {
-                fetchedMs = nowMs;
-                link.send(FETCH);
-            }
+            fetch(link, nowMs);
         }
+    }
+
+    void fetch(Link link, long nowMs) {
+        if (mayFetch(nowMs)) {
+            link.send(FETCH);
+        }
+    }
+
+    /** Whether to ask a controller that has dialled this one for its directory. It may be one that this one cannot dial. */
+    boolean wantsDirectoryOf(Hello caller, long nowMs) {
+        announcedVersion = Math.max(announcedVersion, caller.getDirectoryVersion());
+        boolean stranger = directory.member(caller.getFrom()).isEmpty();
+        return (caller.getDirectoryVersion() > directory.version() || (stranger && hasOneKeeper(directory)))
+                && mayFetch(nowMs);
+    }
+
+    /** Once a cluster has more keepers, it never has one again. */
+    static boolean hasOneKeeper(Directory directory) {
+        return directory.keepers().replicas().size() == 1;
+    }
+
+    private boolean mayFetch(long nowMs) {
+        boolean due = fetchedMs == null || nowMs - fetchedMs >= FETCH_MS;
+        if (due) {
+            fetchedMs = nowMs;
+        }
+        return due;
     }
 }

@@ -85,7 +85,8 @@ final class Leadership {
     }
 
     void tick(ShardMachine machine) {
-        // Without its disk a leader can neither count four voters nor end a pledge, yet its beats keep the others waiting.
+        // Without its disk a leader can neither count four voters nor end a pledge, yet its beats keep the others
+        // waiting.
         if (shard.disk.isHung() || !isMajority(follower -> follower.silentMs() < RESIGN_MS)) {
             shard.raft.dropLeader();
             return;

@@ -1,6 +1,5 @@
 package tv.tiercast.replication.shard;
 
-import tv.tiercast.storage.DiskWatch;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -9,6 +8,7 @@ import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.raft.RaftCore;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.storage.DiskWatch;
 
 /** What the parts of one replica share. */
 final class ReplicaContext {
@@ -24,7 +24,14 @@ final class ReplicaContext {
     private final BooleanSupplier warmingUp;
     private long nowMs;
 
-    ReplicaContext(int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, BooleanSupplier warmingUp) {
+    ReplicaContext(
+            int number,
+            Loop loop,
+            ReplicaHost host,
+            RaftCore raft,
+            Loader loader,
+            DiskWatch disk,
+            BooleanSupplier warmingUp) {
         this.number = number;
         this.loop = loop;
         this.host = host;

@@ -15,6 +15,9 @@ public interface ReplicaHost {
     /** Whether no peer has announced a newer directory. */
     boolean hasNewestDirectory();
 
+    /** Whether the directory has been compared with those of other controllers since the start. */
+    boolean hasCheckedDirectory();
+
     boolean isUp(int member);
 
     /** Whether the member has been down for long enough to be shut out. */

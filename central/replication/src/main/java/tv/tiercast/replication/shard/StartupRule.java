@@ -101,7 +101,7 @@ final class StartupRule {
     }
 
     private void finishIfAnswered() {
-        if (!asking || hasOlderDirectory() || !awaited().isEmpty()) {
+        if (!asking || mayHaveOldDirectory() || !awaited().isEmpty()) {
             return;
         }
         int term = shard.raft.term();
@@ -158,9 +158,12 @@ final class StartupRule {
                                 && !group.getVotersList().contains(shard.self()));
     }
 
-    /** An old directory may name the wrong replicas. */
-    private boolean hasOlderDirectory() {
+    /** An old directory may name the wrong replicas, or this one alone. */
+    private boolean mayHaveOldDirectory() {
         long version = shard.host.directory().version();
-        return answers.values().stream().anyMatch(each -> each.getStartAnswer().getDirectoryVersion() > version);
+        return answers.isEmpty()
+                ? !shard.host.hasCheckedDirectory()
+                : answers.values().stream()
+                        .anyMatch(each -> each.getStartAnswer().getDirectoryVersion() > version);
     }
 }

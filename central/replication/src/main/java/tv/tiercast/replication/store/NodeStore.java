@@ -1,6 +1,5 @@
 package tv.tiercast.replication.store;
 
-import tv.tiercast.storage.DiskWatch;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
@@ -8,8 +7,10 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.storage.AppendLog;
+import tv.tiercast.storage.DiskWatch;
 
 /**
  * A running controller's disk: one log, and so one sync, for all shards, and a checkpoint for each. Any
@@ -22,6 +23,9 @@ public final class NodeStore {
     private final DiskWatch watch;
     private final Map<Integer, StoredShard> found;
     private final Map<Integer, Long> neededFrom = new TreeMap<>();
+
+    // The upkeep loop owns this.
+    private boolean discarded;
 
     private interface DiskWork {
         void run() throws IOException;
@@ -79,6 +83,18 @@ public final class NodeStore {
         });
     }
 
+    /** Sets every shard aside and saves the directory, so that the next start copies the shards. Then it stops the node. */
+    public void discardAndStop(DirectoryFile file, String cause) {
+        later(() -> {
+            for (int shard : folder.shards()) {
+                folder.setShardAside(shard);
+            }
+            folder.writeDirectory(file);
+            discarded = true;
+            log.upkeepLoop().execute(() -> platform.fail(cause, new OperationFailedException(cause)));
+        });
+    }
+
     public void saveDirectory(DirectoryFile file) {
         later(() -> folder.writeDirectory(file));
     }
@@ -108,7 +124,9 @@ public final class NodeStore {
     private void later(DiskWork work) {
         log.afterSync(log.upkeepLoop(), () -> {
             try {
-                work.run();
+                if (!discarded) {
+                    work.run();
+                }
             } catch (IOException e) {
                 platform.fail("cannot write to the data folder: " + e.getMessage(), e);
             }

@@ -1,0 +1,94 @@
+package tv.tiercast.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimDisk;
+
+/** A disk from before the members changed. {@link Chain} fails these tests if two histories part. */
+class OldDirectoryTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFounderThatWasAloneLearnsOfTheOthers(boolean givenPeers) {
+        ReplicationCluster cluster = grownWithTheFoundersFirstDisk();
+        if (givenPeers) {
+            cluster.start(0);
+        } else {
+            cluster.start(0, List.of());
+        }
+        cluster.awaitSettled(1);
+        assertThat(cluster.node(0).directory.members()).hasSize(3);
+    }
+
+    @Test
+    void aFounderThatCannotReachItsPeersServesNothing() {
+        ReplicationCluster cluster = grownWithTheFoundersFirstDisk();
+        cluster.world.network().partition(List.of(cluster.machine(0)), cluster.others(0));
+        cluster.start(0);
+        cluster.run(10_000);
+        assertThat(cluster.node(0).cluster.hasCheckedDirectory()).isFalse();
+        assertThat(cluster.node(0).cluster.awaitedPeers()).hasSize(2);
+        assertThat(cluster.node(0).chains.get(0).replica.ready()).isFalse();
+        cluster.world.network().healAll();
+        cluster.awaitSettled(1);
+    }
+
+    @Test
+    void aFounderThatCouldNotKnowGivesUpItsOwnHistory() {
+        ReplicationCluster cluster = grownWithTheFoundersFirstDisk();
+        Machine founder = cluster.machine(0).tolerateFailure();
+        cluster.loaded = false;
+        cluster.world.network().partition(List.of(founder), cluster.others(0));
+        cluster.start(0, List.of());
+        cluster.run(3_000);
+        for (long version = 1; version <= cluster.node(1).directory.version(); version++) {
+            cluster.await(cluster.node(0).cluster.updateSettings(version, ByteString.copyFromUtf8("alone")));
+        }
+        cluster.world.network().healAll();
+        cluster.run(5_000);
+        assertThat(founder.failure().orElseThrow()).hasMessageContaining("has served alone");
+
+        cluster.loaded = true;
+        founder.restart();
+        cluster.awaitSettled(1);
+        assertThat(cluster.node(0).directory.settings()).isEqualTo(ReplicationCluster.FIRST_SETTINGS);
+        assertThat(cluster.node(1).directory.settings()).isEqualTo(ReplicationCluster.FIRST_SETTINGS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aControllerWhosePeersWereAllReplacedCatchesUp(boolean givenPeers) {
+        ReplicationCluster cluster = ReplicationCluster.started(2, 3, 1);
+        SimDisk.Copy old = cluster.machine(0).disk().copy();
+        for (int replaced : List.of(1, 2)) {
+            cluster.grow(0);
+            cluster.await(cluster.node(0).cluster.drain(replaced, true));
+            cluster.awaitSettled(0);
+            cluster.machine(replaced).kill();
+            cluster.await(cluster.node(0).cluster.remove(replaced));
+        }
+        cluster.machine(0).kill();
+        cluster.machine(0).disk().restore(old);
+        cluster.start(0, givenPeers ? List.of(ReplicationCluster.member(3).peerAddress()) : List.of());
+        cluster.awaitSettled(3);
+        assertThat(cluster.node(0).directory.members()).extracting(Member::id).containsExactly(0, 3, 4);
+    }
+
+    /** The founder is left stopped. */
+    private static ReplicationCluster grownWithTheFoundersFirstDisk() {
+        ReplicationCluster cluster = ReplicationCluster.started(1, 1, 1);
+        SimDisk.Copy old = cluster.machine(0).disk().copy();
+        cluster.grow(0);
+        cluster.grow(0);
+        cluster.awaitSettled(0);
+        cluster.machine(0).kill();
+        cluster.machine(0).disk().restore(old);
+        cluster.run(1_500);
+        return cluster;
+    }
+}

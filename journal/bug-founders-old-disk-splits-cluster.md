@@ -1,0 +1,22 @@
+# A founder's old disk made a second cluster
+
+**Found by** the `replicas` tester, a model.
+
+**How it showed.** A cluster had grown from one controller to three. The founder restarted with a disk from when it was alone, elected itself in every shard, and confirmed budgets and revocations that the
+other two never got, though all three were in reach of each other.
+
+**Cause.** The start-up rule distrusted the log, but asked whom to ask of the directory on the same disk. That named nobody. `--peer` was used only for an empty folder, and news of a directory flowed only from a listener to its dialler.
+
+**Fix.** `DirectoryCheck`. Every start dials the `--peer` addresses that its directory does not list. A `Hello` carries the dialler's version, and the listener asks for a newer directory over the same link.
+A replica with no fellow finishes its start-up rule only when every member and every given peer has answered. One answer is not enough there: a member that was added and then cut off knows no more than the old disk does.
+A controller that lists nobody else waits 2 s to be dialled, since the others redial every 250 ms.
+
+**What cannot be fixed.** With no `--peer` and no caller in reach, that disk is exactly a cluster of one. Reading the code for that case showed something worse than the find: a lone founder that made enough changes would
+have had the *higher* version, and the real members would have fetched its directory, found themselves unlisted, and stopped. A cluster never goes back to one keeper, so that is now the mark of a split. The majority refuses such a directory,
+and the founder sets its shards aside and stops, so that its own terms never reach an election.
+
+**A fix that failed.** At first the founder stopped in the same task that renamed its files. In the simulator it then came back and failed again, so the stop is now a task of its own, and no file is written between the two.
+
+**Tests.** `OldDirectoryTest`, with and without `--peer`, cut off and not.
+
+**Cost.** A cluster of one starts 2 s later. It waits for a `--peer` that does not answer, and for a controller that was added and never started.
