@@ -140,25 +140,29 @@ public final class LinkFilter extends ReportWindow {
         if (bandwidthKbps >= 0) {
             return add(
                     measuredMs,
+                    nowMs,
                     CAPACITY,
                     bandwidthKbps,
                     bandwidthKbps < Math.max(tierKbps(), get(LINE_LOAD_KBPS)) ? 0 : eventsPpm);
         }
         if (receivedKbps == 0) {
-            return add(measuredMs, 0, 0, 0); // the stream has stopped, and no tier would mend that
+            return add(measuredMs, nowMs, 0, 0, 0); // the stream has stopped, and no tier would mend that
         }
         // A low rate without loss is a quiet scene.
         boolean overflow = receivedKbps < tierKbps() && lossPpm >= OVERFLOW_LOSS_PPM;
-        return add(measuredMs, overflow ? OVERFLOW : 0, receivedKbps, overflow ? 0 : eventsPpm);
+        return add(measuredMs, nowMs, overflow ? OVERFLOW : 0, receivedKbps, overflow ? 0 : eventsPpm);
+    }
+
+    /** Call when the viewer has come to another channel, as well as {@link #moved}. */
+    public void changedChannel() {
+        set(DROPPED_ON_THIS_CHANNEL, false);
     }
 
     /** Call for every change of the viewer's place that is installed, joins and channel changes too. 0 is no tier. */
     public void moved(int fromKbps, int toKbps, Reason reason, long nowMs) {
         set(TIER_KBPS, toKbps);
         boolean forLink = reason == Reason.OWN_LINK || reason == Reason.LOSS;
-        if (reason == Reason.REQUESTED) {
-            set(DROPPED_ON_THIS_CHANNEL, false);
-        } else if (toKbps > fromKbps) {
+        if (reason != Reason.REQUESTED && toKbps > fromKbps) {
             setCell(RAISED_MS, nowMs);
             set(TRYING, true);
         }
@@ -248,8 +252,9 @@ public final class LinkFilter extends ReportWindow {
     }
 
     /** Counts the time since the last survey as silence unless this state ends it, and returns the state to send. */
-    int timeSilence(int state, int elapsedMs) {
-        set(SILENT_MS, LinkState.showsGoal(state) ? 0 : Math.min(LAPSE_MS, get(SILENT_MS) + elapsedMs));
+    int timeSilence(int state, int count, int elapsedMs) {
+        boolean heard = LinkState.showsGoal(state) || (count > 0 && isEnough(count));
+        set(SILENT_MS, heard ? 0 : Math.min(LAPSE_MS, get(SILENT_MS) + elapsedMs));
         return get(SILENT_MS) < LAPSE_MS ? state : LinkState.LAPSED;
     }
 
@@ -320,14 +325,19 @@ public final class LinkFilter extends ReportWindow {
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
             return LinkState.of(snap(ladderKbps, tierKbps() - 1), 0, LinkState.LOSSY);
         }
-        double offerKbps = has(0, CAPACITY)
-                ? corroborated(ladderKbps, offerKbps(count), count)
-                : trialKbps(ladderKbps, count, nowMs);
-        return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), lossPpm, count);
+        int allowed = allowedKbps(count, nowMs);
+        if (!has(0, CAPACITY)) {
+            return held(ladderKbps, trialKbps(ladderKbps, count, nowMs), allowed, lossPpm, count);
+        }
+        double offerKbps = offerKbps(count);
+        int state = held(ladderKbps, corroborated(ladderKbps, offerKbps, count), allowed, lossPpm, count);
+        // A lone report's one step is not the viewer's goal, so room must be kept for more.
+        boolean isStep = count == 1 && snap(ladderKbps, Math.min(offerKbps, allowed)) > LinkState.ceilingKbps(state);
+        return isStep ? state | LinkState.THIN : state;
     }
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
-    int stateForRequest(int[] ladderKbps, int presentKbps, long nowMs) {
+    int stateForRequest(int[] ladderKbps, int presentKbps, boolean sameChannel, long nowMs) {
         set(TIER_KBPS, presentKbps);
         int count = count(nowMs);
         if (count == 0) {
@@ -336,7 +346,8 @@ public final class LinkFilter extends ReportWindow {
         set(SILENT_MS, 0);
         int lossPpm = is(DROPPED_FOR_LOSS) ? leastLossPpm(count) : 0; // any other loss may be upstream
         double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, count, nowMs);
-        return held(ladderKbps, offerKbps, allowedOnAnyChannelKbps(nowMs), lossPpm, count);
+        int allowed = sameChannel ? allowedKbps(count, nowMs) : allowedOnAnyChannelKbps(nowMs);
+        return held(ladderKbps, offerKbps, allowed, lossPpm, count);
     }
 
     /** What the link probably carries, less headroom; 0 if no fresh report says. */
@@ -386,7 +397,7 @@ public final class LinkFilter extends ReportWindow {
         if (count > 1) {
             return offerKbps;
         }
-        boolean step = isSlow() && measuredMs(0) > cell(RAISED_MS);
+        boolean step = isEnough(count) && measuredMs(0) > cell(RAISED_MS);
         return Math.min(offerKbps, Math.max(get(YIELDED_KBPS), step ? next(ladderKbps) : tierKbps()));
     }
 

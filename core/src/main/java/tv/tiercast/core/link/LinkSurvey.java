@@ -16,6 +16,7 @@ public final class LinkSurvey {
     private LossCensus underWay = new LossCensus();
     private long takenMs = Long.MIN_VALUE / 2;
     private long nowMs = Long.MIN_VALUE / 2;
+    private long aheadMs;
     private long oldestMs;
     private int servedMs;
     private int countedMs;
@@ -34,6 +35,12 @@ public final class LinkSurvey {
     }
 
     public void begin(long nowMs) {
+        begin(nowMs, 0);
+    }
+
+    /** For states that are dated {@code aheadMs} into the future, at {@code nowMs}, so that they outlast a slow path. */
+    public void begin(long nowMs, long aheadMs) {
+        this.aheadMs = aheadMs;
         countedMs = servedMs;
         servedMs = 0;
         LossCensus spare = taken;
@@ -52,7 +59,7 @@ public final class LinkSurvey {
      * @param presentKbps the tier that it holds; 0 if parked
      */
     public int survey(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps) {
-        int fresh = viewer.count(nowMs);
+        int fresh = viewer.countForSurvey(nowMs, aheadMs);
         int lasting = viewer.count(nowMs + CENSUS_LIFE_MS);
         boolean lossy = viewer.showsLoss(fresh);
         if (lasting > 0 && presentKbps > 0) {
@@ -63,7 +70,7 @@ public final class LinkSurvey {
                 && (lossy || viewer.showsOverflow(fresh))
                 && viewer.liesWithin(doubtedFromMs, doubtedUntilMs, fresh);
         oldestMs = Math.min(oldestMs, shared ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
-        return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs), countedMs);
+        return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs), fresh, countedMs);
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */
@@ -79,6 +86,11 @@ public final class LinkSurvey {
      * @param presentKbps the tier that the viewer holds on its present channel; 0 for a join
      */
     public int forRequest(LinkFilter viewer, int[] ladderKbps, int presentKbps, long nowMs) {
-        return viewer.stateForRequest(ladderKbps, presentKbps, nowMs);
+        return viewer.stateForRequest(ladderKbps, presentKbps, false, nowMs);
+    }
+
+    /** The same for a request for the channel that the viewer has, which ends none of its hold-downs. */
+    public int forRepeatedChannel(LinkFilter viewer, int[] ladderKbps, int presentKbps, long nowMs) {
+        return viewer.stateForRequest(ladderKbps, presentKbps, true, nowMs);
     }
 }

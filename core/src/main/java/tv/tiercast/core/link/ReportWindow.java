@@ -22,6 +22,9 @@ abstract class ReportWindow extends PackedRow {
     /** A viewer whose last three reports each came after such a gap is slow: its window may never hold three. */
     private static final long SLOW_GAP_MS = 1_400;
 
+    /** With less delay than this, the window of a viewer that reports every second still holds three reports. */
+    private static final long HARMLESS_DELAY_MS = 600;
+
     private static final int MAX_KBPS = (1 << 24) - 1;
     private static final long PRESENT = 1L << 62;
 
@@ -29,6 +32,10 @@ abstract class ReportWindow extends PackedRow {
     private static final int NEWEST_MS = LAYOUT.addCells(1);
     private static final int REPORTS = LAYOUT.addCells(SIZE);
     private static final Column SLOW_GAPS = LAYOUT.add(3);
+    /** How old the newest report was when it came. */
+    private static final Column ARRIVAL_AGE_MS = LAYOUT.add(13);
+    /** At the last survey, only delays kept the window from holding three reports. */
+    private static final Column CUT_SHORT = LAYOUT.add(1);
 
     ReportWindow(long[] cells, int at) {
         super(cells, at);
@@ -40,7 +47,7 @@ abstract class ReportWindow extends PackedRow {
     }
 
     /** Returns false, and keeps nothing, unless it is newer than all before. */
-    final boolean add(long measuredMs, long marks, int kbps, int lossPpm) {
+    final boolean add(long measuredMs, long nowMs, long marks, int kbps, int lossPpm) {
         if (measuredMs <= cell(NEWEST_MS)) {
             return false;
         }
@@ -57,7 +64,16 @@ abstract class ReportWindow extends PackedRow {
                 PRESENT | marks | (long) lossPpm << 40 | (long) Math.min(MAX_KBPS, kbps) << 16 | (measuredMs & 0xFFFF));
         set(SLOW_GAPS, measuredMs - SLOW_GAP_MS < cell(NEWEST_MS) ? 0 : Math.min(3, get(SLOW_GAPS) + 1));
         setCell(NEWEST_MS, measuredMs);
+        set(ARRIVAL_AGE_MS, (int) (nowMs - measuredMs));
         return true;
+    }
+
+    /** Starts a survey that is dated {@code aheadMs} into the future, and returns how many reports are fresh then. */
+    final int countForSurvey(long datedMs, long aheadMs) {
+        int count = count(datedMs);
+        long delayMs = aheadMs + get(ARRIVAL_AGE_MS);
+        set(CUT_SHORT, count < 3 && delayMs > HARMLESS_DELAY_MS && count(datedMs - delayMs) >= 3);
+        return count;
     }
 
     /** Drops the reports that were measured before this time. */
@@ -81,9 +97,9 @@ abstract class ReportWindow extends PackedRow {
                 + freshBit(packed(3), spareMs);
     }
 
-    /** Whether so many fresh reports are enough to move the viewer. A slow viewer's each stand for seconds. */
+    /** Whether so many fresh reports are enough to move the viewer. They are if no more can be had. */
     final boolean isEnough(int count) {
-        return count >= 3 || isSlow();
+        return count >= 3 || isSlow() || is(CUT_SHORT);
     }
 
     final boolean isSlow() {

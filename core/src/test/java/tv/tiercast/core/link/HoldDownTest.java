@@ -85,8 +85,25 @@ class HoldDownTest {
                 .isEqualTo(9000);
     }
 
+    @Test
+    void aRequestThatChangesNoChannelEndsNoHoldForLoss() {
+        move(4500, Reason.REQUESTED, 5);
+        lossPpm = 300;
+        move(2500, Reason.LOSS, 30);
+
+        filter.moved(2500, 2500, Reason.REQUESTED, nowMs);
+        watch(1);
+
+        assertThat(LinkState.ceilingKbps(state)).isEqualTo(2500);
+        assertThat(LinkState.ceilingKbps(survey.forRepeatedChannel(filter, LADDER, 2500, nowMs)))
+                .isEqualTo(2500);
+    }
+
     private void move(int toKbps, Reason reason, int thenWatchS) {
         filter.moved(kbps, toKbps, reason, nowMs);
+        if (reason == Reason.REQUESTED) {
+            filter.changedChannel();
+        }
         kbps = toKbps;
         watch(thenWatchS);
     }

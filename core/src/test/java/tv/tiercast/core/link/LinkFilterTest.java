@@ -151,6 +151,36 @@ class LinkFilterTest {
                 .isBetween(800, 1499);
     }
 
+    @Test
+    void aWindowThatASlowPathCutsShortStillLowers() {
+        for (long nowMs = 1000; nowMs <= 5000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, 2000, ABSENT, 0, 0);
+        }
+
+        assertThat(LinkState.ceilingKbps(state(filter, 4500, 7000)))
+                .as("two reports, since the viewer has fallen silent")
+                .isEqualTo(4500);
+        survey.begin(7000, 1400);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 4500))).isEqualTo(1500);
+        assertThat(survey.oldestMeasurementMs()).isEqualTo(4000);
+    }
+
+    @Test
+    void aSlowViewersOneStepIsNotItsGoalAndDoesNotLapse() {
+        int state = LinkState.NONE;
+        for (long nowMs = 0; nowMs <= 60_000; nowMs += 500) {
+            if (nowMs % 4000 == 0) {
+                filter.report(nowMs, nowMs, 3000, ABSENT, 0, 0);
+            }
+            survey.countPeriod(500);
+            state = state(filter, 400, nowMs);
+        }
+
+        assertThat(LinkState.ceilingKbps(state)).isEqualTo(800);
+        assertThat(LinkState.showsGoal(state)).isFalse();
+        assertThat(LinkState.showsGoal(state(filter, 1500, 60_500))).isTrue();
+    }
+
     private void reportAtRandom(LinkFilter viewer, long seed, int tierKbps, long nowMs) {
         SplittableRandom random = new SplittableRandom(seed);
         int capacityKbps = random.nextInt(4) == 0 ? ABSENT : random.nextInt(12_000);

@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.protocol.site.SiteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
@@ -55,7 +56,7 @@ class ClocksTest {
             rig.run(id % 3 == 0 ? 1 : 0);
         }
         rig.run(1_000);
-        crowd.forEach(player -> player.reportDelayMs = 1_500);
+        crowd.forEach(player -> player.reportDelayMs = 4_500);
         rig.run(17_000);
         crowd.forEach(player -> {
             player.reportDelayMs = 0;
@@ -219,6 +220,49 @@ class ClocksTest {
             rig.run(250);
             assertThat(isMeasured()).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_200, 2_000, 3_000})
+    void aViewerWhoseReportsStayLateIsStillFollowedDown(int delayMs) {
+        viewer.reportDelayMs = delayMs;
+        rig.run(90_000);
+
+        viewer.bandwidthKbps = 500;
+
+        rig.await("a lower ceiling", delayMs < 3_000 ? 6_500 : 20_000, () -> ceilingKbps() <= 500);
+    }
+
+    /** Its lead makes up for its delay again and again, and the reports are in truth 4.5 s old. */
+    @Test
+    void aLateViewersNewReadingsHideNoAge() {
+        viewer.reportDelayMs = 4_500;
+        home.setClockRatePpm(FASTEST_SLEW_PPM);
+        rig.run(6_000);
+
+        for (int i = 0; i < 400; i++) {
+            assertThat(isMeasured()).isFalse();
+            rig.run(250);
+        }
+    }
+
+    @Test
+    void theFirstReportAfterALongSilenceCountsAndDrawsANewReading() {
+        long before = clockIdInUse();
+        viewer.reporting = false;
+        rig.run(60_000);
+
+        viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 1_000, -1, 0, 0);
+        viewer.tune(6);
+        rig.run(100);
+
+        SiteRequest request = rig.controllers.settled.get(rig.controllers.settled.size() - 1);
+        assertThat(LinkState.ceilingKbps(request.getLink())).isLessThanOrEqualTo(ScriptedControllers.JOIN_KBPS);
+        assertThat(clockIdInUse()).isNotEqualTo(before);
+    }
+
+    private int ceilingKbps() {
+        return LinkState.ceilingKbps(rig.controllers.measurements.link(1));
     }
 
     private void sleep(Machine machine, int seconds) {

@@ -54,6 +54,7 @@ final class ScriptedControllers {
     final Ledger ledger = new Ledger(SITE);
     final Measurements measurements = new Measurements();
     final List<SiteRecord> log = new ArrayList<>();
+    final List<SiteRequest> settled = new ArrayList<>();
     final List<Mend> mends = new ArrayList<>();
     final List<Address> addresses = new ArrayList<>();
 
@@ -229,6 +230,7 @@ final class ScriptedControllers {
         if (request.getSeq() != ledger.throughSeq() + 1 || !settlesRequests) {
             return;
         }
+        settled.add(request);
         SiteRecord.Builder record = SiteRecord.newBuilder().setThroughSeq(request.getSeq());
         boolean opensGroup = ledger.groups().find(request.getChannel(), JOIN_KBPS) == Ledger.NONE;
         if (request.getChannel() == 0) {

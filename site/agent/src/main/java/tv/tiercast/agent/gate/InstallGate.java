@@ -18,6 +18,9 @@ public final class InstallGate {
     /** After this many answers in a row have expired too, the next is asked for without measurements. */
     private static final int MENDS_BEFORE_BLIND = 2;
 
+    /** For how long after a record's measurements have expired on its way the path counts as slow. */
+    private static final long SLOW_FOR_MS = 20_000;
+
     /** What became of a record. */
     public enum Receipt {
         TAKEN,
@@ -30,6 +33,7 @@ public final class InstallGate {
     private long lastMendId;
     private int mendsInARow;
     private int mendsBeforeRelease;
+    private long slowUntilMs = Long.MIN_VALUE;
 
     /** Of the answer to the newest question; never, once that is out of date. */
     private long answerVersion = Long.MAX_VALUE;
@@ -85,6 +89,11 @@ public final class InstallGate {
         return mendsInARow > MENDS_BEFORE_BLIND;
     }
 
+    /** Whether a record has lately come too late for its measurements, so that the next needs younger ones. */
+    public boolean isPathSlow(long nowMs) {
+        return nowMs < slowUntilMs;
+    }
+
     /** Call when what viewers hold, or who owns the site, changes by other means than a release. */
     public void forgetMend() {
         answerVersion = Long.MAX_VALUE;
@@ -132,6 +141,9 @@ public final class InstallGate {
             return List.copyOf(steps.subList(from, to));
         }
         boolean needsMend = (next < steps.size() || fallback != null) && from == 0;
+        if (needsMend && next < steps.size() && steps.get(next).restsOnMeasurements()) {
+            slowUntilMs = nowMs + SLOW_FOR_MS;
+        }
         return needsMend && !askForMend(capacityKbps) ? release(sentVersion, nowMs, capacityKbps) : List.of();
     }
 

@@ -38,6 +38,10 @@ final class InstallStep {
         return record != null && record.getMendId() != 0;
     }
 
+    boolean restsOnMeasurements() {
+        return record != null && record.hasOldestMeasurementMs() && !cut;
+    }
+
     boolean mayGoAt(long nowMs) {
         return mendedBy != 0 || deadlineMs >= nowMs;
     }

@@ -21,6 +21,7 @@ final class ControllerEchoes {
     private long stampMs;
     private long provedMs;
     private long readMs;
+    private long roundTripMs;
     private long probedMs;
     private long answeredProbeMs;
     private long datagramMs;
@@ -36,6 +37,7 @@ final class ControllerEchoes {
 
     void onEcho(Echo echo) {
         readMs = Math.max(readMs, echo.getAgentMs());
+        roundTripMs = echo.getAgentMs() == 0 ? 0 : Math.max(0, clock.nowMs() - echo.getAgentMs() - echo.getHeldMs());
         // The hold is on the controller's clock, which may run a little fast.
         prove(echo.getAgentMs(), Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8);
     }
@@ -65,6 +67,11 @@ final class ControllerEchoes {
     /** Whether the controller has said that it has what the link carried at this time. */
     boolean hasRead(long sentMs) {
         return readMs >= sentMs;
+    }
+
+    /** Of the link's newest echo, with the time that it spent in either side's queues. */
+    long roundTripMs() {
+        return roundTripMs;
     }
 
     /** When a probe was last answered. */

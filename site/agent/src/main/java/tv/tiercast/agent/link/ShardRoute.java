@@ -21,7 +21,7 @@ public final class ShardRoute {
 
     /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
     private static final long SPARE_MS = 450;
-    /** Surveyed further ahead, a viewer seldom has the three reports that a move needs. */
+    /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
     private static final long HARMLESS_AHEAD_MS = 1_400;
 
     private static final long SILENCE_MS = 500;
@@ -142,14 +142,17 @@ public final class ShardRoute {
     }
 
     /**
-     * How far ahead to date link states. Behind a slow commit they then leave out the reports that would be too old by the
-     * time a record that rests on them arrives.
+     * How far ahead to date link states. Behind a slow path or commit they then leave out the reports that would be too
+     * old by the time a record that rests on them arrives.
+     *
+     * @param tooLate whether a record has lately expired all the same, as one does behind delays that come and go
      */
-    public long surveyAheadMs() {
+    public long surveyAheadMs(boolean tooLate) {
         long commitMs = route == null ? 0 : route.link().presence(number).getCommitMs();
+        long neededMs = commitMs + (route == null ? 0 : route.link().echoes.roundTripMs()) - SPARE_MS;
         // A record that the gate holds for a link's refit must outlast that commit too.
-        long wantedMs = Math.min(HARMLESS_AHEAD_MS, 2 * commitMs - SPARE_MS);
-        return Math.max(0, Math.max(wantedMs, commitMs - SPARE_MS));
+        long wantedMs = tooLate ? HARMLESS_AHEAD_MS : Math.min(HARMLESS_AHEAD_MS, neededMs + commitMs);
+        return Math.max(0, Math.max(wantedMs, neededMs));
     }
 
     public void answeredAfter(long waitMs) {

@@ -130,6 +130,7 @@ final class Digests {
     void send(
             ShardRoute shard,
             boolean blind,
+            long aheadMs,
             boolean forwarderDown,
             long nowMs,
             BiConsumer<ControllerLink, Digest> out) {
@@ -150,7 +151,7 @@ final class Digests {
                 inStep.clear();
             }
             surveyed = true;
-            audience.listChanges(blind, nowMs + shard.surveyAheadMs(), digest);
+            audience.listChanges(blind, nowMs, aheadMs, digest);
             oldestMeasurementMs = digest.getOldestMeasurementMs();
             surveyedVersion = backlog.installed().version();
         }

@@ -161,6 +161,7 @@ final class LeaderClient {
             digests.send(
                     shard,
                     gate.blind(),
+                    aheadMs(shard, nowMs),
                     forwarderDown,
                     nowMs,
                     (replica, digest) -> shard.sendDigest(
@@ -188,7 +189,7 @@ final class LeaderClient {
                 .setRelay(relay)
                 .setCatchUp(again || catchUpDue)
                 .addAllRequests(
-                        audience.requestsAfter(again ? backlog.throughSeq() : sentSeq, nowMs + shard.surveyAheadMs()));
+                        audience.requestsAfter(again ? backlog.throughSeq() : sentSeq, nowMs + aheadMs(shard, nowMs)));
         if (mend != null && withMend) {
             message.setMend(mend);
             sentMendId = mend.getId();
@@ -196,6 +197,10 @@ final class LeaderClient {
         link.send(message.build());
         sentSeq = audience.lastSeq();
         catchUpDue = false;
+    }
+
+    private long aheadMs(ShardRoute shard, long nowMs) {
+        return shard.surveyAheadMs(gate.isPathSlow(nowMs));
     }
 
     /** Whether to hedge now. The wait doubles for as long as the same question stays unanswered. */

@@ -223,8 +223,8 @@ public final class Audience {
     }
 
     /** Surveys every viewer, and lists those whose state has changed. */
-    public void listChanges(boolean blind, long nowMs, Digest.Builder digest) {
-        surveyor.listChanges(sessions.table, blind, nowMs, digest);
+    public void listChanges(boolean blind, long nowMs, long aheadMs, Digest.Builder digest) {
+        surveyor.listChanges(sessions.table, blind, nowMs, aheadMs, digest);
     }
 
     /** Makes the digest a full one. */

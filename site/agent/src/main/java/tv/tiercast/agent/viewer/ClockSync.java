@@ -7,6 +7,7 @@ import tv.tiercast.core.link.PackedRow;
  * How far one viewer's idea of site time can be trusted. Either side's clock may be slewed, and a device's stands still
  * while it sleeps. A viewer that is out of step is asked for a Hello. If it may be ahead, its Welcome names a new
  * <em>reading</em> of the site's clock. That makes any client start its estimate afresh, and shows which estimate a message is dated by.
+ * A viewer whose reports stay late is never seen in step, so it gets a new reading at each of its rare Hellos.
  */
 final class ClockSync extends PackedRow {
     /** A viewer that is further ahead of site time must say Hello again. */
@@ -41,6 +42,9 @@ final class ClockSync extends PackedRow {
     private static final Column STALE = LAYOUT.add(1);
     private static final Column MAY_HAVE_SLEPT = LAYOUT.add(1);
     private static final Column NEEDS_HELLO = LAYOUT.add(1);
+    /** Its reports are late, but young enough to count if the allowance for slew stays small. */
+    private static final Column LAGS = LAYOUT.add(1);
+
     private static final int IN_STEP_MS = LAYOUT.addCells(1);
     private static final int READ_MS = LAYOUT.addCells(1);
     private static final int AHEAD_MS = LAYOUT.addCells(1);
@@ -69,15 +73,17 @@ final class ClockSync extends PackedRow {
         return ViewerClock.withReading(siteClockId, get(READING));
     }
 
-    /** A Hello in a datagram. It may be a replay, so it starts a new reading only if the last one is in doubt. */
+    /** A Hello in a datagram. It may be a replay, so it starts a new reading only if the last one is in doubt or has aged. */
     void onHello(long nowMs) {
         if (cell(IN_STEP_MS) == LONG_AGO) {
             onTold(nowMs);
-        } else if (is(DOUBTED) || (get(RECALLS) == 0 && nowMs - cell(IN_STEP_MS) > SETTLE_MS)) {
+        } else if (is(DOUBTED) || ((get(RECALLS) == 0 || is(LAGS)) && nowMs - cell(IN_STEP_MS) > SETTLE_MS)) {
+            int recalls = is(DOUBTED) ? 0 : get(RECALLS);
             set(READING, get(READING) + 1);
             setCell(FORMER_IN_STEP_MS, cell(IN_STEP_MS));
             setCell(READ_MS, nowMs);
             onTold(nowMs);
+            set(RECALLS, recalls);
         } else if (is(MAY_HAVE_SLEPT)) {
             // Any client sets its estimate forward, and a new reading would cost its request a round trip.
             setCell(READ_MS, nowMs);
@@ -139,23 +145,38 @@ final class ClockSync extends PackedRow {
      * viewer was last seen in step could hide behind a delay.
      */
     long date(boolean onPresentReading, long stampMs, long nowMs) {
-        long sinceInStepMs = nowMs - (onPresentReading ? cell(IN_STEP_MS) : cell(FORMER_IN_STEP_MS));
+        // The lead that a late report gained on its way is no part of its stamp.
+        long untilMs = nowMs - stampMs >= LATE_MS ? stampMs : nowMs;
+        long leadMs = Math.max(0, untilMs - cell(onPresentReading ? IN_STEP_MS : FORMER_IN_STEP_MS)) / SLEW_DIVISOR;
         if (onPresentReading && stampMs < cell(READ_MS)) {
             return 0; // the viewer has dated it anew, and may have slept since it measured
         }
         if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
-            if (nowMs - stampMs >= LATE_MS) {
-                set(MAY_HAVE_SLEPT, (recall(nowMs) && nowMs - stampMs > LinkFilter.WINDOW_MS) || is(MAY_HAVE_SLEPT));
-            } else if (is(STALE) || (get(RECALLS) > 0 && sinceInStepMs > SETTLE_MS)) {
-                doubt(nowMs); // its delay has ended, or its lead has caught up with it
-            } else {
-                setCell(IN_STEP_MS, nowMs);
-                set(RECALLS, 0);
+            leadMs = follow(nowMs - stampMs, leadMs, nowMs);
+        }
+        return Math.min(stampMs, nowMs) - leadMs - (nowMs - cell(AHEAD_MS) < SETTLE_MS ? SLOW_CLOCK_MS : 0);
+    }
+
+    /** Takes how late a report on the present reading looks, and the lead that may have grown. Returns the lead to allow for. */
+    private long follow(long lateMs, long leadMs, long nowMs) {
+        if (lateMs >= LATE_MS) {
+            set(LAGS, lateMs <= LinkFilter.WINDOW_MS);
+            set(MAY_HAVE_SLEPT, (recall(nowMs) && !is(LAGS)) || is(MAY_HAVE_SLEPT));
+            return leadMs;
+        }
+        boolean wasLate = get(RECALLS) > 0;
+        if (is(STALE) || (wasLate && nowMs - cell(IN_STEP_MS) > SETTLE_MS)) {
+            doubt(nowMs); // its delay has ended, or its lead has caught up with it
+        } else if (!wasLate || lateMs + leadMs < LATE_MS) {
+            setCell(IN_STEP_MS, nowMs);
+            set(RECALLS, 0);
+            if (leadMs > LATE_MS) {
+                // After a long silence it is trusted as far as any prompt viewer, until a new reading has settled it.
+                doubt(nowMs);
+                return LATE_MS;
             }
         }
-        return Math.min(stampMs, nowMs)
-                - sinceInStepMs / SLEW_DIVISOR
-                - (nowMs - cell(AHEAD_MS) < SETTLE_MS ? SLOW_CLOCK_MS : 0);
+        return leadMs;
     }
 
     void doubt(long nowMs) {

@@ -245,6 +245,9 @@ final class Sessions {
         // Only a move from a tier of this channel that the viewer really had can be a try, or start a hold-down.
         boolean arrives = session.channel() != ledger.channel(slot);
         int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : session.kbps();
+        if (arrives) {
+            session.filter().changedChannel();
+        }
         session.filter().moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
         session.setTier(ledger.channel(slot), ledger.kbps(slot));
         session.address = ledger.address(slot);

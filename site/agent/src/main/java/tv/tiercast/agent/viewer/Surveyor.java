@@ -48,13 +48,13 @@ final class Surveyor {
     }
 
     /** Lists the viewers whose state has changed since the last call, and dates the digest. */
-    void listChanges(SessionTable sessions, boolean blind, long nowMs, Digest.Builder digest) {
-        survey.begin(nowMs);
+    void listChanges(SessionTable sessions, boolean blind, long nowMs, long aheadMs, Digest.Builder digest) {
+        survey.begin(nowMs + aheadMs, aheadMs);
         lines.clear();
         for (int slot = 0; slot < sessions.size(); slot++) {
             survey(sessions, slot, blind, digest);
         }
-        lines.divide(nowMs, (session, link) -> listIfChanged(session, link, digest));
+        lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, digest));
         digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
     }
 
@@ -106,8 +106,10 @@ final class Surveyor {
                 .setDevice(ask.device);
         int[] ladder = ladders.of(ask.channel);
         if (ladder != null) {
-            request.setLink(lines.forRequest(
-                            ask, survey.forRequest(session.filter(), ladder, session.kbps(), nowMs), nowMs))
+            int link = ask.channel == session.channel()
+                    ? survey.forRepeatedChannel(session.filter(), ladder, session.kbps(), nowMs)
+                    : survey.forRequest(session.filter(), ladder, session.kbps(), nowMs);
+            request.setLink(lines.forRequest(ask, link, nowMs))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));
         }
         return request.build();

@@ -236,6 +236,7 @@ final class TiercastRule implements GroupingRule {
         Ladder ladder = Objects.requireNonNull(lineup.ladder(change.getChannel()));
         seat.filter.moved(seat.viewer.kbps(), change.getKbps(), change.getReason(), nowMs);
         if (change.getRequestKey() != 0) {
+            seat.filter.changedChannel();
             seat.viewer.admit(ladder, ladder.tierOf(change.getKbps()));
         } else {
             seat.viewer.move(ladder.tierOf(change.getKbps()), change.getReason());
