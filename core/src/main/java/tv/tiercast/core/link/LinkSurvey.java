@@ -70,7 +70,8 @@ public final class LinkSurvey {
                 && (lossy || viewer.showsOverflow(fresh))
                 && viewer.liesWithin(doubtedFromMs, doubtedUntilMs, fresh);
         oldestMs = Math.min(oldestMs, shared ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
-        return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs), fresh, countedMs);
+        return viewer.timeSilence(
+                viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs), fresh, countedMs);
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

@@ -161,7 +161,8 @@ class LinkFilterTest {
                 .as("two reports, since the viewer has fallen silent")
                 .isEqualTo(4500);
         survey.begin(7000, 1400);
-        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 4500))).isEqualTo(1500);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 4500)))
+                .isEqualTo(1500);
         assertThat(survey.oldestMeasurementMs()).isEqualTo(4000);
     }
 

@@ -354,7 +354,9 @@ class FreshnessTest {
 
         Mend.Builder mend = Mend.newBuilder().setId(1).addViewer(1).addChannel(1);
         site.commit(new Work(
-                List.of(), null, mend.addKbps(4500).addDueKbps(4500).addMostKbps(4500).build()));
+                List.of(),
+                null,
+                mend.addKbps(4500).addDueKbps(4500).addMostKbps(4500).build()));
 
         assertThat(site.kbps(1)).isEqualTo(4500);
     }

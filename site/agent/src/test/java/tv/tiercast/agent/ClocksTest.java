@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.protocol.site.SiteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Request;

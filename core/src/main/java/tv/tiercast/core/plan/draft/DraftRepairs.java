@@ -42,7 +42,8 @@ public final class DraftRepairs {
         int mostKbps = row < mend.getMostKbpsCount() ? mend.getMostKbps(row) : dueKbps;
         Ladder ladder = draft.lineup.ladder(seat.channel);
         boolean tierIsGone = ladder == null || (dueKbps > 0 && ladder.tierOf(dueKbps) < 0);
-        // A lowering for the viewer's own link rests on expired reports, so it stands only if it may have been delivered.
+        // A lowering for the viewer's own link rests on expired reports, so it stands only if it may have been
+        // delivered.
         boolean undelivered = row < mend.getMostKbpsCount() && mostKbps > committedKbps;
         boolean loweredForLink = committedKbps < dueKbps
                 && !undelivered

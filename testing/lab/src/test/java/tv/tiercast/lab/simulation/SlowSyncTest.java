@@ -22,6 +22,7 @@ class SlowSyncTest {
             round_trip_ms: 10
             sites: {count: 4, viewers: 100}
             zaps_per_hour: 200
+            messages_lost: 0 # a lost refusal waits for the viewer's retry, however fast the disks are
             events:
               - {at_s: 1, do: degrade, node: %s, fsync_ms: %d}
               - {at_s: 5, do: budget, sites: 0-1, to_share_of_need: 0.3, for_s: 3}
