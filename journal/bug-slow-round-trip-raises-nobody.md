@@ -11,10 +11,12 @@ The agent surveyed ahead, leaving out the oldest reports, but only by the leader
 - The agent takes the round trip from the echoes that each link carries anyway, so time in either side's queues counts too. It surveys ahead by that and the commit.
 - Delays that come and go escape any one sample. So once a record's measurements have expired, the site surveys 1.4 s ahead for 20 s, starting with the survey for the mend.
 - Surveying ahead used to leave viewers with two reports, which never lower anyone. [A window that only delays have cut short](bug-late-reporter-never-lowered.md) now counts as full.
-- A mend without measurements kept an expired lowering for a viewer's link, so the tester saw one delivered 11 s after its reports. It is now taken back, unless the site may have delivered it.
 
 We thought of learning the exact lateness of each expired record. One pause of a controller would then have emptied every window at the site, and several records of one survey would each have added their lateness. A fixed step has neither fault.
 
-**Tests.** `SlowPathTest` (round trips of 1.2 and 1.6 s), `LinkFilterTest.aWindowThatASlowPathCutsShortStillLowers`, `FreshnessTest.aMendWithoutMeasurementsTakesBackALoweringForTheLinkThatWasNotDelivered`.
+**Tests.** `SlowPathTest` (round trips of 1.2 and 1.6 s), `LinkFilterTest.aWindowThatASlowPathCutsShortStillLowers`.
+
+**Tried and undone.** A mend without measurements keeps an expired lowering for a viewer's link, and the tester saw one delivered 11 s after its reports. We took it back instead, where the site had surely not delivered it.
+Two of 400 fresh seeds then broke `fresh`, since the checker counts that as a rise above the last committed tier (`FreshTest.aMendMayDeliverALoweringLateButNotTakeItBackUnmeasured`). The two must change together.
 
 **Cost.** While a site surveys ahead, two low reports lower a viewer, so it sits out fewer blips.
