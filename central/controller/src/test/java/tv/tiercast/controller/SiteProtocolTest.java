@@ -7,6 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ledger.TableReading;
+import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -119,6 +121,27 @@ class SiteProtocolTest {
         agent.capacityKbps = 9000L;
         agent.beat();
         cluster.await("the cut", () -> agent.ledger.budgetKbps() == 9000);
+    }
+
+    @Test
+    void takesAReadingFromTheForwardersDiskOnlyOverTheOneThatItFollowed() {
+        agent.capacityKbps = 9000L;
+        cluster.await("the cut", () -> agent.ledger.budgetKbps() == 9000);
+        agent.capacityKbps = 3000L;
+        agent.aboutLink = Digest.newBuilder().setLinkAssumed(true).build();
+        cluster.run(2_000);
+        agent.capacityKbps = null;
+        agent.aboutLink = agent.aboutLink.toBuilder()
+                .setLinkReplaces(TableReading.newBuilder().setKbps(3000))
+                .build();
+        cluster.run(2_000);
+        assertThat(agent.records).noneMatch(record -> record.getBudget().getLinkKbps() == 3000);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(9000);
+
+        agent.aboutLink = agent.aboutLink.toBuilder()
+                .setLinkReplaces(TableReading.newBuilder().setKbps(9000))
+                .build();
+        cluster.await("the withdrawal", () -> !agent.ledger.budget().hasLinkKbps());
     }
 
     @Test

@@ -55,6 +55,9 @@ final class TestAgent implements LinkHandler {
     boolean standby;
     boolean tableUnread;
     Long capacityKbps;
+    /** What else its digests say of the link. */
+    Digest aboutLink = Digest.getDefaultInstance();
+
     FallbackNotice fallback;
 
     private final int site;
@@ -121,6 +124,7 @@ final class TestAgent implements LinkHandler {
         if (vitals != null) {
             digest.addVitals(vitals);
         }
+        digest.mergeFrom(aboutLink);
         if (capacityKbps != null) {
             digest.setLinkCapacityKbps(capacityKbps);
         }

@@ -32,9 +32,9 @@ final class CapacityReporter implements LinkHandler {
     private static final long SILENCE_MS = 2_000;
 
     /** The forwarder does not confirm a reading. One that has sent this many frames since has had time to refuse it. */
-    private static final int FRAMES_TO_BE_SURE = 3;
+    private static final int FRAMES_TO_BE_SURE = 4;
 
-    /** Completes when the forwarder has the first reading. */
+    /** Completes when the forwarder has the first reading, or has saved a withdrawal. */
     final CompletableFuture<Void> taken = new CompletableFuture<>();
 
     /** Completes if the forwarder is the wrong one. */
@@ -43,23 +43,28 @@ final class CapacityReporter implements LinkHandler {
     private final Loop loop;
     private final Address forwarder;
     private final int site;
-    private volatile byte[] frame;
+    private final long run;
+    private volatile LinkCapacity newest;
     private @Nullable Link link;
     private int framesHeard;
-    private LinkCapacity lowered = LinkCapacity.getDefaultInstance();
+    /** How far the forwarder's clock is ahead of ours, at least. */
+    private long aheadUs;
+
+    private long loweredKbps = -1;
 
     CapacityReporter(Platform platform, Address forwarder, int site, LinkCapacity first) {
         this.loop = platform.newLoop("monitor", Urgency.STEERING);
         this.forwarder = forwarder;
         this.site = site;
-        this.frame = frameOf(site, first);
+        this.run = platform.randomLong() | 1;
+        this.newest = first;
         new Redialer(platform.network(), forwarder, loop, SILENCE_MS, this);
         loop.every(BEAT_MS, MILLISECONDS, this::send);
     }
 
-    /** Any thread may call it. A reading without a figure withdraws the last. */
+    /** Any thread may call it. A reading without a figure says that the link has no known limit. */
     void report(LinkCapacity reading) {
-        frame = frameOf(site, reading);
+        newest = reading;
         loop.execute(this::send);
     }
 
@@ -71,25 +76,32 @@ final class CapacityReporter implements LinkHandler {
         }
         link = opened;
         framesHeard = 0;
-        send();
     }
 
     @Override
     public void onFrame(Link from, byte[] heard) {
         try {
-            for (ForwarderEvent event : FromForwarder.parseFrom(heard).getEventsList()) {
+            FromForwarder frame = FromForwarder.parseFrom(heard);
+            aheadUs = frame.getNowUs() - loop.nowNanos() / 1_000;
+            for (ForwarderEvent event : frame.getEventsList()) {
                 if (event.hasRejected()) {
-                    refuse("refuses readings for site " + site + ": "
-                            + event.getRejected().getDetail());
-                } else if (event.hasCapacity() && !event.getCapacity().equals(lowered)) {
-                    lowered = event.getCapacity();
-                    LOG.info("the site's tv_share is lower; TV may use {}", CapacityGauge.rate(lowered.getKbps()));
+                    refuse((newest.getWithdraws()
+                                    ? "does not confirm the withdrawal at site "
+                                    : "refuses readings for site ")
+                            + site + ": " + event.getRejected().getDetail());
+                } else if (event.getCapacity().getWithdraws()) {
+                    taken.complete(null);
+                } else if (event.hasCapacity() && event.getCapacity().getKbps() != loweredKbps) {
+                    loweredKbps = event.getCapacity().getKbps();
+                    LOG.info("the site's tv_share is lower; TV may use {}", CapacityGauge.rate(loweredKbps));
                 }
             }
         } catch (InvalidProtocolBufferException e) {
             refuse("sent a malformed frame");
         }
-        if (++framesHeard == FRAMES_TO_BE_SURE && !refusal.isDone()) {
+        if (++framesHeard == 1) {
+            send();
+        } else if (framesHeard == FRAMES_TO_BE_SURE && !refusal.isDone() && !newest.getWithdraws()) {
             taken.complete(null);
         }
     }
@@ -100,8 +112,13 @@ final class CapacityReporter implements LinkHandler {
     }
 
     private void send() {
-        if (link != null) {
-            link.send(frame);
+        if (link != null && framesHeard > 0) {
+            link.send(frameOf(
+                    site,
+                    newest.toBuilder()
+                            .setRun(run)
+                            .setSentUs(Math.max(0, loop.nowNanos() / 1_000 + aheadUs))
+                            .build()));
         }
     }
 

@@ -17,6 +17,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.monitor.CapacityGauge.Reading;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -74,7 +75,7 @@ public final class MonitorCommand implements Runnable {
 
     @Option(
             names = "--withdraw",
-            description = "Takes the last reading back, and ends. Otherwise it outlasts the monitor.")
+            description = "Takes back the readings of the site's stopped monitors, and ends. Otherwise they stand.")
     private boolean withdraw;
 
     private final Map<CapacityGauge, Reading> readings = new LinkedHashMap<>();
@@ -101,7 +102,10 @@ public final class MonitorCommand implements Runnable {
                     platform.failure().applyToEither(reporter.refusal, why -> why);
             if (withdraw) {
                 end.completeOnTimeout(
-                        new OperationFailedException("cannot reach " + forwarder), WITHDRAW_WITHIN_S, SECONDS);
+                        new OperationFailedException(
+                                "cannot reach " + forwarder + ", or it has not confirmed the withdrawal"),
+                        WITHDRAW_WITHIN_S,
+                        SECONDS);
             }
             CompletableFuture.anyOf(reporter.taken, end).join();
             if (!end.isDone()) {
@@ -136,7 +140,7 @@ public final class MonitorCommand implements Runnable {
                         while (true) {
                             take(gauge, gauge.next(), reporter);
                         }
-                    } catch (InterruptedException | RuntimeException e) {
+                    } catch (InterruptedException | RuntimeException | Error e) {
                         platform.fail("the link cannot be read: " + e, e);
                     }
                 },
@@ -154,13 +158,13 @@ public final class MonitorCommand implements Runnable {
 
     private LinkCapacity lowest() {
         long kbps = readings.values().stream().mapToLong(Reading::kbps).min().orElse(CapacityGauge.UNLIMITED);
-        LinkCapacity.Builder lowest = LinkCapacity.newBuilder();
+        LinkCapacity.Builder lowest = LinkCapacity.newBuilder().setWithdraws(withdraw);
         readings.values().stream()
                 .filter(Reading::inDoubt)
                 .findFirst()
                 .ifPresent(old -> lowest.setDoubt(old.grounds()));
         if (kbps != CapacityGauge.UNLIMITED) {
-            lowest.setUplinkKbps(kbps).setKbps(Math.round(kbps * tvShare));
+            lowest.setUplinkKbps(kbps).setKbps(Budgets.tvKbps((double) kbps, tvShare));
         }
         return lowest.build();
     }

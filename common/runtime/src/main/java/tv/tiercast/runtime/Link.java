@@ -38,4 +38,9 @@ public interface Link {
 
     /** Any thread may call it. The handler's {@code onClose} follows. */
     void close();
+
+    /** Closes the link, and drops what the network has not delivered yet, as far as it can. */
+    default void abort() {
+        close();
+    }
 }

@@ -39,7 +39,7 @@ public final class Redialer {
         int checks = 4;
         this.silenceTimer = loop.every(Math.max(1, silenceMs / checks), MILLISECONDS, () -> {
             if (link != null && ++silentChecks > checks) {
-                link.close();
+                link.abort();
             }
         });
         loop.execute(this::dial);

@@ -26,7 +26,12 @@ public final class Budgets {
 
     /** TV's share of the site's uplink. */
     public static long baseKbps(SiteConfig site) {
-        return Math.round(site.getUplinkKbps() * site.getTvShare());
+        return tvKbps((double) site.getUplinkKbps(), site.getTvShare());
+    }
+
+    /** TV's share of a whole link. */
+    public static long tvKbps(double linkKbps, double share) {
+        return Math.round(linkKbps * share);
     }
 
     /** The lowest of the operator's figure, the link monitor's and the pushed link readings. */
@@ -169,15 +174,40 @@ public final class Budgets {
                 : budget.toBuilder().setBaseKbps(baseKbps).build();
     }
 
-    /** Notes the site's share, so that the site can apply it to its monitor's readings by itself. */
+    /**
+     * Gives TV this share of every reading. The share is noted too, so that the site can apply it to its monitors'
+     * readings by itself. Those only fall here, since a monitor may have a lower share of its own.
+     */
     public static Budget withTvShare(Budget budget, double share) {
-        if (share == tvShare(budget)) {
-            return budget;
+        Budget next = budget;
+        if (share != tvShare(budget)) {
+            next = (share < 1
+                            ? next.toBuilder().setTvShare(share)
+                            : next.toBuilder().clearTvShare())
+                    .build();
         }
-        return (share < 1
-                        ? budget.toBuilder().setTvShare(share)
-                        : budget.toBuilder().clearTvShare())
-                .build();
+        long linkKbps =
+                budget.hasLinkShare() ? tvKbps(budget.getLinkKbps() / budget.getLinkShare(), share) : Long.MAX_VALUE;
+        if (linkKbps < budget.getLinkKbps()) {
+            next = next.toBuilder().setLinkKbps(linkKbps).setLinkShare(share).build();
+        }
+        for (int i = 0; i < budget.getDeclarationsCount(); i++) {
+            Declaration reading = budget.getDeclarations(i);
+            long kbps = tvKbps((double) reading.getUplinkKbps(), share);
+            if (reading.getUplinkKbps() > 0 && !reading.getWithdrawn() && reading.getKbps() != kbps) {
+                next = next.toBuilder()
+                        .setDeclarations(i, reading.toBuilder().setKbps(kbps))
+                        .build();
+            }
+        }
+        return next;
+    }
+
+    /** Whether the site's share bears on a reading in this budget. */
+    public static boolean hasReading(Budget budget) {
+        return budget.hasLinkKbps()
+                || budget.getDeclarationsList().stream()
+                        .anyMatch(one -> one.getUplinkKbps() > 0 && !one.getWithdrawn());
     }
 
     public static double tvShare(Budget budget) {
@@ -211,11 +241,25 @@ public final class Budgets {
     /** Sets or clears the link monitor's reading. */
     public static Budget withLink(Budget budget, OptionalLong linkKbps) {
         if (linkKbps.isEmpty()) {
-            return budget.hasLinkKbps() ? budget.toBuilder().clearLinkKbps().build() : budget;
+            return budget.hasLinkKbps()
+                    ? budget.toBuilder().clearLinkKbps().clearLinkShare().build()
+                    : budget;
         }
         return budget.hasLinkKbps() && budget.getLinkKbps() == linkKbps.getAsLong()
                 ? budget
                 : budget.toBuilder().setLinkKbps(linkKbps.getAsLong()).build();
+    }
+
+    /** Notes which part of the whole link the monitor's reading is. Anything but a part is taken as not known. */
+    public static Budget withLinkShare(Budget budget, double share) {
+        boolean known = budget.hasLinkKbps() && share > 0 && share <= 1;
+        return known && share != budget.getLinkShare()
+                ? budget.toBuilder().setLinkShare(share).build()
+                : budget;
+    }
+
+    public static OptionalLong link(Budget budget) {
+        return budget.hasLinkKbps() ? OptionalLong.of(budget.getLinkKbps()) : OptionalLong.empty();
     }
 
     private static long expiryWallMs(Declaration declaration) {

@@ -25,6 +25,26 @@ class BudgetsTest {
     }
 
     @Test
+    void aStandingPushedReadingFollowsTheShareBothWays() {
+        Budget read = Budgets.declare(
+                base,
+                declaration("m", 1, 800).setLinkReading(true).setUplinkKbps(800).build());
+        Budget halved = Budgets.withTvShare(read, 0.5);
+        assertThat(Budgets.effectiveKbps(halved)).isEqualTo(400);
+        assertThat(Budgets.withTvShare(halved, 0.5)).isSameAs(halved);
+        assertThat(Budgets.withTvShare(halved, 1)).isEqualTo(read);
+    }
+
+    @Test
+    void aMonitorsReadingFallsOnlyWithAShareBelowItsOwn() {
+        Budget read = Budgets.withLinkShare(Budgets.withLink(base, OptionalLong.of(470)), 0.94);
+        assertThat(Budgets.effectiveKbps(Budgets.withTvShare(read, 0.95))).isEqualTo(470);
+        Budget halved = Budgets.withTvShare(read, 0.5);
+        assertThat(Budgets.effectiveKbps(halved)).isEqualTo(250);
+        assertThat(Budgets.withTvShare(halved, 0.5)).isSameAs(halved);
+    }
+
+    @Test
     void aLateDeclarationCannotUndoANewerOneOrAWithdrawal() {
         Budget declared = Budgets.declare(base, declaration("a", 5, 500).build());
         assertThat(Budgets.declare(declared, declaration("a", 4, 100).build())).isSameAs(declared);

@@ -65,6 +65,21 @@ class FallbackSafeguardsTest {
         rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == JOIN_KBPS);
     }
 
+    @Test
+    void aNewAgentLeavesAReadingFromTheDiskToTheControllers() {
+        commitReading(3_000);
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(3_000);
+        assertThat(controllers.lastDigest.getLinkAssumed()).isTrue();
+
+        rig.setCapacity(3_000);
+        rig.run(1_000);
+        assertThat(controllers.lastDigest.getLinkAssumed()).isFalse();
+    }
+
     private void commitReading(long kbps) {
         rig.setCapacity(kbps);
         controllers.commit(SiteRecord.newBuilder()

@@ -30,7 +30,6 @@ final class Fanout implements Holdings {
     private final DataPlane plane;
     private Ledger ledger;
     private OptionalLong capacityKbps = OptionalLong.empty();
-    private boolean capacityIsAssumed = true;
 
     Fanout(Ledger saved, DataPlane plane, long nowUs) {
         this.plane = plane;
@@ -44,11 +43,6 @@ final class Fanout implements Holdings {
         LongList changed = new LongArrayList();
         Ledger old = ledger;
         ledger = next;
-        // Until the link monitor speaks, the table's reading stands. One from an old disk goes with its table.
-        if (capacityIsAssumed) {
-            capacityKbps =
-                    next.budget().hasLinkKbps() ? OptionalLong.of(next.budget().getLinkKbps()) : OptionalLong.empty();
-        }
         for (int slot = 0; slot < old.size(); slot++) {
             if (next.slotOf(old, slot) == Ledger.NONE) {
                 changed.add(old.viewer(slot));
@@ -122,7 +116,6 @@ final class Fanout implements Holdings {
     LongList setCapacity(OptionalLong kbps, long nowUs) {
         traffic.advance(nowUs);
         capacityKbps = kbps;
-        capacityIsAssumed = false;
         LongList changed = new LongArrayList();
         makeRoom(changed);
         return deliver(changed, nowUs);
@@ -161,14 +154,6 @@ final class Fanout implements Holdings {
 
     DataPlane plane() {
         return plane;
-    }
-
-    OptionalLong capacityKbps() {
-        return capacityKbps;
-    }
-
-    boolean isCapacityAssumed() {
-        return capacityIsAssumed;
     }
 
     @Override

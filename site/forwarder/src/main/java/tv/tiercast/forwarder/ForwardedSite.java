@@ -2,13 +2,13 @@ package tv.tiercast.forwarder;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import tv.tiercast.core.ledger.Budgets;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.plane.DataPlane;
@@ -20,6 +20,7 @@ import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Installed;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -29,6 +30,9 @@ import tv.tiercast.runtime.Link;
 
 /** One site's table, and the links that are told what becomes of it. */
 final class ForwardedSite {
+    /** A monitor repeats its reading five times a second, so one that is this late has been overtaken. */
+    private static final long LATE_READING_US = 1_000_000;
+
     private record Watcher(Link link, Watch wants) {}
 
     private final int id;
@@ -37,10 +41,12 @@ final class ForwardedSite {
     private final Fanout fanout;
     private final ForwarderOutbox outbox;
     private final SiteAgents colleagues;
+    private final SiteReadings readings;
     private final MonitorWatch monitors;
     private final RateWatch rates = new RateWatch();
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
+    private LinkCapacity capacity;
     private long savedVersion;
     private boolean reloaded = true;
 
@@ -51,7 +57,9 @@ final class ForwardedSite {
         this.fanout = delivered.fanout();
         this.outbox = outbox;
         this.savedVersion = saved.ledger().version();
-        this.monitors = new MonitorWatch(fanout.capacityKbps().isPresent(), nowUs);
+        this.readings = new SiteReadings(saved.readings(), fanout.ledger().budget());
+        this.capacity = readings.lowest();
+        this.monitors = new MonitorWatch(capacity.hasKbps(), nowUs);
         this.colleagues = new SiteAgents(id, outbox, pulses);
     }
 
@@ -63,8 +71,8 @@ final class ForwardedSite {
         return validator;
     }
 
-    MonitorWatch monitors() {
-        return monitors;
+    SiteReadings readings() {
+        return readings;
     }
 
     SiteAgents colleagues() {
@@ -84,11 +92,7 @@ final class ForwardedSite {
                 ? delivered.decisions(
                         sent, install, !isWatchedFor(wants -> wants.getDecisions() && !wants.getReadsCohorts()))
                 : List::of;
-        OptionalLong capacityBefore = fanout.capacityKbps();
         LongList changed = delivered.deliver(sent, install, nowUs);
-        if (!capacityBefore.equals(fanout.capacityKbps())) {
-            tellCapacity();
-        }
         mark(CutStage.DELIVERED, sent);
         long version = delivered.committed().version();
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
@@ -106,6 +110,8 @@ final class ForwardedSite {
         if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {
             announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
         }
+        readings.onTable(fanout.ledger().budget());
+        followReadings(nowUs);
     }
 
     void mark(CutStage stage, Install install) {
@@ -138,7 +144,7 @@ final class ForwardedSite {
                 .setEpoch(epoch)
                 .setNote(note)
                 .setSnapshot(snapshot)
-                .setCapacity(Readouts.capacity(fanout))
+                .setCapacity(capacity)
                 .setTakesFallbacks(true)
                 .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                 .setTellsBudgets(true)
@@ -166,35 +172,71 @@ final class ForwardedSite {
 
     void forget(Link closed, long nowUs) {
         monitors.onClose(closed, nowUs);
+        readings.onHeard(closed, false);
         agents.remove(closed);
         colleagues.forget(closed);
         watchers.removeIf(watcher -> watcher.link == closed);
     }
 
-    /** The monitor repeats its reading in every beat, so a change of the site's share counts from the next. */
-    void setCapacity(Link monitor, LinkCapacity reading, long nowUs) {
-        monitors.onReading(monitor, reading, nowUs);
-        // The fields are unsigned, and the upper half of their range is as good as no limit.
-        OptionalLong kbps =
-                reading.hasKbps() && reading.getKbps() >= 0 ? OptionalLong.of(reading.getKbps()) : OptionalLong.empty();
-        long shareKbps = Math.round(
-                reading.getUplinkKbps() * Budgets.tvShare(fanout.ledger().budget()));
-        if (reading.getUplinkKbps() > 0 && shareKbps < reading.getKbps()) {
-            kbps = OptionalLong.of(shareKbps);
-            outbox.add(monitor, event().setCapacity(reading.toBuilder().setKbps(shareKbps)));
+    void onQuiet(Link link, boolean quiet) {
+        monitors.onQuiet(link, quiet);
+        readings.onHeard(link, !quiet);
+    }
+
+    /** Returns whether the reading came in time. It takes effect in {@link #followReadings}. */
+    boolean onReading(Link monitor, LinkCapacity reading, long nowUs, long wallMs) {
+        if (reading.hasSentUs() && reading.getSentUs() < nowUs - LATE_READING_US) {
+            monitors.onReading(
+                    monitor,
+                    reading.toBuilder()
+                            .setDoubt("its readings take over 1 s to arrive")
+                            .build(),
+                    nowUs);
+            return false;
         }
-        if (fanout.isCapacityAssumed() || !kbps.equals(fanout.capacityKbps())) {
+        monitors.onReading(monitor, reading, nowUs);
+        readings.onReading(monitor, reading, wallMs);
+        if (readings.tvKbps(reading) < reading.getKbps()) {
+            outbox.add(monitor, event().setCapacity(LinkCapacity.newBuilder().setKbps(readings.tvKbps(reading))));
+        }
+        return true;
+    }
+
+    boolean hasNewCapacity() {
+        return !readings.lowest().equals(capacity);
+    }
+
+    /** Fits the handoffs to the lowest reading, and tells the agents, if it has changed. */
+    void followReadings(long nowUs) {
+        if (hasNewCapacity()) {
             CutStage.READ.reachedBy(id);
-            LongList changed = fanout.setCapacity(kbps, nowUs);
-            tellCapacity();
+            capacity = readings.lowest();
+            LongList changed = fanout.setCapacity(SiteReadings.kbpsOf(capacity), nowUs);
+            agents.forEach(agent -> outbox.add(agent, event().setCapacity(capacity)));
             if (!changed.isEmpty()) {
                 announce(changed, List.of(), nowUs, 0);
             }
         }
     }
 
-    private void tellCapacity() {
-        agents.forEach(agent -> outbox.add(agent, event().setCapacity(Readouts.capacity(fanout))));
+    /** Answers a withdrawal that has been through the log. */
+    void confirmWithdrawal(Link monitor, @Nullable IOException failure) {
+        List<String> running = readings.monitors(true);
+        Rejected.Builder rejected = Rejected.newBuilder();
+        if (!running.isEmpty()) {
+            rejected.setCause(Rejected.Cause.NOT_ALLOWED)
+                    .setDetail("a running monitor's reading cannot be withdrawn; stop " + String.join(" and ", running)
+                            + " first");
+        } else if (failure != null) {
+            rejected.setCause(Rejected.Cause.UNSAVED)
+                    .setDetail("the reading is withdrawn, but a restart may bring it back, as the disk has failed: "
+                            + failure.getMessage());
+        }
+        outbox.add(
+                monitor,
+                rejected.getDetail().isEmpty()
+                        ? event().setCapacity(LinkCapacity.newBuilder().setWithdraws(true))
+                        : event().setRejected(rejected));
     }
 
     void endDueHandoffs(long nowUs) {
@@ -206,7 +248,7 @@ final class ForwardedSite {
 
     void sendCounters(LongSupplier clockUs, NodeVitals ofProcess) {
         NodeVitals vitals = Readouts.vitals(fanout, ofProcess)
-                .addAllConcerns(monitors.review(clockUs.getAsLong()))
+                .addAllConcerns(monitors.review(readings.monitors(false), clockUs.getAsLong()))
                 .addAllConcerns(rates.review(fanout, clockUs))
                 .build();
         Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))

@@ -14,6 +14,7 @@ import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.CutStage;
@@ -35,6 +36,7 @@ final class ForwarderLane {
     private final TableFolder folder;
     private final DataPlane.Factory planes;
     private final Pulses pulses;
+    private final LinkFence fence;
     private final LongSupplier clockUs;
     private final LongSupplier wallMs;
     private final SleepWatch sleepWatch;
@@ -55,6 +57,7 @@ final class ForwarderLane {
             TableFolder folder,
             DataPlane.Factory planes,
             Pulses pulses,
+            LinkFence fence,
             Supplier<NodeVitals> ownVitals,
             LongSupplier clockUs,
             LongSupplier wallMs,
@@ -64,6 +67,7 @@ final class ForwarderLane {
         this.folder = folder;
         this.planes = planes;
         this.pulses = pulses;
+        this.fence = fence;
         this.log = folder.log();
         this.ownVitals = ownVitals;
         this.vitals = ownVitals.get();
@@ -89,6 +93,9 @@ final class ForwarderLane {
 
     /** Carries out calls that the link is allowed to make. */
     void onCalls(Link link, List<ForwarderCall> calls) {
+        if (fence.isFenced(link)) {
+            return; // the newer link's calls overtook these on the way from another loop
+        }
         followLog();
         long nowUs = clockUs.getAsLong();
         List<byte[]> entries = new ArrayList<>();
@@ -110,7 +117,7 @@ final class ForwarderLane {
                     }
                 }
                 case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
-                case SET_CAPACITY -> site.setCapacity(link, call.getSetCapacity(), nowUs);
+                case SET_CAPACITY -> read(link, site, call.getSetCapacity(), entries, answers);
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }
         }
@@ -123,7 +130,7 @@ final class ForwarderLane {
     }
 
     void onQuiet(Link link, boolean quiet) {
-        sites.forEach(site -> site.monitors().onQuiet(link, quiet));
+        sites.forEach(site -> site.onQuiet(link, quiet));
     }
 
     void onClose(Link link) {
@@ -138,10 +145,9 @@ final class ForwarderLane {
         int index = fromIndex;
         for (int bytes = 0; index < sites.size() && bytes < CHECKPOINT_BYTES_PER_TURN; index++) {
             ForwardedSite site = sites.get(index);
-            byte[] entry = TableLog.entry(site.id(), site.validator().checkpoint());
+            byte[] entry = entry(site, site.validator().checkpoint());
             entries.add(entry);
             answers.add(durability(site));
-            wholeInLog.add(site.id());
             bytes += entry.length;
         }
         int next = index;
@@ -159,9 +165,7 @@ final class ForwarderLane {
                 site.validator().offer(install, deadlinesHold ? acceptedUs : Long.MAX_VALUE, wallMs.getAsLong());
         if (outcome instanceof InstallValidator.Accepted accepted) {
             site.mark(CutStage.ACCEPTED, install);
-            // A site's first entry is whole, so that reading the log can always start from a snapshot.
-            entries.add(TableLog.entry(
-                    site.id(), wholeInLog.add(site.id()) ? site.validator().checkpoint() : install));
+            entries.add(entry(site, install));
             Runnable durability = durability(site);
             TableLog writtenTo = log;
             return () -> {
@@ -176,6 +180,40 @@ final class ForwarderLane {
         Rejected rejected = ((InstallValidator.Refused) outcome).rejected();
         return () ->
                 outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected));
+    }
+
+    private void read(
+            Link monitor, ForwardedSite site, LinkCapacity reading, List<byte[]> entries, List<Runnable> answers) {
+        if (!site.onReading(monitor, reading, clockUs.getAsLong(), wallMs.getAsLong())) {
+            return;
+        }
+        if (site.hasNewCapacity()) {
+            // After the frames that came with this one, since they may tell that a dip is over.
+            loop.execute(() -> {
+                site.followReadings(clockUs.getAsLong());
+                outbox.flush();
+            });
+        }
+        if (reading.getWithdraws()) {
+            entries.add(readingsEntry(site));
+            TableLog writtenTo = log;
+            answers.add(() -> site.confirmWithdrawal(monitor, writtenTo.failure()));
+        }
+    }
+
+    private byte[] readingsEntry(ForwardedSite site) {
+        return entry(
+                site, Install.newBuilder().setEpoch(site.validator().epoch()).build());
+    }
+
+    /** A site's first entry is whole, so that reading the log can always start from a snapshot. New readings go with any. */
+    private byte[] entry(ForwardedSite site, Install install) {
+        Install.Builder logged = (wholeInLog.add(site.id()) ? site.validator().checkpoint() : install)
+                .toBuilder().clearSavedReadings();
+        if (logged.hasSnapshot() || !site.readings().isSaved()) {
+            logged.setSavedReadings(site.readings().save());
+        }
+        return TableLog.entry(site.id(), logged.build());
     }
 
     /** To be run once all that the site has accepted so far has been through the present log. */
@@ -222,6 +260,11 @@ final class ForwarderLane {
             sites.get(i).endDueHandoffs(nowUs);
             if (i % TICKS_PER_COUNTERS == tick) {
                 sites.get(i).sendCounters(clockUs, vitals);
+                // Not at each change, or a cut's fallback would wait behind that sync.
+                if (!sites.get(i).readings().isSaved()) {
+                    followLog();
+                    afterSaving(List.of(readingsEntry(sites.get(i))), List.of());
+                }
             }
         }
         outbox.flushAll();

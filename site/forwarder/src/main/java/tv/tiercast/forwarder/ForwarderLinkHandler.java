@@ -30,7 +30,11 @@ final class ForwarderLinkHandler implements LinkHandler {
     private static final int QUIET_HEARTBEATS = 15;
     private static final int SILENT_HEARTBEATS = 150;
 
+    /** Longer than a peer keeps its old link open after a renewal. One that still uses a fenced link then dials again. */
+    private static final int FENCED_HEARTBEATS = 15;
+
     private final SiteSet hosted;
+    private final LinkFence fence;
     private final List<ForwarderLane> lanes;
     private final Pulses pulses;
     private final SavedRevocations revocations;
@@ -39,11 +43,13 @@ final class ForwarderLinkHandler implements LinkHandler {
 
     ForwarderLinkHandler(
             SiteSet hosted,
+            LinkFence fence,
             List<ForwarderLane> lanes,
             Pulses pulses,
             SavedRevocations revocations,
             LongSupplier clockUs) {
         this.hosted = hosted;
+        this.fence = fence;
         this.lanes = lanes;
         this.pulses = pulses;
         this.revocations = revocations;
@@ -58,9 +64,12 @@ final class ForwarderLinkHandler implements LinkHandler {
     @Override
     public void onOpen(Link link) {
         if (link.peer().role() == Role.AGENT || link.peer().role() == Role.MONITOR) {
+            fence.onOpen(link);
             heartbeats.put(link, new Heartbeat(link));
             if (link.peer().role() == Role.AGENT) {
                 revocations.keepInformed(link, () -> FromForwarder.newBuilder().setNowUs(clockUs.getAsLong()));
+            } else {
+                send(link, FromForwarder.newBuilder()); // a monitor needs our clock for its first reading
             }
         } else {
             LOG.warn(
@@ -82,6 +91,10 @@ final class ForwarderLinkHandler implements LinkHandler {
         heartbeat.silent = 0;
         try {
             ToForwarder parsed = ToForwarder.parseFrom(frame);
+            identify(link, parsed);
+            if (fence.isFenced(link)) {
+                return;
+            }
             if (parsed.getPulse() != 0 && link.peer().role() == Role.AGENT) {
                 pulses.onPulse(link, parsed.getPulse());
                 return;
@@ -100,7 +113,24 @@ final class ForwarderLinkHandler implements LinkHandler {
         if (heartbeat != null) {
             heartbeat.timer.cancel();
             pulses.onClose(link);
+            fence.onClose(link);
             lanes.forEach(lane -> lane.loop().execute(() -> lane.onClose(link)));
+        }
+    }
+
+    private void identify(Link link, ToForwarder frame) {
+        if (frame.getPulse() != 0) {
+            fence.identify(link, LinkFence.Use.PULSE, frame.getPulse());
+        }
+        for (ForwarderCall call : frame.getCallsList()) {
+            if (call.hasAttend()) {
+                fence.identify(link, LinkFence.Use.LANE, call.getAttend().getLaneId());
+            } else if (call.getSetCapacity().getRun() != 0) {
+                fence.identify(
+                        link, LinkFence.Use.MONITOR, call.getSetCapacity().getRun());
+            } else if (call.hasSetCapacity()) {
+                fence.identify(link, LinkFence.Use.MONITOR_OF_SITE, call.getSite());
+            }
         }
     }
 
@@ -166,6 +196,7 @@ final class ForwarderLinkHandler implements LinkHandler {
     private final class Heartbeat {
         final Loop.Timer timer;
         int silent;
+        int fenced;
 
         Heartbeat(Link link) {
             timer = link.loop().every(HEARTBEAT_MS, MILLISECONDS, () -> beat(link));
@@ -175,7 +206,7 @@ final class ForwarderLinkHandler implements LinkHandler {
             if (++silent == QUIET_HEARTBEATS) {
                 tellQuiet(link, true);
             }
-            if (silent > SILENT_HEARTBEATS) {
+            if (silent > SILENT_HEARTBEATS || (fence.isFenced(link) && ++fenced > FENCED_HEARTBEATS)) {
                 link.close();
             } else {
                 send(link, FromForwarder.newBuilder());

@@ -57,6 +57,7 @@ public final class ForwarderNode {
                         platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
                 .build();
         List<ForwarderLane> lanes = new ArrayList<>();
+        LinkFence fence = new LinkFence();
         Pulses pulses =
                 new Pulses(laneId -> lanes.forEach(lane -> lane.loop().execute(() -> lane.onPulseChange(laneId))));
         for (Loop loop : loops) {
@@ -68,6 +69,7 @@ public final class ForwarderNode {
                     folder,
                     planes,
                     pulses,
+                    fence,
                     vitals,
                     clockUs,
                     platform::wallMs,
@@ -83,6 +85,7 @@ public final class ForwarderNode {
                         () -> loops.get(Math.floorMod(links.getAndIncrement(), loops.size())),
                         new ForwarderLinkHandler(
                                 settings.sites(),
+                                fence,
                                 lanes,
                                 pulses,
                                 new SavedRevocations(platform, folder.disk()),

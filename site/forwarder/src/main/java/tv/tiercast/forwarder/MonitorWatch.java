@@ -55,21 +55,23 @@ final class MonitorWatch {
         }
     }
 
-    /** Call it every second. */
-    List<Concern> review(long nowUs) {
+    /** Call it every second, with the monitors that are not heard and whose readings stand. */
+    List<Concern> review(List<String> unheard, long nowUs) {
         String cause = "no link monitor is heard";
         for (Map.Entry<Link, Report> monitor : monitors.entrySet()) {
             if (quiet.contains(monitor.getKey())) {
                 continue;
             }
-            if (monitor.getValue().doubt.isEmpty()) {
+            if (monitor.getValue().doubt.isEmpty() && !unheard.isEmpty()) {
+                cause = "its link monitor " + unheard.get(0) + " is not heard";
+            } else if (monitor.getValue().doubt.isEmpty()) {
                 watchedUs = nowUs;
             } else {
                 cause = "its link monitor cannot read the link (" + Ascii.truncate(monitor.getValue().doubt, 200, "...")
                         + ")";
             }
         }
-        if (!expected || nowUs - watchedUs < GRACE_US) {
+        if ((!expected && unheard.isEmpty()) || nowUs - watchedUs < GRACE_US) {
             return List.of();
         }
         return List.of(Concern.newBuilder()

@@ -18,7 +18,6 @@ import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.GroupCounter;
 import tv.tiercast.protocol.forwarder.Holding;
-import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
@@ -111,12 +110,6 @@ final class Readouts {
         return ofProcess.toBuilder()
                 .setSteersVideo(fanout.plane().steersVideo())
                 .addAllConcerns(fanout.plane().concerns());
-    }
-
-    static LinkCapacity capacity(Fanout fanout) {
-        LinkCapacity.Builder capacity = LinkCapacity.newBuilder().setAssumed(fanout.isCapacityAssumed());
-        fanout.capacityKbps().ifPresent(capacity::setKbps);
-        return capacity.build();
     }
 
     private static GroupCounter.Builder groupCounter(Fanout fanout, long key, Map<Long, Handoff> topLeavers) {

@@ -5,11 +5,13 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.SavedReadings;
 
 /** What the disk holds of one site. */
-record SavedTable(Ledger ledger, @Nullable FallbackOverlay fallback, long epoch, ByteString note) {
+record SavedTable(
+        Ledger ledger, @Nullable FallbackOverlay fallback, long epoch, ByteString note, SavedReadings readings) {
     static SavedTable empty(int site) {
-        return new SavedTable(new Ledger(site), null, 0, ByteString.EMPTY);
+        return new SavedTable(new Ledger(site), null, 0, ByteString.EMPTY, SavedReadings.getDefaultInstance());
     }
 
     /** The table after a logged install, which may change this one's ledger. */
@@ -19,6 +21,11 @@ record SavedTable(Ledger ledger, @Nullable FallbackOverlay fallback, long epoch,
         FallbackOverlay standing = install.hasSavedFallback() || install.hasFallback()
                 ? new FallbackOverlay(next, install.hasFallback() ? install.getFallback() : install.getSavedFallback())
                 : install.hasSnapshot() || install.getRecordsCount() > 0 ? null : fallback;
-        return new SavedTable(next, standing, install.getEpoch(), install.hasNote() ? install.getNote() : note);
+        return new SavedTable(
+                next,
+                standing,
+                install.getEpoch(),
+                install.hasNote() ? install.getNote() : note,
+                install.hasSavedReadings() ? install.getSavedReadings() : readings);
     }
 }

@@ -52,7 +52,11 @@ final class ForwarderRig {
     }
 
     Peer connect(Identity.Role role, String sites) {
-        Platform platform = world.machine("peer", new Identity(role, "peer", SiteSet.parse(sites)))
+        return connect(role, "peer", sites);
+    }
+
+    Peer connect(Identity.Role role, String name, String sites) {
+        Platform platform = world.machine(name, new Identity(role, name, SiteSet.parse(sites)))
                 .boot();
         Peer peer = new Peer();
         platform.network().dial(ADDRESS, platform.newLoop("peer"), peer);

@@ -124,8 +124,7 @@ public final class BudgetCalls {
                 // A bare zero is taken for a fault of the poller: it would park a whole site that may be well.
                 outcomes.put(number, outcome(number, State.IGNORED).build());
                 if (reading.getDown() || reading.getUplinkKbps() > 0) {
-                    long kbps = reading.getDown() ? 0 : Math.round(reading.getUplinkKbps() * site.getTvShare());
-                    lowestKbps.merge(number, kbps, Math::min);
+                    lowestKbps.merge(number, reading.getDown() ? 0 : Math.round(reading.getUplinkKbps()), Math::min);
                 }
             }
         }
@@ -135,7 +134,10 @@ public final class BudgetCalls {
             throw first.hasSite() ? ApiException.notFound(first.getError()) : new BadInputException(first.getError());
         }
         List<SiteDeclaration> declarations = new ArrayList<>();
-        lowestKbps.forEach((site, kbps) -> declarations.add(at(site, template.setKbps(kbps))));
+        lowestKbps.forEach((site, kbps) -> declarations.add(at(
+                site,
+                template.setUplinkKbps(kbps)
+                        .setKbps(Budgets.tvKbps((double) kbps, index.site(site).getTvShare())))));
         return commit(common, declarations, outcomes);
     }
 

@@ -75,7 +75,9 @@ public final class ConfigCalls {
             }
         }
         Replanner.NextBudget budget = (site, now) -> Budgets.effectiveKbps(Budgets.withUplink(
-                Budgets.withBase(now, Budgets.baseKbps(next.site(site))),
+                Budgets.withTvShare(
+                        Budgets.withBase(now, Budgets.baseKbps(next.site(site))),
+                        next.site(site).getTvShare()),
                 next.site(site).getUplinkKbps()));
         return ConfigPreview.newBuilder()
                 .setBaseVersion(present.config().getVersion())

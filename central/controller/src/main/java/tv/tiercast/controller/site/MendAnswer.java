@@ -119,7 +119,9 @@ final class MendAnswer {
         if (question.hasLinkKbps() && question.getLinkKbps() >= 0) {
             return Budgets.withLink(wanted, OptionalLong.of(question.getLinkKbps()));
         }
-        return question.hasTable() ? Budgets.withLink(wanted, OptionalLong.empty()) : wanted;
+        return question.hasTable() && !question.getLinkAssumed()
+                ? Budgets.withLink(wanted, OptionalLong.empty())
+                : wanted;
     }
 
     /** Whether the site is known to have installed more than the question's table. */

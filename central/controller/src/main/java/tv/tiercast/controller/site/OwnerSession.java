@@ -89,7 +89,7 @@ final class OwnerSession {
                 && (direct || message.getRelay())) {
             feed.askForFullDigest();
         }
-        boolean news = contact.onDigest(message.getDigest());
+        boolean news = contact.onDigest(message.getDigest(), log.capacityKbps());
         OptionalLong capacityKbps = contact.capacityKbps();
         return news && capacityKbps != null && !capacityKbps.equals(log.capacityKbps());
     }

@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ledger.TableReading;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
@@ -34,6 +35,7 @@ final class SiteContact {
     private @Nullable FallbackNotice fallback;
     private long digestSeq;
     private @Nullable OptionalLong capacityKbps;
+    private double linkShare;
     private long doubtedBelowVersion;
     private boolean forwarderDown;
     private long sentBytes;
@@ -65,7 +67,7 @@ final class SiteContact {
     }
 
     /** Takes a digest's readings, and tells whether they were news. */
-    boolean onDigest(Digest digest) {
+    boolean onDigest(Digest digest, OptionalLong committedKbps) {
         if (digest.getSeq() <= digestSeq) {
             return false;
         }
@@ -76,12 +78,27 @@ final class SiteContact {
         if (fallback != null) {
             return true; // a cut planned here would move the site's viewers a second time
         }
-        if (digest.hasLinkCapacityKbps() && digest.getLinkCapacityKbps() >= 0) {
+        linkShare = digest.getLinkShare();
+        if (digest.getLinkAssumed() && !replaces(digest, committedKbps)) {
+            capacityKbps = null;
+        } else if (digest.hasLinkCapacityKbps() && digest.getLinkCapacityKbps() >= 0) {
             capacityKbps = OptionalLong.of(digest.getLinkCapacityKbps());
         } else if (!forwarderDown) {
             capacityKbps = OptionalLong.empty();
         }
         return true;
+    }
+
+    /** A reading from the forwarder's disk counts only if the ledger has had no other since the one that it followed. */
+    private static boolean replaces(Digest digest, OptionalLong committedKbps) {
+        TableReading before = digest.getLinkReplaces();
+        return digest.hasLinkReplaces()
+                && committedKbps.equals(before.hasKbps() ? OptionalLong.of(before.getKbps()) : OptionalLong.empty());
+    }
+
+    /** The part of the whole link that {@link #capacityKbps} is; 0 if unknown. */
+    double linkShare() {
+        return linkShare;
     }
 
     /**

@@ -272,12 +272,12 @@ public final class SiteLead {
         }
         OptionalLong capacity = site.session.contact.capacityKbps();
         if (capacity != null) {
-            budget = Budgets.withLink(budget, capacity);
+            budget = Budgets.withLinkShare(Budgets.withLink(budget, capacity), site.session.contact.linkShare());
         }
         budget = Budgets.expire(site.declarations.addTo(budget), wallMs);
-        // Only a monitor's readings need the share, so it starts no record at a site that has none.
+        // Only readings need the share, so it starts no record at a site that has none.
         if (fleet.lineup().version() >= ledger.configVersion()
-                && (budget.hasLinkKbps() || !budget.equals(inFlight.budget()))) {
+                && (Budgets.hasReading(budget) || !budget.equals(inFlight.budget()))) {
             budget = Budgets.withTvShare(budget, fleet.tvShare(site.id()));
         }
         // Settings that trail the ledger's may name the wrong uplink, but a new declaration must not go without one.

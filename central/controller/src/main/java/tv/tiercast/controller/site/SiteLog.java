@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -102,7 +103,7 @@ public final class SiteLog {
 
     /** The link monitor's reading, as committed. */
     OptionalLong capacityKbps() {
-        return ledger.budget().hasLinkKbps() ? OptionalLong.of(ledger.budget().getLinkKbps()) : OptionalLong.empty();
+        return Budgets.link(ledger.budget());
     }
 
     /** The owner's newest mend that has been answered. */

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
@@ -164,6 +166,16 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         if (!moving) {
             loop.afterTurn(channel::close);
         }
+    }
+
+    @Override
+    public void abort() {
+        try {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        } catch (ChannelException alreadyClosed) {
+            LOG.debug("The link to {} had closed", channel.remoteAddress(), alreadyClosed);
+        }
+        close();
     }
 
     @Override

@@ -372,11 +372,7 @@ public final class AgentSite implements Standing {
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
         onNote(table.getNote(), table.getSnapshot().getVersion());
-        // A reading from an old disk may be that of a cut which ended long ago.
-        if (!table.getCapacity().getAssumed()
-                || table.getSnapshot().getVersion() >= backlog.installed().version()) {
-            digests.onCapacity(table.getCapacity());
-        }
+        digests.onCapacity(table.getCapacity());
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.
         installer.onTable(

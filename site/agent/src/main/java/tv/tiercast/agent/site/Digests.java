@@ -32,6 +32,7 @@ final class Digests {
     /** For each replica that has every digest so far, the connection on which it got them. */
     private final Map<ControllerLink, Long> inStep = new LinkedHashMap<>(4);
 
+    private final KnownReading known = new KnownReading();
     private final SteadyCapacity capacity;
     private Counters counters = Counters.getDefaultInstance();
     private final NodeVitals.Builder vitals =
@@ -63,10 +64,15 @@ final class Digests {
         return capacity.kbps();
     }
 
+    boolean isCapacityAssumed() {
+        return known.isAssumed();
+    }
+
     /** Returns whether the capacity that counts has changed. */
     boolean onCapacity(LinkCapacity reading) {
         long beforeKbps = capacity.kbps();
-        capacity.onReading(reading.hasKbps() ? reading.getKbps() : Long.MAX_VALUE);
+        known.take(reading);
+        capacity.onReading(known.measuredKbps());
         boolean changed = capacity.kbps() != beforeKbps;
         repeatDue |= changed;
         return changed;
@@ -142,9 +148,7 @@ final class Digests {
                 .setForwarderDown(forwarderDown)
                 .setFull(!surveyed && !surveysNow())
                 .setOldestMeasurementMs(oldestMeasurementMs);
-        if (capacity.kbps() != Long.MAX_VALUE) {
-            digest.setLinkCapacityKbps(capacity.kbps());
-        }
+        known.describeIn(digest, capacity.kbps());
         if (surveysNow()) {
             surveyDue = false;
             if (!surveyed) {

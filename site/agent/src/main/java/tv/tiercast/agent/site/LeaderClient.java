@@ -191,7 +191,7 @@ final class LeaderClient {
                 .addAllRequests(
                         audience.requestsAfter(again ? backlog.throughSeq() : sentSeq, nowMs + aheadMs(shard, nowMs)));
         if (mend != null && withMend) {
-            message.setMend(mend);
+            message.setMend(mend.toBuilder().setLinkAssumed(digests.isCapacityAssumed()));
             sentMendId = mend.getId();
         }
         link.send(message.build());

@@ -1,0 +1,43 @@
+package tv.tiercast.agent.site;
+
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.site.Digest;
+
+/**
+ * The best that an agent knows of its site's link. A reading that the forwarder only assumes may be from an old disk, so
+ * the site never acts on it by itself, and the controllers judge it against their ledger.
+ */
+final class KnownReading {
+    private LinkCapacity reading = LinkCapacity.newBuilder().setAssumed(true).build();
+
+    /** An assumed reading replaces a measured one only if a monitor has changed it since. */
+    void take(LinkCapacity next) {
+        if (!next.getAssumed() || reading.getAssumed() || next.getChangedWallMs() > reading.getChangedWallMs()) {
+            reading = next;
+        }
+    }
+
+    boolean isAssumed() {
+        return reading.getAssumed();
+    }
+
+    /** {@link Long#MAX_VALUE} unless a monitor has measured a limit. */
+    long measuredKbps() {
+        return reading.hasKbps() && !isAssumed() ? reading.getKbps() : Long.MAX_VALUE;
+    }
+
+    /** @param countedKbps what the site makes of the measured readings */
+    void describeIn(Digest.Builder digest, long countedKbps) {
+        long kbps = isAssumed() && reading.hasKbps() ? reading.getKbps() : countedKbps;
+        if (kbps != Long.MAX_VALUE) {
+            digest.setLinkCapacityKbps(kbps);
+        }
+        if (reading.getUplinkKbps() > 0) {
+            digest.setLinkShare((double) reading.getKbps() / reading.getUplinkKbps());
+        }
+        digest.setLinkAssumed(isAssumed());
+        if (reading.hasReplaces()) {
+            digest.setLinkReplaces(reading.getReplaces());
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package tv.tiercast.forwarder;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.SavedReadings;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.TableReading;
+import tv.tiercast.runtime.Link;
+
+/**
+ * The last reading of each of a site's monitors. The lowest counts. A reading stands until a monitor of its name gives
+ * another, or until it is withdrawn while its monitor is not heard.
+ */
+final class SiteReadings {
+    /** The name under which the table's reading is kept, while no monitor is known to have given it. */
+    private static final String TABLE = "";
+
+    private static final class Source {
+        final String name;
+        final LinkCapacity reading;
+        /** Null if the reading is from the disk or the table. */
+        final @Nullable Link link;
+
+        boolean heard;
+
+        Source(String name, LinkCapacity reading, @Nullable Link link) {
+            this.name = name;
+            this.reading = reading;
+            this.link = link;
+            this.heard = link != null;
+        }
+    }
+
+    private final List<Source> sources = new ArrayList<>(1);
+    private OptionalLong tableKbps;
+    private double share;
+    private long changedWallMs;
+    private boolean spoken;
+    private SavedReadings saved;
+
+    SiteReadings(SavedReadings saved, Budget table) {
+        this.saved = saved;
+        changedWallMs = saved.getChangedWallMs();
+        for (int i = 0; i < saved.getMonitorCount(); i++) {
+            sources.add(new Source(saved.getMonitor(i), saved.getReading(i), null));
+        }
+        // Readings are saved no later than the records that commit them.
+        tableKbps = changedWallMs == 0 ? OptionalLong.empty() : Budgets.link(table);
+        onTable(table);
+    }
+
+    /** The delivered table may have changed. A new reading in it outranks those that no monitor has confirmed. */
+    void onTable(Budget table) {
+        share = Budgets.tvShare(table);
+        if (!Budgets.link(table).equals(tableKbps)) {
+            tableKbps = Budgets.link(table);
+            long kbps = tableKbps.orElse(Long.MAX_VALUE);
+            sources.removeIf(
+                    source -> source.link == null && (source.name.equals(TABLE) || tvKbps(source.reading) < kbps));
+            if (!spoken
+                    && sources.stream().allMatch(source -> tvKbps(source.reading) > kbps)
+                    && tableKbps.isPresent()) {
+                sources.add(new Source(
+                        TABLE, LinkCapacity.newBuilder().setKbps(kbps).build(), null));
+            }
+        }
+    }
+
+    void onReading(Link monitor, LinkCapacity reading, long wallMs) {
+        OptionalLong before = kbpsOf(lowest());
+        String name = monitor.peer().name();
+        sources.removeIf(source -> source.name.equals(TABLE)
+                || (!source.heard && reading.getWithdraws())
+                || (source.name.equals(name) && (!source.heard || source.reading.getRun() == reading.getRun())));
+        // The field is unsigned, and the upper half of its range is as good as no limit.
+        if (reading.hasKbps() && reading.getKbps() >= 0 && !reading.getWithdraws()) {
+            sources.add(new Source(
+                    name, reading.toBuilder().clearSentUs().clearDoubt().build(), monitor));
+        }
+        spoken = true;
+        if (!kbpsOf(lowest()).equals(before)) {
+            changedWallMs = Math.max(changedWallMs + 1, wallMs);
+        }
+    }
+
+    /** The link has closed or fallen quiet, or brings frames again. */
+    void onHeard(Link link, boolean heard) {
+        for (Source source : sources) {
+            source.heard = link.equals(source.link) ? heard : source.heard;
+        }
+    }
+
+    /** What agents are told. */
+    LinkCapacity lowest() {
+        Source lowest = sources.stream()
+                .min(Comparator.<Source>comparingLong(source -> tvKbps(source.reading))
+                        .thenComparing(source -> source.link == null))
+                .orElse(null);
+        LinkCapacity.Builder capacity = LinkCapacity.newBuilder()
+                .setChangedWallMs(changedWallMs)
+                .setAssumed(lowest == null ? !spoken : lowest.link == null);
+        if (lowest != null) {
+            capacity.setKbps(tvKbps(lowest.reading));
+            sources.stream()
+                    .mapToLong(source -> source.reading.getUplinkKbps())
+                    .filter(kbps -> kbps > 0)
+                    .min()
+                    .ifPresent(capacity::setUplinkKbps);
+        }
+        if (capacity.getAssumed() && !kbpsOf(capacity.build()).equals(tableKbps)) {
+            TableReading.Builder replaced = capacity.getReplacesBuilder();
+            tableKbps.ifPresent(replaced::setKbps);
+        }
+        return capacity.build();
+    }
+
+    /** The lower of what a monitor allows TV, and the site's share of its link. */
+    long tvKbps(LinkCapacity reading) {
+        return reading.getUplinkKbps() > 0
+                ? Math.min(reading.getKbps(), Budgets.tvKbps((double) reading.getUplinkKbps(), share))
+                : reading.getKbps();
+    }
+
+    /** The monitors whose readings stand, and that are or are not heard. */
+    List<String> monitors(boolean heard) {
+        return sources.stream()
+                .filter(source -> source.heard == heard)
+                .map(source -> source.name)
+                .toList();
+    }
+
+    boolean isSaved() {
+        return describe().equals(saved);
+    }
+
+    /** All that a restart needs. The caller logs it. */
+    SavedReadings save() {
+        saved = describe();
+        return saved;
+    }
+
+    static OptionalLong kbpsOf(LinkCapacity capacity) {
+        return capacity.hasKbps() ? OptionalLong.of(capacity.getKbps()) : OptionalLong.empty();
+    }
+
+    private SavedReadings describe() {
+        SavedReadings.Builder all = SavedReadings.newBuilder().setChangedWallMs(changedWallMs);
+        sources.stream()
+                .sorted(Comparator.<Source, String>comparing(source -> source.name)
+                        .thenComparingLong(source -> source.reading.getRun()))
+                .forEach(source -> all.addMonitor(source.name).addReading(source.reading));
+        return all.build();
+    }
+}

@@ -1,0 +1,148 @@
+package tv.tiercast.forwarder;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.runtime.Identity.Role;
+
+/** What agents are told of a site's link, whatever its monitors and the forwarder go through. */
+class LinkReadingsTest {
+    private final ForwarderRig rig = new ForwarderRig(1);
+    private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0");
+    private final ForwarderRig.Peer near = rig.connect(Role.MONITOR, "near", "0");
+
+    @Test
+    void theLowestOfTwoMonitorsCountsEvenAfterItsMonitorHasStopped() {
+        ForwarderRig.Peer far = rig.connect(Role.MONITOR, "far", "0");
+        say(near, kbps(2_000));
+        say(far, kbps(9_000));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+
+        near.link.close();
+        say(far, kbps(9_000));
+        restart();
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    void twoMonitorsThatShareACertificateBothCount() {
+        say(near, kbps(2_000).setRun(1));
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000).setRun(2));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    void aLateReadingIsDropped() {
+        agent.open(0);
+        say(near, kbps(9_000));
+        rig.world.runFor(ofSeconds(2));
+        say(near, kbps(300).setSentUs(0));
+        assertThat(told()).containsExactly(9_000L);
+    }
+
+    @Test
+    void aMonitorsOldLinkIsNotBelievedOnceItHasANewOne() {
+        agent.open(0);
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000));
+        say(near, kbps(300));
+        assertThat(told()).containsExactly(9_000L);
+    }
+
+    @Test
+    void aDipThatEndedDuringAPauseIsNotPassedOn() {
+        agent.open(0);
+        say(near, kbps(9_000));
+        rig.forwarder.pause();
+        say(near, kbps(300));
+        say(near, kbps(9_000));
+        rig.forwarder.resume();
+        rig.world.runFor(ofMillis(100));
+        assertThat(told()).containsOnly(9_000L);
+    }
+
+    @Test
+    void aConfirmedWithdrawalOutlastsARestartThoughNoRecordHasIt() {
+        say(near, kbps(2_000));
+        commitReading(1, 2_000);
+        near.link.close();
+        ForwarderRig.Peer command = rig.connect(Role.MONITOR, "another", "0");
+        say(command, LinkCapacity.newBuilder().setWithdraws(true));
+        assertThat(command.events).anyMatch(event -> event.getCapacity().getWithdraws());
+
+        rig.forwarder.kill();
+        start();
+        LinkCapacity capacity = agent.open(0).getCapacity();
+        assertThat(capacity.hasKbps()).isFalse();
+        assertThat(capacity.getReplaces().getKbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    void aRunningMonitorsReadingIsNotCalledWithdrawn() {
+        say(near, kbps(2_000).setRun(1));
+        ForwarderRig.Peer command = rig.connect(Role.MONITOR, "near", "0");
+        say(command, LinkCapacity.newBuilder().setRun(2).setWithdraws(true));
+        assertThat(command.events)
+                .singleElement()
+                .matches(event -> event.getRejected().getDetail().contains("stop near"));
+    }
+
+    @Test
+    void aSavedReadingGivesWayToANewerTable() {
+        say(near, kbps(2_000));
+        commitReading(1, 2_000);
+        restart();
+        agent.install(ForwarderRig.install(1, ForwarderRig.record(0, 2, 10_000)));
+        assertThat(agent.open(0).getCapacity().hasKbps()).isFalse();
+    }
+
+    @Test
+    void aStoppedMonitorsReadingFollowsTheSitesShare() {
+        say(near, kbps(9_400).setUplinkKbps(10_000));
+        near.link.close();
+        SiteRecord.Builder record = ForwarderRig.record(0, 1, 10_000).toBuilder();
+        record.getBudgetBuilder().setTvShare(0.5);
+        agent.install(ForwarderRig.install(1, record.build()));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(5_000);
+    }
+
+    private void commitReading(long version, long kbps) {
+        SiteRecord.Builder record = ForwarderRig.record(0, version, 10_000).toBuilder();
+        record.getBudgetBuilder().setLinkKbps(kbps);
+        agent.install(ForwarderRig.install(1, record.build()));
+    }
+
+    private void restart() {
+        rig.world.runFor(ofSeconds(2));
+        rig.forwarder.kill();
+        start();
+    }
+
+    private void start() {
+        rig.forwarder.restart();
+        rig.world.runFor(ofSeconds(1));
+        agent = rig.connect(Role.AGENT, "0");
+    }
+
+    private List<Long> told() {
+        return agent.events.stream()
+                .filter(ForwarderEvent::hasCapacity)
+                .map(event -> event.getCapacity().getKbps())
+                .toList();
+    }
+
+    private static void say(ForwarderRig.Peer monitor, LinkCapacity.Builder reading) {
+        monitor.call(0, ForwarderCall.newBuilder().setSetCapacity(reading));
+    }
+
+    private static LinkCapacity.Builder kbps(long kbps) {
+        return LinkCapacity.newBuilder().setKbps(kbps);
+    }
+}
