@@ -94,7 +94,7 @@ public final class MonitorCommand implements Runnable {
         interfaces.forEach(name -> gauges.add(new InterfaceGauge(name)));
         snmpFiles.forEach(file -> gauges.add(new SnmpGauge(new SnmpFile(file))));
         gauges.forEach(gauge -> readings.put(gauge, gauge.first()));
-        try (RealPlatform platform = RealPlatform.start(credentials)) {
+        try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             readings.values().forEach(this::log);
             CapacityReporter reporter = new CapacityReporter(platform, forwarder, number, lowest());
             gauges.forEach(gauge -> follow(gauge, reporter, platform));
@@ -140,7 +140,7 @@ public final class MonitorCommand implements Runnable {
                         while (true) {
                             take(gauge, gauge.next(), reporter);
                         }
-                    } catch (InterruptedException | RuntimeException | Error e) {
+                    } catch (InterruptedException | RuntimeException e) {
                         platform.fail("the link cannot be read: " + e, e);
                     }
                 },

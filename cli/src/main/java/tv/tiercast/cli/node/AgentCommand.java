@@ -104,7 +104,7 @@ public final class AgentCommand implements Runnable {
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
         CompletableFuture<Object> failed = new CompletableFuture<>();
-        try (RealPlatform platform = RealPlatform.start(credentials)) {
+        try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             AgentNode agent = new AgentNode(main.adapt(platform), file.settings());
             WebSettings web = file.web();
             if (web != null) {

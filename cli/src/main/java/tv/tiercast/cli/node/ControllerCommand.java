@@ -83,7 +83,7 @@ public final class ControllerCommand implements Runnable {
         Address listen = bind == null ? null : new Address(bind, 0);
         ControllerSettings settings =
                 new ControllerSettings(new ClusterSettings(id, data, listen, peers, routes), listen, new Queries());
-        try (RealPlatform platform = RealPlatform.start(credentials)) {
+        try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             ControllerNode node = new ControllerNode(main.adapt(platform), settings);
             node.startDrills();
             Thread joining = new Thread(() -> serveApi(platform, node, credentials, headroom), "api-start");

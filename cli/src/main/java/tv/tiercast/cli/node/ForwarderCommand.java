@@ -66,7 +66,7 @@ public final class ForwarderCommand implements Runnable {
         }
         ForwarderSettings settings =
                 new ForwarderSettings(listen, data, hosted, threads, ForwarderSettings.COMPACT_AFTER_BYTES);
-        try (RealPlatform platform = RealPlatform.start(credentials)) {
+        try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             ForwarderNode forwarder = new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted));
             spec.commandLine().getOut().println("forwarder ready: listening on " + forwarder.address());
             Rehearsals.begin(credentials, heap::isExceeded);

@@ -37,6 +37,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     /** With no file descriptor left, the connection stays queued, and trying again at once would spin. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        FatalErrors.passOn(error);
         ChannelConfig config = context.channel().config();
         if (config.isAutoRead()) {
             LOG.warn(

@@ -267,6 +267,7 @@ final class RealDatagramPort implements DatagramPort {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            FatalErrors.passOn(error);
             LOG.debug("A datagram was lost", error);
         }
     }

@@ -132,7 +132,12 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             batch.writeInt(frame.length).writeBytes(frame);
         }
         int bytes = batch.readableBytes();
-        channel.writeAndFlush(batch).addListener(done -> queuedBytes.addAndGet(-bytes));
+        channel.writeAndFlush(batch).addListener(done -> {
+            queuedBytes.addAndGet(-bytes);
+            if (!done.isSuccess()) {
+                FatalErrors.passOn(done.cause());
+            }
+        });
     }
 
     @Override
@@ -240,6 +245,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        FatalErrors.passOn(error);
         if (!closed) {
             failure = String.valueOf((error.getCause() == null ? error : error.getCause()).getMessage());
         }

@@ -3,6 +3,7 @@ package tv.tiercast.runtime.real;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -10,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -38,8 +40,11 @@ public final class RealLoop implements Loop {
     RealLoop(String name, BiConsumer<String, Throwable> onFailure) {
         this.name = name;
         this.onFailure = onFailure;
-        this.netty =
-                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), Transport.ioHandlers()).next();
+        ThreadFactory threads = new ThreadFactoryBuilder()
+                .setThreadFactory(new DefaultThreadFactory(name, true))
+                .setUncaughtExceptionHandler((thread, error) -> failed(error))
+                .build();
+        this.netty = new MultiThreadIoEventLoopGroup(1, threads, Transport.ioHandlers()).next();
     }
 
     /** The event loop, for a Netty server that must share this loop's thread. */
@@ -95,7 +100,13 @@ public final class RealLoop implements Loop {
     /** Runs once the present turn or read ends, ahead of queued tasks. For flushing sockets. */
     void afterTurn(Runnable task) {
         try {
-            netty.execute(task);
+            netty.execute(() -> {
+                try {
+                    task.run();
+                } catch (Error error) {
+                    failed(error);
+                }
+            });
         } catch (RejectedExecutionException closed) {
             stopped = true;
         }

@@ -42,6 +42,19 @@ public final class RealPlatform implements Platform {
         return new RealPlatform(new Tls(credentials));
     }
 
+    /** For the one node of a process: an {@link Error} on any of the process's threads stops it. */
+    public static RealPlatform startNode(Credentials credentials) {
+        RealPlatform platform = start(credentials);
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+            if (error instanceof Error) {
+                platform.fail("the thread " + thread.getName() + " threw " + error, error);
+            } else {
+                LOG.error("The thread {} has ended", thread.getName(), error);
+            }
+        });
+        return platform;
+    }
+
     /** Loads the native code for sockets and TLS, which a node that is in a hurry can do beside its other work. */
     public static void loadLibraries() {
         Transport.ioHandlers();

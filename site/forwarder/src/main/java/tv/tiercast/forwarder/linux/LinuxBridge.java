@@ -23,6 +23,7 @@ import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.real.FatalErrors;
 
 /** A Linux bridge with IGMP snooping. The forwarder owns all IPv4 entries of its ports. */
 public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
@@ -179,6 +180,8 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
             faults = found;
         } catch (RuntimeException e) {
             faults = List.of("cannot tend " + bridge + ": " + e.getMessage());
+        } catch (Error e) {
+            FatalErrors.passOn(e);
         }
     }
 
