@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -110,6 +111,100 @@ class DeclarationTest {
         assertThat(cluster.declare(1, 0, declaration(1, 5000)).getState()).isEqualTo(State.SUPERSEDED);
         assertThat(cluster.declare(1, 0, declaration(2, 5000)).getState()).isEqualTo(State.SUPERSEDED);
         assertThat(cluster.declare(2, 0, declaration(2, CUT_KBPS))).isEqualTo(first);
+    }
+
+    @Test
+    void oneWithoutASequenceFollowsTheNewestAndTakesNoneOfTheSourcesNumbers() {
+        long farAhead = Long.MAX_VALUE / 2;
+        cluster.declare(0, 0, declaration(farAhead, 5000));
+        for (int call = 1; call <= 3; call++) {
+            assertThat(cluster.declare(
+                                    call % 3, 0, declaration(0, CUT_KBPS + call).setCall(call))
+                            .getState())
+                    .isEqualTo(State.IN_FORCE);
+            assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS + call);
+        }
+        assertThat(cluster.declare(0, 0, declaration(farAhead + 1, 6000)).getState())
+                .isEqualTo(State.IN_FORCE);
+    }
+
+    @Test
+    void aLaggingReplicaDoesNotTakeOneWithoutASequenceForAnEarlierCall() {
+        cluster.declare(leader, 0, declaration(0, CUT_KBPS).setCall(1));
+        cluster.run(500);
+        Machine lagging = cluster.controllers.get(follower);
+        cluster.controllers.stream()
+                .filter(other -> !other.equals(lagging))
+                .forEach(other -> cluster.world.network().partition(lagging, other));
+        cluster.declare(leader, 0, declaration(0, 5000).setCall(2));
+        assertThat(cluster.declare(follower, 0, declaration(0, CUT_KBPS).setCall(3))
+                        .getState())
+                .isEqualTo(State.UNKNOWN);
+    }
+
+    @Test
+    void oneWithoutASequenceThatHasTakenEffectIsNotMadeAgain() {
+        agent.installs = false;
+        var first = cluster.send(leader, 0, declaration(0, 5000).setCall(1));
+        cluster.run(100);
+        cluster.declare(follower, 0, declaration(0, CUT_KBPS).setCall(2));
+        assertThat(cluster.await(first).get(0).getState()).isEqualTo(State.SUPERSEDED);
+        cluster.run(1000);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+    }
+
+    @Test
+    void aReadingWithoutASequenceFollowsAnotherTokensFromAFastClock() {
+        cluster.declare(
+                0, 0, declaration(7, 5000).setLinkReading(true).setWho("a").setMadeWallMs(9_000));
+        cluster.declare(
+                0, 0, declaration(0, CUT_KBPS).setLinkReading(true).setWho("b").setMadeWallMs(1_000));
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+    }
+
+    @Test
+    void theLeaderLengthensAnExpiryFromASlowClock() {
+        long slowExpiry = cluster.operator(follower).expiryAfter(3000) - 600_000;
+        cluster.declare(follower, 0, declaration(1, CUT_KBPS).setLastsMs(3000).setExpiresWallMs(slowExpiry));
+        cluster.run(2900);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+        cluster.run(400);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(BASE_KBPS);
+    }
+
+    @Test
+    void aRepeatWithAnotherLengthIsNotConfirmed() {
+        Declaration.Builder timed = declaration(1, CUT_KBPS)
+                .setLastsMs(60_000)
+                .setExpiresWallMs(cluster.operator(0).expiryAfter(60_000));
+        cluster.declare(0, 0, timed);
+        assertThat(cluster.declare(1, 0, timed).getState()).isEqualTo(State.IN_FORCE);
+        assertThat(cluster.declare(1, 0, timed.setLastsMs(90_000)).getState()).isEqualTo(State.SUPERSEDED);
+        assertThat(cluster.declare(1, 0, declaration(1, CUT_KBPS)).getState()).isEqualTo(State.SUPERSEDED);
+    }
+
+    @Test
+    void aPatientQueryWaitsForALeaderWithSlowDisks() {
+        cluster.read(0, 0, site -> 0);
+        cluster.controllers.forEach(machine -> machine.disk().setSyncTime(Duration.ofMillis(900)));
+        for (int query = 0; query < 5; query++) {
+            assertThat(cluster.await(cluster.operator(follower).queryPatiently(0, new byte[4]))
+                            .stale())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void oneThatWasRefusedIsNotPlannedByTheNextLeader() {
+        for (int source = 0; source < Budgets.MAX_SOURCES; source++) {
+            cluster.declare(leader, 0, declaration(1, BASE_KBPS).setSource("source-" + source));
+        }
+        assertThat(cluster.declare(follower, 0, declaration(1, CUT_KBPS)).getState())
+                .isEqualTo(State.ERROR);
+        cluster.declare(follower, 0, declaration(2, 0).setSource("source-0").setWithdrawn(true));
+        cluster.controllers.get(leader).kill();
+        cluster.run(1000);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(BASE_KBPS);
     }
 
     @Test

@@ -52,11 +52,15 @@ final class TestCluster {
     final World world = new World(1);
     final List<Machine> controllers = new ArrayList<>();
 
-    private final List<Member> members =
-            IntStream.range(0, 3).mapToObj(TestCluster::member).toList();
+    private final List<Member> members;
     private BiFunction<ShardView, SiteView, byte[]> reading = (shard, site) -> new byte[0];
 
     TestCluster() {
+        this(3);
+    }
+
+    TestCluster(int founders) {
+        members = IntStream.range(0, founders).mapToObj(TestCluster::member).toList();
         members.forEach(member -> addMachine(member.id()));
         found(firstSettings());
     }

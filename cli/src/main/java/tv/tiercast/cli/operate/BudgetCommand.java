@@ -1,6 +1,7 @@
 package tv.tiercast.cli.operate;
 
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ public final class BudgetCommand extends ClientCommand {
             names = "--sequence",
             paramLabel = "N",
             description =
-                    "For a source that numbers its declarations itself. Default: the time in ms; a withdrawal takes no number.")
+                    "For a source that numbers its declarations itself. By default the call follows its newest, and takes no number.")
     private @Nullable Long sequence;
 
     @Override
@@ -113,7 +114,7 @@ public final class BudgetCommand extends ClientCommand {
         answer.getSitesList().stream()
                 .filter(BudgetOutcome::hasReplaced)
                 .collect(Collectors.groupingBy(
-                        site -> site.getReplaced().getSequence(), TreeMap::new, Collectors.toList()))
+                        site -> site.getReplaced().getCall(), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .forEach(sites -> {
                     Declaration old = sites.get(0).getReplaced();

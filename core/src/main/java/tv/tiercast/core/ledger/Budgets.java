@@ -64,6 +64,13 @@ public final class Budgets {
 
     /** Whether {@link #declare} has room for it: its source is known, or another can be forgotten. */
     public static boolean hasRoomFor(Budget budget, Declaration declaration) {
+        Predicate<Declaration> live = other -> !other.getLinkReading() && !other.getWithdrawn();
+        if (budget.getDeclarationsCount() > MAX_SOURCES
+                && live.test(declaration)
+                && count(budget, live.and(other -> !other.getSource().equals(declaration.getSource())))
+                        >= MAX_SOURCES) {
+            return false;
+        }
         Predicate<Declaration> quota = fullQuota(budget, declaration);
         return quota == null || oldestWithdrawn(budget, quota) >= 0;
     }
@@ -85,6 +92,14 @@ public final class Budgets {
         return next.getSequence() == known.getSequence()
                 ? known.getBorrowed() != 0 && (next.getBorrowed() == 0 || next.getBorrowed() > known.getBorrowed())
                 : next.getSequence() > known.getSequence();
+    }
+
+    /** Gives {@code next} the turn just after {@code known}, which takes none of the source's own numbers. */
+    public static Declaration after(Declaration known, Declaration next) {
+        Declaration.Builder placed = next.toBuilder()
+                .setSequence(known.getSequence() + (known.getBorrowed() == 0 ? 1 : 0))
+                .setBorrowed(known.getBorrowed() + 1);
+        return (isNewer(placed.build(), known) ? placed : placed.setMadeWallMs(known.getMadeWallMs() + 1)).build();
     }
 
     /**
@@ -132,7 +147,13 @@ public final class Budgets {
                 taken = declaration.toBuilder().setFoundNothing(true).build();
             }
         }
-        return hasRoomFor(next, taken) ? declare(next, taken) : budget;
+        if (hasRoomFor(next, taken)) {
+            return declare(next, taken);
+        }
+        // The withdrawal of a reading is kept even at a full site.
+        return next.equals(budget)
+                ? budget
+                : next.toBuilder().addDeclarations(taken).build();
     }
 
     public static Budget withdraw(Budget budget, String source, long sequence) {

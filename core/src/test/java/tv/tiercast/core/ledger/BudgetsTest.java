@@ -151,4 +151,24 @@ class BudgetsTest {
     private static Declaration.Builder declaration(String source, long sequence, long kbps) {
         return Declaration.newBuilder().setSource(source).setSequence(sequence).setKbps(kbps);
     }
+
+    @Test
+    void aFullSiteStillWithdrawsAReadingAndGainsNoRoomByIt() {
+        Declaration.Builder cut = Declaration.newBuilder().setSequence(1).setKbps(900);
+        Budget budget = Budgets.take(
+                Budgets.of(1000),
+                Declaration.newBuilder()
+                        .setSource(Budgets.readingOf("snmp"))
+                        .setLinkReading(true)
+                        .build());
+        for (int source = 0; source < Budgets.MAX_SOURCES; source++) {
+            budget = Budgets.take(budget, cut.setSource("source-" + source).build());
+        }
+        budget = Budgets.take(
+                budget, cut.clone().setSource("snmp").setWithdrawn(true).build());
+        assertThat(Budgets.effectiveKbps(budget)).isEqualTo(900);
+        assertThat(Budgets.take(budget, cut.setSequence(2).setSource("snmp").build()))
+                .isSameAs(budget);
+        assertThat(Budgets.take(budget, cut.setSource("another").build())).isSameAs(budget);
+    }
 }

@@ -116,41 +116,12 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Declares budgets, hedged and retried until every site's outcome is known, or for 10 s. */
     public CompletableFuture<BudgetAnswer> declare(BudgetRequest request) {
-        if (request.getSequence() != 0
-                || request.getDryRun()
-                || !request.getBudgetsList().stream()
-                        .allMatch(
-                                entry -> entry.getWithdraw() && entry.getTurn().isEmpty())) {
-            return declareNumbered(request);
-        }
-        // The turns are fixed first, so that a late copy of a withdrawal cannot end the source's next cut.
-        return untilKnown(request.toBuilder().setDryRun(true).build()).thenCompose(dryRun -> {
-            BudgetRequest.Builder fixed = request.toBuilder().clearBudgets();
-            List<BudgetOutcome> unknown = new ArrayList<>();
-            for (BudgetOutcome site : dryRun.getSitesList()) {
-                if (site.getState() == BudgetOutcome.State.DRY_RUN) {
-                    fixed.addBudgetsBuilder()
-                            .setSite(site.getSite())
-                            .setWithdraw(true)
-                            .setTurn(site.getTurn());
-                } else {
-                    unknown.add(site);
-                }
-            }
-            return fixed.getBudgetsCount() == 0
-                    ? CompletableFuture.completedFuture(dryRun)
-                    : declareNumbered(fixed.build())
-                            .thenApply(answer ->
-                                    answer.toBuilder().addAllSites(unknown).build());
-        });
-    }
-
-    private CompletableFuture<BudgetAnswer> declareNumbered(BudgetRequest request) {
-        // Repeats are harmless only if they all bear the same sequence.
-        BudgetRequest numbered = request.getSequence() != 0
-                ? request
-                : request.toBuilder().setSequence(System.currentTimeMillis()).build();
-        return untilKnown(numbered);
+        return request.getSequence() != 0 || request.getDryRun()
+                ? untilKnown(request)
+                : new TurnTaking(
+                                dryRun -> hedged(Endpoints.BUDGETS, dryRun, DECLARING, TurnTaking::getsOn),
+                                this::untilKnown)
+                        .declare(request);
     }
 
     private CompletableFuture<BudgetAnswer> untilKnown(BudgetRequest request) {

@@ -42,22 +42,19 @@ public final class BudgetCalls {
         if (request.getBudgetsCount() == 0 && !request.getDryRun()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
+        long sequence = shownSequence(common);
         long call = Hashing.farmHashFingerprint64()
-                .hashBytes(request.toBuilder()
-                        .setSequence(common.getSequence())
-                        .build()
-                        .toByteArray())
+                .hashBytes(request.toBuilder().setSequence(sequence).build().toByteArray())
                 .asLong();
-        Declaration signed =
-                common.toBuilder().setWho(who).setMadeWallMs(backend.wallMs()).build();
+        Declaration signed = common.toBuilder().setWho(who).build();
         SiteIndex index = backend.index();
         Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();
         Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
         Map<Integer, Turn> given = Turn.given(request.getBudgetsList());
         given.values().forEach(turn -> checkSequence(turn.sequence()));
-        boolean unnumbered = request.getSequence() == 0;
-        Supplier<IntFunction<@Nullable Turn>> next = Suppliers.memoize(() -> Turn.next(backend, common.getSource()));
+        Supplier<IntFunction<@Nullable Turn>> next =
+                Suppliers.memoize(() -> Turn.next(backend, common.getSource(), figures.keySet()));
         figures.forEach((site, kbps) -> {
             String objection = BudgetTargets.objection(index.site(site), kbps);
             if (objection != null) {
@@ -67,13 +64,17 @@ public final class BudgetCalls {
             // A call's withdrawals are an entry of their own in the audit trail.
             Declaration.Builder declaration = kbps.isPresent()
                     ? signed.toBuilder().setCall(call).setKbps(kbps.getAsLong())
-                    : signed.toBuilder().setCall(call + 1).setWithdrawn(true).clearExpiresWallMs();
+                    : signed.toBuilder()
+                            .setCall(call + 1)
+                            .setWithdrawn(true)
+                            .clearExpiresWallMs()
+                            .clearLastsMs();
             BudgetOutcome.Builder outcome = outcome(site, State.DRY_RUN)
                     .setBudgetKbps(kbps.orElse(0))
                     .setNormalKbps(Budgets.baseKbps(index.site(site)))
                     .setCall(declaration.getCall());
             Turn turn = given.get(site);
-            if (turn == null && unnumbered && (kbps.isEmpty() || request.getDryRun())) {
+            if (turn == null && request.getSequence() == 0 && request.getDryRun()) {
                 turn = next.get().apply(site);
                 if (turn == null && kbps.isEmpty()) {
                     outcomes.put(site, outcome.setState(State.UNKNOWN).build());
@@ -97,8 +98,7 @@ public final class BudgetCalls {
         Declaration.Builder template = common.toBuilder()
                 .setSource(Budgets.readingOf(common.getSource()))
                 .setLinkReading(true)
-                .setWho(who)
-                .setMadeWallMs(backend.wallMs());
+                .setWho(who);
         if (!request.getLapse()) {
             template.setOverdueWallMs(common.getExpiresWallMs()).clearExpiresWallMs();
         }
@@ -147,11 +147,19 @@ public final class BudgetCalls {
             throw new BadInputException("an expiry is at most " + LONGEST_S + " s away");
         }
         checkSequence(sequence);
+        long nowMs = backend.wallMs();
         return Declaration.newBuilder()
                 .setSource(source.isEmpty() ? usualSource : source)
-                .setSequence(sequence == 0 ? System.currentTimeMillis() : sequence)
-                .setExpiresWallMs(lastsS == 0 ? 0 : backend.operator().expiryAfter(lastsS * 1000))
+                .setSequence(sequence)
+                .setMadeWallMs(nowMs)
+                .setLastsMs(lastsS * 1000)
+                .setExpiresWallMs(lastsS == 0 ? 0 : nowMs + lastsS * 1000)
                 .build();
+    }
+
+    /** A call without a sequence goes by its time, which tells it from its like but orders nothing. */
+    private static long shownSequence(Declaration common) {
+        return common.getSequence() == 0 ? common.getMadeWallMs() : common.getSequence();
     }
 
     /** The limit keeps growing, so that a source can always follow its own declaration with a newer one. */
@@ -175,11 +183,14 @@ public final class BudgetCalls {
             if (answer.hasReplaced()) {
                 outcome.setReplaced(answer.getReplaced());
             }
+            if (answer.getTookEffect() && answer.getState() != DeclarationOutcome.State.SUPERSEDED) {
+                outcome.setTurn(Turn.of(answer.getNewest()).text());
+            }
             outcomes.put(answer.getSite(), outcome.build());
         }
         return BudgetAnswer.newBuilder()
                 .setSource(common.getSource())
-                .setSequence(common.getSequence())
+                .setSequence(shownSequence(common))
                 .addAllSites(outcomes.values())
                 .build();
     }

@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,13 +49,37 @@ final class ShardQueries {
 
     /** Asks every shard at once, page by page. A shard that does not answer in time has no entry. */
     SortedMap<Integer, Answer> sweep(Function<Page, Query.Builder> query) {
+        return sweep(
+                IntStream.range(0, backend.operator().shardCount()),
+                (shard, page) -> orNull(send(shard, query.apply(page))));
+    }
+
+    /** Asks these shards, and waits for slow leaders. Once one has answered, the rest have only as long as in any sweep. */
+    SortedMap<Integer, Answer> sweepPatiently(IntStream shards, Function<Page, Query.Builder> query) {
+        CompletableFuture<Boolean> anyAnswered = new CompletableFuture<>();
+        return sweep(shards, (shard, page) -> {
+            CompletableFuture<@Nullable QueryAnswer> asked = backend.operator()
+                    .queryPatiently(shard, query.apply(page).build().toByteArray())
+                    .<@Nullable QueryAnswer>handle((answer, failure) -> {
+                        if (answer != null && !answer.stale()) {
+                            anyAnswered.complete(true);
+                        }
+                        return answer;
+                    });
+            return page.equals(Page.getDefaultInstance())
+                    ? asked.applyToEither(anyAnswered.thenCompose(unused -> orNull(asked)), answer -> answer)
+                    : asked;
+        });
+    }
+
+    private SortedMap<Integer, Answer> sweep(
+            IntStream shards, BiFunction<Integer, Page, CompletableFuture<@Nullable QueryAnswer>> ask) {
         SortedMap<Integer, Answer> answers = new TreeMap<>();
         Map<Integer, Page> wanted = new TreeMap<>();
-        IntStream.range(0, backend.operator().shardCount())
-                .forEach(shard -> wanted.put(shard, Page.getDefaultInstance()));
+        shards.forEach(shard -> wanted.put(shard, Page.getDefaultInstance()));
         while (!wanted.isEmpty()) {
             Map<Integer, CompletableFuture<@Nullable QueryAnswer>> asked = new TreeMap<>();
-            wanted.forEach((shard, page) -> asked.put(shard, orNull(send(shard, query.apply(page)))));
+            wanted.forEach((shard, page) -> asked.put(shard, ask.apply(shard, page)));
             wanted.clear();
             asked.forEach((shard, future) -> {
                 QueryAnswer raw = future.join();

@@ -1,7 +1,6 @@
 package tv.tiercast.api.service;
 
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +59,7 @@ public final class TicketCalls {
             throw ApiException.conflict("the tickets of viewer " + request.getViewer() + " at site " + site
                     + " are revoked; give it a priority first");
         }
-        long expiresS = request.getExpiresInS() == 0 ? 0 : Instant.now().getEpochSecond() + request.getExpiresInS();
+        long expiresS = request.getExpiresInS() == 0 ? 0 : backend.wallMs() / 1000 + request.getExpiresInS();
         Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
                 .issue(request.getViewer(), priority, expiresS, request.getPort());
         SiteState state = stateOf(site);

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetEntry;
 import tv.tiercast.controller.query.Query;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
 
@@ -17,13 +19,15 @@ import tv.tiercast.runtime.BadInputException;
  * it, and so needs to know nothing of how the source numbers. It travels as text, since JavaScript rounds large numbers.
  */
 record Turn(long sequence, int borrowed) {
-    private static final Turn FIRST = new Turn(1, 1);
+    private static final Turn FIRST = after(Declaration.getDefaultInstance());
     private static final Pattern TEXT = Pattern.compile("([1-8]?\\d{1,18})\\.([1-9]\\d{0,8})");
 
-    /** Reads every site's next turn for the source. It is null where no leader with a quorum has answered. */
-    static IntFunction<@Nullable Turn> next(Backend backend, String source) {
-        Map<Integer, ShardQueries.Answer> answers =
-                new ShardQueries(backend).sweep(page -> Query.newBuilder().setDeclarations(page));
+    /** Reads these sites' next turns for the source. It is null where no leader with a quorum has answered. */
+    static IntFunction<@Nullable Turn> next(Backend backend, String source, Collection<Integer> sites) {
+        Map<Integer, ShardQueries.Answer> answers = new ShardQueries(backend)
+                .sweepPatiently(
+                        sites.stream().mapToInt(backend::shardOf),
+                        page -> Query.newBuilder().setDeclarations(page));
         answers.values().removeIf(ShardQueries.Answer::stale);
         Map<Integer, Turn> turns = new HashMap<>();
         answers.values().stream()
@@ -49,7 +53,11 @@ record Turn(long sequence, int borrowed) {
     }
 
     private static Turn after(Declaration newest) {
-        return new Turn(newest.getSequence() + (newest.getBorrowed() == 0 ? 1 : 0), newest.getBorrowed() + 1);
+        return of(Budgets.after(newest, Declaration.getDefaultInstance()));
+    }
+
+    static Turn of(Declaration declaration) {
+        return new Turn(declaration.getSequence(), declaration.getBorrowed());
     }
 
     String text() {

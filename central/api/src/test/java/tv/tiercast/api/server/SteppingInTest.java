@@ -62,6 +62,23 @@ class SteppingInTest {
                 .contains(source + ": withdrawn at sites 1", source + " #" + (first + 2) + ": 5 Mbit/s at sites 1");
     }
 
+    @ParameterizedTest
+    @MethodSource("firstSequences")
+    void aCutWithoutASequenceLeavesTheSourceItsNextNumber(long first) {
+        String source = "c" + first;
+        cut(source, first);
+        try (OperatorClient client = new OperatorClient(cluster.profile())) {
+            BudgetRequest.Builder request = BudgetRequest.newBuilder().setSource(source);
+            request.addBudgetsBuilder().setSite(1).setShare(0.5);
+            client.declare(request.build()).join();
+        }
+        assertThat(budgetKbps()).isEqualTo(NORMAL_KBPS / 2);
+        post("{'source': '%s', 'budgets': [{'site': 1, 'kbps': 7000}]}".formatted(source));
+        assertThat(budgetKbps()).isEqualTo(7000);
+        assertThat(cut(source, first + 1)).isEqualTo("pending");
+        withdraw(source, "");
+    }
+
     @Test
     void aLateCopyOfAWithdrawalNeverEndsALaterCut() {
         cut("late", 7);

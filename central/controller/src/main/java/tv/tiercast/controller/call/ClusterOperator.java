@@ -127,7 +127,13 @@ public final class ClusterOperator implements Operator {
     @Override
     public CompletableFuture<QueryAnswer> query(int shard, byte[] query) {
         ByteString copy = ByteString.copyFrom(query);
-        return call((now, result) -> now.queries.start(nextCall++, shard, copy, result));
+        return call((now, result) -> now.queries.start(nextCall++, shard, copy, false, result));
+    }
+
+    @Override
+    public CompletableFuture<QueryAnswer> queryPatiently(int shard, byte[] query) {
+        ByteString copy = ByteString.copyFrom(query);
+        return call((now, result) -> now.queries.start(nextCall++, shard, copy, true, result));
     }
 
     @Override

@@ -1,7 +1,9 @@
 package tv.tiercast.controller.call;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,24 +30,13 @@ public final class DeclareCalls {
     private static final int MAX_SOURCE_CHARS = 128;
 
     private static final class Call {
-        final List<SiteDeclaration> declarations;
+        final List<OpenDeclaration> parts = new ArrayList<>();
         final CompletableFuture<List<DeclarationOutcome>> result;
-        final Map<Integer, DeclarationOutcome> outcomes = new TreeMap<>();
+        int unanswered;
         int sends;
 
-        Call(List<SiteDeclaration> declarations, CompletableFuture<List<DeclarationOutcome>> result) {
-            this.declarations = declarations;
+        Call(CompletableFuture<List<DeclarationOutcome>> result) {
             this.result = result;
-        }
-
-        void fail(int position, State state, String error) {
-            outcomes.putIfAbsent(
-                    position,
-                    DeclarationOutcome.newBuilder()
-                            .setSite(declarations.get(position).getSite())
-                            .setState(state)
-                            .setError(error)
-                            .build());
         }
     }
 
@@ -65,64 +56,77 @@ public final class DeclareCalls {
                     "this controller has room for " + MAX_OPEN_DECLARATIONS + " declarations at a time"));
             return;
         }
-        Call call = new Call(declarations, result);
-        for (int position = 0; position < declarations.size(); position++) {
-            String problem = problemWith(declarations.get(position));
-            if (problem != null) {
-                call.fail(position, State.ERROR, problem);
+        Call call = new Call(result);
+        for (SiteDeclaration declaration : declarations) {
+            OpenDeclaration part = new OpenDeclaration(declaration, call.parts.size(), declarations.size());
+            call.parts.add(part);
+            String problem = problemWith(declaration);
+            if (problem == null) {
+                call.unanswered++;
+            } else {
+                part.fail(State.ERROR, problem);
             }
         }
         calls.put(id, call);
         openDeclarations += declarations.size();
-        send(id);
+        repeat(id);
     }
 
     public void onAnswers(DeclareAnswers answers) {
+        Map<Long, List<OpenDeclaration>> renumbered = new TreeMap<>();
         for (DeclareAnswers.Item answer : answers.getItemsList()) {
             Call call = calls.get(answer.getCall());
-            if (call != null) {
-                call.outcomes.putIfAbsent(answer.getPosition(), answer.getOutcome());
-                finishIfDone(answer.getCall(), call);
+            OpenDeclaration part = call == null ? null : call.parts.get(answer.getPosition() % call.parts.size());
+            if (call == null || part == null || !part.awaits(answer.getPosition())) {
+                continue;
+            }
+            part.onAnswer(answer.getOutcome());
+            if (part.outcome() == null) {
+                renumbered
+                        .computeIfAbsent(answer.getCall(), unused -> new ArrayList<>())
+                        .add(part);
+            } else if (--call.unanswered == 0) {
+                finish(answer.getCall(), call);
             }
         }
+        renumbered.forEach(this::send);
     }
 
-    private void send(long id) {
+    private void repeat(long id) {
         Call call = calls.get(id);
         if (call == null) {
             return;
         }
+        List<OpenDeclaration> open =
+                call.parts.stream().filter(part -> part.outcome() == null).toList();
+        if (open.isEmpty() || call.sends++ == MAX_SENDS) {
+            open.forEach(part -> part.fail(State.UNKNOWN, "no controller that leads this site answered in time"));
+            finish(id, call);
+        } else {
+            send(id, open);
+            loop.schedule(REPEAT_MS, MILLISECONDS, () -> repeat(id));
+        }
+    }
+
+    private void send(long id, List<OpenDeclaration> parts) {
         ClusterView fleet = node.fleet();
-        boolean givingUp = call.sends++ == MAX_SENDS;
         Map<Integer, Declare.Builder> byShard = new TreeMap<>();
-        for (int position = 0; position < call.declarations.size(); position++) {
-            SiteDeclaration declaration = call.declarations.get(position);
-            if (givingUp) {
-                call.fail(position, State.UNKNOWN, "no controller that leads this site answered in time");
-            } else if (!call.outcomes.containsKey(position)) {
-                byShard.computeIfAbsent(fleet.shardOf(declaration.getSite()), unused -> Declare.newBuilder())
-                        .addItems(
-                                Declare.Item.newBuilder().setPosition(position).setDeclaration(declaration));
-            }
+        for (OpenDeclaration part : parts) {
+            byShard.computeIfAbsent(fleet.shardOf(part.site()), unused -> Declare.newBuilder())
+                    .addItems(part.item());
         }
         byShard.forEach((shard, declare) -> {
             PeerMessage message =
                     PeerMessage.newBuilder().setDeclare(declare.setCall(id)).build();
             fleet.replicasOf(shard).forEach(replica -> node.peers().send(replica, shard, message));
         });
-        if (!finishIfDone(id, call)) {
-            loop.schedule(REPEAT_MS, MILLISECONDS, () -> send(id));
-        }
     }
 
-    private boolean finishIfDone(long id, Call call) {
-        if (call.outcomes.size() < call.declarations.size()) {
-            return false;
-        }
+    private void finish(long id, Call call) {
         calls.remove(id);
-        openDeclarations -= call.declarations.size();
-        call.result.complete(List.copyOf(call.outcomes.values()));
-        return true;
+        openDeclarations -= call.parts.size();
+        call.result.complete(
+                call.parts.stream().map(part -> requireNonNull(part.outcome())).toList());
     }
 
     private @Nullable String problemWith(SiteDeclaration asked) {

@@ -15,14 +15,18 @@ import tv.tiercast.controller.wire.ShardQueryAnswer;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 
-/** The queries made at this controller. They ask a shard's leader twice, and then settle for any replica. */
+/**
+ * The queries made at this controller. They ask a shard's leader twice, and then settle for any replica. A patient
+ * one goes on asking the leader while the shard is served.
+ */
 final class QueryCalls {
     private static final long REPEAT_MS = 300;
     private static final int SENDS_TO_LEADER = 2;
     private static final int MAX_SENDS = 8;
+    private static final int MAX_PATIENT_SENDS = 13;
     private static final int MAX_OPEN = 4096;
 
-    private record Call(int shard, ByteString query, CompletableFuture<QueryAnswer> result) {}
+    private record Call(int shard, ByteString query, boolean patient, CompletableFuture<QueryAnswer> result) {}
 
     private final Loop loop;
     private final NodeContext node;
@@ -35,13 +39,13 @@ final class QueryCalls {
         this.knownUnserved = knownUnserved;
     }
 
-    void start(long id, int shard, ByteString query, CompletableFuture<QueryAnswer> result) {
+    void start(long id, int shard, ByteString query, boolean patient, CompletableFuture<QueryAnswer> result) {
         if (shard < 0 || shard >= node.fleet().directory().shardCount()) {
             result.completeExceptionally(new OperationFailedException("there is no shard " + shard));
         } else if (calls.size() >= MAX_OPEN) {
             result.completeExceptionally(new OperationFailedException("this controller has too many open queries"));
         } else {
-            calls.put(id, new Call(shard, query, result));
+            calls.put(id, new Call(shard, query, patient, result));
             send(id, knownUnserved.test(shard) ? SENDS_TO_LEADER - 1 : 0);
         }
     }
@@ -63,7 +67,7 @@ final class QueryCalls {
         if (call == null) {
             return;
         }
-        if (sends == MAX_SENDS) {
+        if (sends == (call.patient ? MAX_PATIENT_SENDS : MAX_SENDS)) {
             calls.remove(id);
             call.result.completeExceptionally(
                     new OperationFailedException("no replica of shard " + call.shard + " answered in time"));
@@ -73,7 +77,7 @@ final class QueryCalls {
                 .setQuery(ShardQuery.newBuilder()
                         .setCall(id)
                         .setQuery(call.query)
-                        .setAllowStale(sends >= SENDS_TO_LEADER))
+                        .setAllowStale(sends >= SENDS_TO_LEADER && (!call.patient || knownUnserved.test(call.shard))))
                 .build();
         node.fleet().replicasOf(call.shard).forEach(replica -> node.peers().send(replica, call.shard, message));
         loop.schedule(REPEAT_MS, MILLISECONDS, () -> send(id, sends + 1));

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -18,7 +19,15 @@ public final class ClusterClock {
     /** A reading may have waited this long to be read. */
     private static final long SLACK_MS = EXCHANGE_MS;
 
-    private record Reading(long wallMs, long atMs) {}
+    /** It is settled if it agrees with the one before it, which readings that waited out a pause do not. */
+    private record Reading(long wallMs, long atMs, boolean settled) {
+        boolean isBorneOutBy(long laterWallMs, long nowMs) {
+            long gapMs = nowMs - atMs;
+            return gapMs <= FORGET_MS
+                    && (settled || gapMs >= EXCHANGE_MS / 2)
+                    && Math.abs(laterWallMs - wallMs - gapMs) <= SLACK_MS / 2;
+        }
+    }
 
     /** The range of the other clocks, less the monotonic one, and until when two of them are known. */
     private record Others(long leastMs, OptionalLong mostMs, long untilMs) {}
@@ -29,6 +38,9 @@ public final class ClusterClock {
     private volatile Others others = new Others(0, OptionalLong.empty(), Long.MIN_VALUE);
     private long aheadSinceMs = Long.MAX_VALUE;
 
+    /** What {@link #latestMs} was, less the monotonic clock, when a reading last settled. */
+    private OptionalLong settledOffsetMs = OptionalLong.empty();
+
     public ClusterClock(LongSupplier wallMs, LongSupplier monotonicMs) {
         this.wallMs = wallMs;
         this.monotonicMs = monotonicMs;
@@ -36,7 +48,12 @@ public final class ClusterClock {
 
     public synchronized void heard(int controller, long theirWallMs) {
         long nowMs = monotonicMs.getAsLong();
-        readings.put(controller, new Reading(theirWallMs, nowMs));
+        Reading before = readings.get(controller);
+        boolean settled = before != null && before.isBorneOutBy(theirWallMs, nowMs);
+        readings.put(controller, new Reading(theirWallMs, nowMs, settled));
+        if (settled) {
+            settledOffsetMs = OptionalLong.of(latestMs() - nowMs);
+        }
         readings.values().removeIf(reading -> nowMs - reading.atMs > FORGET_MS);
         LongSummaryStatistics offsets = readings.values().stream()
                 .mapToLong(reading -> reading.wallMs - reading.atMs)
@@ -70,10 +87,17 @@ public final class ClusterClock {
         return times[times.length < 3 ? 0 : 1];
     }
 
-    /** A time that is surely not behind. */
-    public long latestMs() {
-        long[] times = times();
-        return times[times.length - (times.length < 3 ? 1 : 2)];
+    /** A time that is surely not behind. Only settled readings may outvote a clock. */
+    public synchronized long latestMs() {
+        long[] settled = times(Reading::settled);
+        if (settled.length > 1) {
+            return settled[settled.length - (settled.length < 3 ? 1 : 2)];
+        }
+        long[] all = times();
+        long highestMs = all[all.length - 1];
+        return settledOffsetMs.isEmpty()
+                ? highestMs
+                : Math.max(highestMs, monotonicMs.getAsLong() + settledOffsetMs.getAsLong());
     }
 
     /** How far this controller's clock is from the middle one. */
@@ -82,12 +106,18 @@ public final class ClusterClock {
         return wallMs.getAsLong() - times[times.length / 2];
     }
 
-    private synchronized long[] times() {
+    private long[] times() {
+        return times(reading -> true);
+    }
+
+    private synchronized long[] times(Predicate<Reading> counts) {
         long nowMs = monotonicMs.getAsLong();
         readings.values().removeIf(reading -> nowMs - reading.atMs > FORGET_MS);
         return LongStream.concat(
                         LongStream.of(wallMs.getAsLong()),
-                        readings.values().stream().mapToLong(reading -> reading.wallMs + nowMs - reading.atMs))
+                        readings.values().stream()
+                                .filter(counts)
+                                .mapToLong(reading -> reading.wallMs + nowMs - reading.atMs))
                 .sorted()
                 .toArray();
     }

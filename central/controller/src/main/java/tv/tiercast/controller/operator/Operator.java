@@ -23,7 +23,8 @@ public interface Operator {
     CompletableFuture<Boolean> updateSettings(Settings next);
 
     /**
-     * Declares or withdraws budgets. Repeating a call, here or at another controller, is harmless.
+     * Declares or withdraws budgets. Repeating a call, here or at another controller, is harmless. A declaration with
+     * no sequence takes the turn after its source's newest, so repeating that one declares it anew.
      *
      * @return one outcome per declaration, in order
      */
@@ -37,6 +38,9 @@ public interface Operator {
 
     /** Has the shard's leader, or failing that any replica, run its {@link QueryHandler}. */
     CompletableFuture<QueryAnswer> query(int shard, byte[] query);
+
+    /** The same, but it waits for a slow leader for as long as a declaration would. */
+    CompletableFuture<QueryAnswer> queryPatiently(int shard, byte[] query);
 
     /** This controller's counters (names that end in {@code _total}) and gauges. */
     Map<String, Long> counters();

@@ -79,7 +79,8 @@ final class ShardScheduler {
 
     /** Reads the time of day by which declarations expire. */
     void readClock() {
-        wallMs = node.clock().earliestMs(node.fleet().directory().members().size());
+        wallMs =
+                node.clock().earliestMs(node.fleet().replicasOf(replica.shard()).size());
     }
 
     /** Queues the site if it needs a record. {@link #schedule} must follow. */

@@ -21,6 +21,7 @@ final class HeldDeclarations {
     static final long CONFIRM_MS = 1000;
 
     private static final long HOLD_MS = 3000;
+    private static final long CLOCK_SLACK_MS = 1000;
     private static final int MAX_HELD = 256;
 
     private static final class Held {
@@ -28,21 +29,24 @@ final class HeldDeclarations {
         final long call;
         final int position;
         final Declaration declaration;
+        final boolean unnumbered;
         long heardAtMs;
         long committedAtMs;
         long version;
 
-        Held(int caller, long call, Declare.Item item) {
+        Held(int caller, long call, Declare.Item item, Declaration declaration) {
             this.caller = caller;
             this.call = call;
             this.position = item.getPosition();
-            this.declaration = item.getDeclaration().getDeclaration();
+            this.declaration = declaration;
+            this.unnumbered = item.getUnnumbered();
         }
     }
 
     private final List<Held> held = new ArrayList<>();
 
-    void hold(int caller, long call, Declare.Item item, long nowMs) {
+    void hold(int caller, long call, Declare.Item item, SiteHost host) {
+        long nowMs = host.nowMs();
         for (Held other : held) {
             if (other.call == call && other.position == item.getPosition()) {
                 other.heardAtMs = nowMs;
@@ -50,10 +54,24 @@ final class HeldDeclarations {
             }
         }
         if (held.size() < MAX_HELD) {
-            Held added = new Held(caller, call, item);
+            Held added =
+                    new Held(caller, call, item, timed(item.getDeclaration().getDeclaration(), host));
             added.heardAtMs = nowMs;
             held.add(added);
         }
+    }
+
+    /** The controller that took the call may have had a slow clock. Of the replicas' figures, the leader's is committed. */
+    private static Declaration timed(Declaration asked, SiteHost host) {
+        if (asked.getLastsMs() == 0) {
+            return asked;
+        }
+        long endMs = host.node().clock().latestMs() + asked.getLastsMs();
+        if (endMs - Math.max(asked.getExpiresWallMs(), asked.getOverdueWallMs()) <= CLOCK_SLACK_MS) {
+            return asked;
+        }
+        Declaration.Builder later = asked.toBuilder();
+        return (asked.getOverdueWallMs() == 0 ? later.setExpiresWallMs(endMs) : later.setOverdueWallMs(endMs)).build();
     }
 
     /** The very same budget if it already has them all. */
@@ -78,13 +96,19 @@ final class HeldDeclarations {
         held.removeIf(one -> {
             DeclarationOutcome.Builder outcome = judge(one, log, contact, host);
             if (outcome == null) {
-                return host.nowMs() - one.heardAtMs > HOLD_MS;
+                // The leader refuses one that has no room, so its successor must not find it here.
+                return host.nowMs() - one.heardAtMs > HOLD_MS
+                        || hasNoRoom(one, log.ledger().budget());
             }
             Declaration replaced = log.declared.replacedBy(one.declaration.getSource());
             if (replaced != null && one.version != 0) {
                 outcome.setReplaced(replaced);
             }
             Ledger ledger = log.ledger();
+            Declaration newest = Budgets.find(ledger.budget(), one.declaration.getSource());
+            if (one.unnumbered && newest != null) {
+                outcome.setNewest(newest).setTookEffect(one.version != 0 || isSameCall(newest, one.declaration));
+            }
             outcome.setSite(ledger.site())
                     .setVersion(one.version != 0 ? one.version : log.budgetVersion())
                     .setBudgetKbps(ledger.budgetKbps())
@@ -105,11 +129,11 @@ final class HeldDeclarations {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (committed == null || Budgets.isNewer(one.declaration, committed)) {
-            return host.isLeading() && Budgets.take(budget, one.declaration).equals(budget)
+            return host.isLeading() && hasNoRoom(one, budget)
                     ? outcome(State.ERROR).setError(noRoomFor(one.declaration))
                     : null;
         }
-        if (!isSame(committed, one.declaration)) {
+        if (!isSame(committed, one.declaration) || (one.unnumbered && !isSameCall(committed, one.declaration))) {
             return outcome(State.SUPERSEDED);
         }
         if (one.version == 0) {
@@ -128,6 +152,11 @@ final class HeldDeclarations {
                 : null;
     }
 
+    private static boolean hasNoRoom(Held one, Budget budget) {
+        return Budgets.isNewer(one.declaration, Budgets.find(budget, one.declaration.getSource()))
+                && Budgets.take(budget, one.declaration).equals(budget);
+    }
+
     private static String noRoomFor(Declaration declaration) {
         return declaration.getLinkReading()
                 ? "a site takes live link readings from " + Budgets.MAX_READINGS_PER_TOKEN
@@ -135,12 +164,24 @@ final class HeldDeclarations {
                 : "the site already has " + Budgets.MAX_SOURCES + " live declarations";
     }
 
-    /** A call that was hedged to two controllers has its expiry worked out twice, so that is not compared. */
+    /** A call that was hedged to two controllers has its expiry worked out twice, so only its length is compared. */
     private static boolean isSame(Declaration committed, Declaration asked) {
         return committed.getSequence() == asked.getSequence()
                 && committed.getBorrowed() == asked.getBorrowed()
                 && committed.getWithdrawn() == asked.getWithdrawn()
                 && committed.getLinkReading() == asked.getLinkReading()
+                && committed.getKbps() == asked.getKbps()
+                && (committed.getExpiresWallMs() == 0) == (asked.getExpiresWallMs() == 0)
+                && (committed.getLastsMs() == asked.getLastsMs()
+                        || committed.getLastsMs() == 0
+                        || asked.getLastsMs() == 0);
+    }
+
+    /** A turn that was only guessed may hold the same figure from an earlier call. */
+    private static boolean isSameCall(Declaration committed, Declaration asked) {
+        return committed.getCall() == asked.getCall()
+                && committed.getMadeWallMs() == asked.getMadeWallMs()
+                && committed.getWho().equals(asked.getWho())
                 && committed.getKbps() == asked.getKbps();
     }
 

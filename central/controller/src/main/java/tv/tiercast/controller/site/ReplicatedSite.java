@@ -84,7 +84,7 @@ public final class ReplicatedSite implements SiteView {
     }
 
     public void onDeclaration(int caller, long call, Declare.Item item) {
-        declarations.hold(caller, call, item, host.nowMs());
+        declarations.hold(caller, call, item, host);
         Declaration declaration = item.getDeclaration().getDeclaration();
         // Without a quorum the cut may never be committed, and the site would have fallen back for nothing.
         if (isConnected()

@@ -28,6 +28,38 @@ class ClusterClockTest {
         assertThat(clock.likeliestMs()).isEqualTo(nowMs - 4_000);
     }
 
+    @Test
+    void readingsThatWaitedOutAPauseShortenNoExpiry() {
+        hearBothForSeconds(3, 0);
+        nowMs += 40_000;
+        for (long lateMs = 39_000; lateMs >= 37_000; lateMs -= 1_000) {
+            hearBoth(-lateMs);
+            assertThat(clock.latestMs()).isEqualTo(nowMs);
+        }
+    }
+
+    @Test
+    void aSlowClockIsNotTrustedAfterAPause() {
+        hearBothForSeconds(3, 600_000);
+        nowMs += 7_000;
+        assertThat(clock.latestMs()).isEqualTo(nowMs + 600_000);
+    }
+
+    @Test
+    void aFastClockIsOutvotedAgainSoonAfterAPause() {
+        hearBothForSeconds(3, -600_000);
+        nowMs += 7_000;
+        hearBothForSeconds(2, -600_000);
+        assertThat(clock.latestMs()).isEqualTo(nowMs - 600_000);
+    }
+
+    private void hearBothForSeconds(int seconds, long offsetMs) {
+        for (int second = 0; second < seconds; second++) {
+            nowMs += 1_000;
+            hearBoth(offsetMs);
+        }
+    }
+
     private void hearBoth(long offsetMs) {
         clock.heard(1, nowMs + offsetMs);
         clock.heard(2, nowMs + offsetMs);
