@@ -1,13 +1,15 @@
 package tv.tiercast.controller;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.call.ClusterOperator;
-import tv.tiercast.controller.link.LostCatalog;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.site.RestoredLedgers;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
@@ -31,7 +33,9 @@ public final class ControllerNode {
     /** Prepares a founding member's folder. Every founder gets the same members, shards and settings. */
     public static void create(
             Platform platform, Path folder, int id, List<Member> members, int shards, Settings first) {
-        Cluster.create(platform, folder, id, members, shards, ClusterOperator.encode(first, null));
+        ByteString settings = ClusterOperator.encode(
+                first.toBuilder().clearRestoredDeclarations().build(), null);
+        Cluster.create(platform, folder, id, members, settings, RestoredLedgers.of(first, shards));
     }
 
     /** Keeps the code for cuts compiled, at about a hundredth of a core. Simulated time has no use for it. */
@@ -43,13 +47,23 @@ public final class ControllerNode {
         return operator;
     }
 
-    /** Those that this controller enforces. After a restore, its agents know some that the settings lack. */
+    /** Those that this controller enforces. It may have heard of some before its settings have them. */
     public List<String> revocations() {
         return platform.network().guard().revocations();
     }
 
-    public LostCatalog lostCatalog() {
-        return router.lostCatalog();
+    /** As {@link Cluster#recover}, and begins a generation, since the last copies may lack what the sites hold. */
+    public boolean recover() {
+        if (cluster.status().lostCopies().values().stream()
+                .anyMatch(copies -> !copies.survivors().isEmpty())) {
+            router.announceRecovery();
+        }
+        return cluster.recover();
+    }
+
+    /** The marks of API tokens that sites know to be revoked, and the settings may not. */
+    public Set<Long> revokedTokens() {
+        return router.lostSettings().revokedTokens();
     }
 
     /** For membership and replication status. */

@@ -14,7 +14,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.call.ClusterOperator;
 import tv.tiercast.controller.call.Vitals;
-import tv.tiercast.controller.link.LostCatalog;
 import tv.tiercast.controller.link.SitePort;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
@@ -22,6 +21,7 @@ import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.PeerFormats;
 import tv.tiercast.controller.rehearsal.Drills;
+import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.shard.ShardStateMachine;
 import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.wire.PeerMessage;
@@ -44,6 +44,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private final Cluster cluster;
     private final ClusterOperator operator;
     private final NodeContext node;
+    private final LostSettings lostSettings;
     private final SitePort port;
     private final LinkGuard guard;
     private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
@@ -65,7 +66,8 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
                 new Counters(),
                 new PeerFormats());
         this.guard = platform.network().guard();
-        this.port = new SitePort(platform, node, shards, cluster::hasCheckedDirectory);
+        this.lostSettings = new LostSettings(platform, operator, operator::isRecovering, platform.newLoop("hand-back"));
+        this.port = new SitePort(platform, node, lostSettings, shards, cluster::hasCheckedDirectory);
     }
 
     @Nullable
@@ -74,8 +76,8 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         return known == null ? null : known.directory();
     }
 
-    LostCatalog lostCatalog() {
-        return port.lostCatalog();
+    LostSettings lostSettings() {
+        return lostSettings;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
@@ -83,6 +85,12 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         Drills started = new Drills(loop, shards, node.counters(), cores);
         drills = started;
         listing.thenRun(started::start);
+    }
+
+    /** Every controller is told, so that the generation begins even if this one fails. */
+    void announceRecovery() {
+        PeerMessage message = PeerMessage.newBuilder().setRecovery(true).build();
+        node.fleet().directory().members().forEach(member -> send(member.id(), Cluster.NO_SHARD, message));
     }
 
     CompletableFuture<Member> listing() {
@@ -99,6 +107,9 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         if (previous == null) {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
             cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);
+        }
+        if (next.settings().getGenerationDue()) {
+            lostSettings.wake();
         }
         port.announce();
     }
@@ -162,6 +173,9 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
             node.clock().heard(from, message.getWallMs());
             node.peerFormats().heard(from, message.getEntryFormat());
             operator.onVitals(from, message.getVitals());
+        } else if (message.hasRecovery()) {
+            operator.onRecovery();
+            lostSettings.wake();
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
         } else {

@@ -146,6 +146,7 @@ final class TestAgent implements LinkHandler {
                 .setClockId(clockId)
                 .setNowMs(nowMs())
                 .setHaveVersion(ledger.version())
+                .setStamp(ledger.stamp())
                 .setInstalledVersion(installedVersion)
                 .setRelay(relays);
     }

@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.QueryAnswer;
@@ -39,6 +40,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.World;
 
 /** Three simulated controllers with two shards and four sites. */
@@ -95,6 +97,20 @@ final class TestCluster {
         members.forEach(member -> start(member.id()));
         await("the cluster to be ready", () -> members.stream().allMatch(member -> isReady(member.id())));
         run(1500);
+    }
+
+    /** Kills every controller, and gives each its disk again from this list. A null stands for an empty one. */
+    void restartWith(SimDisk.@Nullable Copy... disks) {
+        controllers.forEach(Machine::kill);
+        for (int id = 0; id < disks.length; id++) {
+            SimDisk.Copy disk = disks[id];
+            if (disk == null) {
+                controllers.get(id).disk().erase();
+            } else {
+                controllers.get(id).disk().restore(disk);
+            }
+            start(id);
+        }
     }
 
     void addMachine(int id) {

@@ -40,7 +40,7 @@ abstract class ConfigChangeCommand extends ClientCommand {
     abstract static class Applying extends ConfigChangeCommand {
         @Option(
                 names = "--allow-parking",
-                description = "Go ahead even if the preview finds viewers that would be parked.")
+                description = "Go ahead even if viewers would be parked, or may be at a site that has not reported.")
         private boolean allowParking;
 
         @Option(
@@ -53,7 +53,8 @@ abstract class ConfigChangeCommand extends ClientCommand {
 
         @Override
         final int run(OperatorClient client) {
-            ConfigChange.Builder change = change(client).setComment(comment == null ? "" : comment);
+            ConfigChange.Builder change =
+                    change(client).setComment(comment == null ? "" : comment).setAllowParking(allowParking);
             ConfigPreview preview = preview(client, change);
             if (!json) {
                 show(preview, ConfigChangeCommand::print);

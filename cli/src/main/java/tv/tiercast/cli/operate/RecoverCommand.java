@@ -28,8 +28,9 @@ final class RecoverCommand extends MembershipCommand {
             "Sites give their assignments and budgets back, and nobody loses the picture. A budget that was declared"
                     + " shortly before, or while the survivor was out of touch, is lost if its site never heard of it.";
     private static final String DIRECTORY_LOSS =
-            "Changes of that time to the configuration, priority overrides, ticket keys, API tokens, revocations and"
-                    + " controllers may be lost too, with their audit entries. Check them afterwards.";
+            "Sites also give back their uplinks, priority overrides and what was revoked or retired, and running agents"
+                    + " the channels. Other changes of that time are lost: new API tokens, changes to the controllers,"
+                    + " audit entries, and whatever no site had heard of. Check them afterwards.";
 
     @Option(names = "--accept-loss", description = "Give up whatever the remaining copies lack.")
     private boolean accepted;

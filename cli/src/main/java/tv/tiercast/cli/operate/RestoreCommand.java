@@ -22,7 +22,7 @@ import tv.tiercast.controller.operator.Settings;
             "Creates a controller's data folder from a backup, after the loss of the cluster's disks.",
             "",
             "Stop every controller first. Run this for each of them, with the same backup and options, then start"
-                    + " them. They adopt the sites' own ledgers, and the channels that running agents know."
+                    + " them. Each site hands back its ledger and its own settings, and running agents the channels."
         })
 public final class RestoreCommand implements Runnable {
     @Parameters(paramLabel = "FILE", description = "What 'tiercast backup' wrote.")
@@ -71,6 +71,11 @@ public final class RestoreCommand implements Runnable {
                 .println("Created " + data + " from the backup of " + Screen.time(backup.getWallMs())
                         + ", for controllers "
                         + kept.stream().map(ControllerAddresses::getId).toList());
+        if (backup.hasMayLack()) {
+            spec.commandLine()
+                    .getOut()
+                    .println("The backup was taken without a quorum, and may lack " + backup.getMayLack() + ".");
+        }
         RestoredAccess.warnings(restored).forEach(spec.commandLine().getOut()::println);
     }
 }

@@ -75,6 +75,11 @@ public final class Budgets {
         return quota == null || oldestWithdrawn(budget, quota) >= 0;
     }
 
+    /** Whether its source is new, and another would have to be forgotten for it. */
+    public static boolean isFullFor(Budget budget, Declaration declaration) {
+        return fullQuota(budget, declaration) != null;
+    }
+
     /**
      * Whether {@code next} would replace {@code known}, which has the same source. Two tokens' readings go by when they
      * were made, since otherwise a high sequence would silence the source even after its token was revoked.

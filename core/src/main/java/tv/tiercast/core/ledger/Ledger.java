@@ -35,6 +35,7 @@ public final class Ledger {
     private final Members members;
     private final List<String> deviceNames = new ArrayList<>();
     private long version;
+    private long stamp;
     private Budget budget = Budget.getDefaultInstance();
     private long budgetKbps;
     private Owner owner = Owner.getDefaultInstance();
@@ -58,6 +59,7 @@ public final class Ledger {
         members = new Members(original.members, groups);
         deviceNames.addAll(original.deviceNames);
         version = original.version;
+        stamp = original.stamp;
         setBudget(original.budget);
         owner = original.owner;
         throughSeq = original.throughSeq;
@@ -71,6 +73,7 @@ public final class Ledger {
         RecordCheck.checkColumns(snapshot);
         Ledger ledger = new Ledger(snapshot.getSite());
         ledger.version = snapshot.getVersion();
+        ledger.stamp = snapshot.getStamp();
         ledger.setBudget(snapshot.getBudget());
         ledger.owner = snapshot.getOwner();
         ledger.throughSeq = snapshot.getThroughSeq();
@@ -157,6 +160,7 @@ public final class Ledger {
         SiteSnapshot.Builder header = SiteSnapshot.newBuilder()
                 .setSite(site)
                 .setVersion(version)
+                .setStamp(stamp)
                 .setBudget(budget)
                 .setOwner(owner)
                 .setThroughSeq(throughSeq)
@@ -185,6 +189,11 @@ public final class Ledger {
 
     public long version() {
         return version;
+    }
+
+    /** Of the last record. It tells this ledger from one of the same version in a history that was lost. */
+    public long stamp() {
+        return stamp;
     }
 
     public Budget budget() {
@@ -370,6 +379,7 @@ public final class Ledger {
 
     private void applyChecked(SiteRecord record) {
         version = record.getVersion();
+        stamp = record.getStamp();
         holds.apply(record, this);
         departures.apply(record);
         if (record.hasBudget()) {

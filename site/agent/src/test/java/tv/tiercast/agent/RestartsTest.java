@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
@@ -135,6 +136,30 @@ class RestartsTest {
         rig.controllers.toOwner(ToSite.newBuilder().setWantSnapshot(true));
         rig.run(50);
         assertThat(rig.controllers.adopted).isEqualTo(rig.controllers.ledger.snapshot());
+    }
+
+    @Test
+    void anOwnerHandsBackWhatItKeepsAsSoonAsALinkOpens() {
+        rig.run(1_000);
+        int before = rig.controllers.attaches;
+        rig.world.network().resetLinks(rig.agent, rig.cluster);
+        rig.run(1_000);
+        assertThat(rig.controllers.attaches).isGreaterThan(before);
+    }
+
+    @Test
+    void aRecordThatFollowsAnotherHistoryIsNotInstalled() {
+        rig.controllers.commit(SiteRecord.newBuilder().setStamp(5));
+        rig.run(50);
+        SiteRecord.Builder next = SiteRecord.newBuilder()
+                .setSite(ScriptedControllers.SITE)
+                .setVersion(rig.controllers.ledger.version() + 1)
+                .setStamp(7);
+        rig.controllers.toOwner(ToSite.newBuilder().addRecords(next.setFollows(6)));
+        aRestoredClusterIsGivenTheSitesLedger();
+
+        rig.controllers.commit(next.setFollows(5));
+        aRestoredClusterIsGivenTheSitesLedger();
     }
 
     @Test

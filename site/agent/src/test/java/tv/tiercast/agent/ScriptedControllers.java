@@ -81,6 +81,7 @@ final class ScriptedControllers {
     List<NodeVitals> vitals = List.of();
     final Set<Refusal> localRefusals = new HashSet<>();
     SiteSnapshot adopted;
+    int attaches;
 
     final Loop loop;
     private final Map<Link, Integer> replicaOf = new LinkedHashMap<>();
@@ -174,6 +175,7 @@ final class ScriptedControllers {
         }
         linkOfClock.put(message.getClockId(), link);
         if (message.hasAttach()) {
+            attaches++;
             attach(link, message, owner);
         } else if (!owner && !deafToStrangers) {
             send(link, ToSite.newBuilder().setFencedBy(ledger.owner()));

@@ -24,7 +24,6 @@ import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
 import tv.tiercast.api.service.FleetQueries;
 import tv.tiercast.api.service.Metrics;
-import tv.tiercast.api.service.RestoredCatalog;
 import tv.tiercast.api.service.RestoredTokens;
 import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.wire.Endpoint;
@@ -63,8 +62,7 @@ public final class ApiServer implements AutoCloseable {
         FleetQueries fleet = new FleetQueries(backend);
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
         routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer), credentials);
-        RestoredTokens.watch(backend, fleet, timer);
-        RestoredCatalog.watch(backend, timer);
+        RestoredTokens.watch(backend, timer);
         metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
         listener = new HttpsListener(credentials, address);
         javalin = Javalin.create(this::configure);

@@ -102,7 +102,21 @@ final class Alarms {
                         Collectors.mapping(SiteState::getSite, Collectors.toSet())))
                 .forEach((who, taken) -> sites(
                         "agent_takeover", false, site -> taken.contains(site.getSite()), "newly taken over by " + who));
-        sites("no_agent", false, Condition.NO_AGENT, "never claimed by an agent");
+        SiteSet unreported = SiteSet.of(
+                view.states().stream().filter(SiteState::getUnreported).mapToInt(SiteState::getSite));
+        sites(
+                "site_unreported",
+                false,
+                "yet to report since a restore or a recovery: the viewers there are unknown, and nobody can join or move",
+                unreported);
+        sites(
+                "no_agent",
+                false,
+                "never claimed by an agent",
+                SiteSet.of(view.sites().stream()
+                        .filter(site ->
+                                site.getCondition() == Condition.NO_AGENT && !unreported.contains(site.getSite()))
+                        .mapToInt(SiteSummary::getSite)));
     }
 
     private void parked(ToIntFunction<SiteState> count, String cause) {

@@ -2,12 +2,14 @@ package tv.tiercast.api.service;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.controller.query.Query;
 
 /** Gathers the entries that no call writes into the settings: the shards' budgets, lost controllers, and a restore. */
@@ -58,7 +60,7 @@ final class AuditCollector {
                 AuditEntries.NOBODY,
                 "restore",
                 "from the backup of " + Instant.ofEpochMilli(backupWallMs).truncatedTo(ChronoUnit.SECONDS)
-                        + ": ticket keys, priority overrides and the configuration are as they were then, and later tokens are gone");
+                        + ": later tokens are gone, and so is any change that no site hands back");
         Settings saved = SettingsWriter.update(
                 backend,
                 before -> Backend.accessOf(before).getRestoredFromWallMs() == 0
@@ -68,6 +70,24 @@ final class AuditCollector {
         if (Backend.accessOf(saved).getAuditList().contains(entry)) {
             AuditEntries.log(entry);
         }
+    }
+
+    /** The controllers change the settings on the word of their sites, but only the API can write the trail. */
+    void recordTakenBack() {
+        if (backend.settings().getUnauditedCount() == 0) {
+            return;
+        }
+        List<AuditEntry> entries = new ArrayList<>();
+        SettingsWriter.update(backend, before -> {
+            entries.clear();
+            for (TakenBack change : before.getUnauditedList()) {
+                entries.add(AuditEntries.of(AuditEntries.NOBODY, change.getAction(), change.getDetail()).toBuilder()
+                        .setConfigVersion(change.getConfigVersion())
+                        .build());
+            }
+            return AuditEntries.addedTo(before.toBuilder().clearUnaudited().build(), entries);
+        });
+        entries.forEach(AuditEntries::log);
     }
 
     /** A controller can be given up with no entry: unasked, or through one that died before it had a quorum. */

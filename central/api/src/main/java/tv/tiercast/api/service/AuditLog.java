@@ -42,6 +42,8 @@ public final class AuditLog {
                 COPY_EVERY_S,
                 TimeUnit.SECONDS);
         timer.scheduleWithFixedDelay(() -> SettingsWriter.tryTo(collector::recordRestore), 0, 1, TimeUnit.SECONDS);
+        timer.scheduleWithFixedDelay(
+                () -> SettingsWriter.tryTo(collector::recordTakenBack), 0, 200, TimeUnit.MILLISECONDS);
         timer.scheduleWithFixedDelay(notes::saveIfServed, 1, 1, TimeUnit.SECONDS);
     }
 

@@ -2,6 +2,7 @@ package tv.tiercast.api.service;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,6 @@ import tv.tiercast.api.model.Access;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
@@ -46,9 +46,12 @@ public final class Backend {
         return node.revocations();
     }
 
-    @Nullable
-    NetworkConfig lostCatalog() {
-        return node.lostCatalog().newest();
+    boolean recover() {
+        return node.recover();
+    }
+
+    Set<Long> tokensRevokedAtSites() {
+        return node.revokedTokens();
     }
 
     Cluster cluster() {

@@ -30,7 +30,6 @@ import tv.tiercast.runtime.SiteSet;
 /** The network's configuration: reading it, previewing a change, applying one and rolling back. */
 public final class ConfigCalls {
     private static final int MAX_CONFIG_BYTES = 3 << 20;
-    private static final int MAX_SETTINGS_BYTES = 2 * MAX_CONFIG_BYTES;
 
     private final Backend backend;
     private final FleetQueries fleet;
@@ -103,7 +102,7 @@ public final class ConfigCalls {
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
         Settings after = audit.change(who, action, detail, settings -> {
             requireVersion(before.getConfig().getVersion(), settings);
-            return trimmed(SettingsEdits.withConfig(settings, next));
+            return SettingsEdits.trimmed(SettingsEdits.withConfig(settings, next));
         });
         return describe(after.getConfig(), after);
     }
@@ -126,7 +125,7 @@ public final class ConfigCalls {
         }
         NetworkCheck.check(next);
         requireRealAddresses(next, settings.getConfig());
-        requireRemovedSitesEmpty(new SiteIndex(next));
+        requireRemovedSitesEmpty(new SiteIndex(next), change.getAllowParking());
         return next;
     }
 
@@ -146,28 +145,25 @@ public final class ConfigCalls {
         }
     }
 
-    private void requireRemovedSitesEmpty(SiteIndex next) {
+    private void requireRemovedSitesEmpty(SiteIndex next, boolean allowParking) {
         if (backend.index().all().stream().allMatch(site -> next.find(site.getId()) != null)) {
             return;
         }
-        SiteSet watched = SiteSet.of(fleet.view().sites().stream()
+        FleetQueries.View view = fleet.view();
+        SiteSet unreported = SiteSet.of(view.states().stream()
+                .filter(site -> next.find(site.getSite()) == null && site.getUnreported())
+                .mapToInt(SiteState::getSite));
+        if (unreported.size() > 0 && !allowParking) {
+            throw ApiException.conflict("this would remove sites that have not reported since the controllers lost"
+                    + " history, and may have viewers: " + unreported + ". If they have none, allow parking");
+        }
+        SiteSet watched = SiteSet.of(view.sites().stream()
                 .filter(site -> next.find(site.getSite()) == null && (site.getViewers() > 0 || site.getStale()))
                 .mapToInt(SiteSummary::getSite));
         if (watched.size() > 0) {
             throw ApiException.conflict("this would remove sites that still have viewers, or may have: " + watched
                     + ". Keep them in the network until they are empty");
         }
-    }
-
-    /** All the versions travel in one log entry, so a large network keeps fewer. */
-    static Settings trimmed(Settings settings) {
-        Settings kept = settings;
-        while (kept.getSerializedSize() > MAX_SETTINGS_BYTES && kept.getEarlierConfigsCount() > 1) {
-            kept = kept.toBuilder()
-                    .removeEarlierConfigs(kept.getEarlierConfigsCount() - 1)
-                    .build();
-        }
-        return kept;
     }
 
     private static void requireVersion(long version, Settings settings) {

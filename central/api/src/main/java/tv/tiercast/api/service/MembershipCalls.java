@@ -55,7 +55,7 @@ public final class MembershipCalls {
         String shards = backend.cluster().status().lostCopies().keySet().stream()
                 .map(shard -> shard == Cluster.NO_SHARD ? "the directory" : shard.toString())
                 .collect(Collectors.joining(", "));
-        audit.around(who, AuditLog.RECOVER, "shards: " + shards, backend.cluster()::recover);
+        audit.around(who, AuditLog.RECOVER, "shards: " + shards, backend::recover);
         return Empty.getDefaultInstance();
     }
 

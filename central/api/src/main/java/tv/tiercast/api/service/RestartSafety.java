@@ -144,6 +144,9 @@ public final class RestartSafety {
         if (site == null) {
             return "the site's shard has no leader";
         }
+        if (site.getUnreported()) {
+            return "the site has not reported since the controllers lost history";
+        }
         if (site.getOwner().getEpoch() == 0) {
             return null; // it has never had an agent, and so has no viewers
         }

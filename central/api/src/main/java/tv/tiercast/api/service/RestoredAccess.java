@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
-import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.runtime.BadInputException;
@@ -39,27 +38,22 @@ public final class RestoredAccess {
                 backupWallMs,
                 "incomplete",
                 "entries from here to the restore are lost, but for the budgets that sites still held"));
-        Settings.Builder restored = backedUp.toBuilder().clearRestoredTokens();
-        tokens.stream()
-                .filter(token -> !kept.contains(token.getName()))
-                .forEach(token -> restored.addRestoredTokens(BearerTokens.mark(token)));
+        tokens.replaceAll(token ->
+                token.toBuilder().setKept(kept.contains(token.getName())).build());
         return SettingsWriter.withAccess(
-                AuditEntries.addedTo(restored.build(), entries),
+                AuditEntries.addedTo(backedUp, entries),
                 access -> access.clearTokens().addAllTokens(tokens).setRestoredFromWallMs(backupWallMs));
     }
 
     /** What the restore takes back, for the operator who runs it. */
     public static List<String> warnings(Settings restored) {
-        int overrides = restored.getOverridesList().stream()
-                .mapToInt(site -> site.getOverrides().getViewerCount())
-                .sum();
         return List.of(
                 "These API tokens are restored, and no later one will work: " + names(restored)
                         + ". One that was revoked since the backup stops again as soon as a site has reported.",
-                "Priority overrides and revoked viewers go back to the backup's " + overrides
-                        + ". Have the subscriber system send later ones again.",
-                "Running agents hand back later channels, devices and policy. The list of sites and the ticket keys go back:"
-                        + " apply later changes again, and retire again any key that you have retired since.");
+                "Each site hands back its viewers, budgets, uplink and priority overrides, and what it knows of retired"
+                        + " ticket keys and revoked certificates. Running agents hand back later channels, devices and policy.",
+                "A later change that no site had heard of is lost. Once 'tiercast status' lists no site as unreported,"
+                        + " compare the network with 'tiercast config diff', and repeat any budget that was still pending.");
     }
 
     private static String names(Settings settings) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tv.tiercast.api.model.RevocationList;
 import tv.tiercast.api.model.SignedRevocation;
 import tv.tiercast.controller.operator.Settings;
@@ -57,10 +56,9 @@ public final class RevocationCalls {
         }));
     }
 
-    /** After a restore, the nodes enforce some that the settings lack. */
-    private RevocationList list(Settings settings) {
+    private static RevocationList list(Settings settings) {
         RevocationList.Builder list = RevocationList.newBuilder();
-        Stream.concat(settings.getRevocationsList().stream(), backend.enforcedRevocations().stream())
+        settings.getRevocationsList().stream()
                 .map(Revocation::parse)
                 .collect(Collectors.toMap(
                         Revocation::name, known -> known.issuedBefore().toEpochMilli(), Math::max, TreeMap::new))

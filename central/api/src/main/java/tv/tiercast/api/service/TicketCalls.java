@@ -86,7 +86,7 @@ public final class TicketCalls {
             if (keys.size() >= MAX_KEYS) {
                 throw ApiException.conflict("there are already " + MAX_KEYS + " ticket keys; retire one first");
             }
-            keys.add(MasterKeys.generate(MasterKeys.newest(keys).getId() + 1, random::nextLong));
+            keys.add(MasterKeys.generate(SettingsEdits.nextTicketKeyId(settings), random::nextLong));
             return SettingsEdits.withTicketKeys(settings, keys);
         }));
     }
@@ -97,6 +97,9 @@ public final class TicketCalls {
             List<TicketKey> keys = new ArrayList<>(settings.getTicketKeysList());
             if (MasterKeys.newest(keys).getId() == id) {
                 throw ApiException.conflict("key " + id + " signs new tickets; rotate to a newer key first");
+            }
+            if (settings.getLostTicketKeysList().contains(id)) {
+                return SettingsEdits.withoutLostKey(settings, id);
             }
             if (!keys.removeIf(key -> key.getId() == id)) {
                 throw ApiException.notFound("there is no ticket key " + id + "; there are "
@@ -118,9 +121,7 @@ public final class TicketCalls {
 
     private static TicketKeyList list(Settings settings) {
         return TicketKeyList.newBuilder()
-                .addAllIds(settings.getTicketKeysList().stream()
-                        .map(TicketKey::getId)
-                        .toList())
+                .addAllIds(SettingsEdits.ticketKeyIds(settings))
                 .build();
     }
 }

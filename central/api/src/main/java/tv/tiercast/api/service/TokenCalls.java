@@ -83,7 +83,13 @@ public final class TokenCalls {
     }
 
     static Settings without(TokenHash token, Settings settings) {
-        return SettingsWriter.withAccess(SettingsEdits.withRevokedToken(settings, BearerTokens.mark(token)), access -> {
+        // A backup from before it was kept has it under its first mark.
+        Settings marked = SettingsEdits.withRevokedToken(
+                settings, BearerTokens.mark(token.toBuilder().clearKeptWallMs().build()));
+        if (token.getKeptWallMs() != 0) {
+            marked = SettingsEdits.withRevokedToken(marked, BearerTokens.mark(token));
+        }
+        return SettingsWriter.withAccess(marked, access -> {
             List<TokenHash> others = access.getTokensList().stream()
                     .filter(known -> !known.equals(token))
                     .toList();

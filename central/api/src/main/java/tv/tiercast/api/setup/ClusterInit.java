@@ -16,6 +16,7 @@ import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.Member;
@@ -50,19 +51,17 @@ public final class ClusterInit {
     /** Founds a cluster with a backup's settings and budgets. It then adopts the ledgers that the sites hold. */
     public static Settings restore(
             Path controllerKeys, Path data, Backup backup, List<String> revokedTokens, List<String> keptTokens) {
-        Settings.Builder settings;
+        Settings settings;
         try {
-            settings = Settings.parseFrom(backup.getSettings()).toBuilder();
+            settings = Settings.parseFrom(backup.getSettings());
         } catch (InvalidProtocolBufferException e) {
             throw new BadInputException("the backup is damaged: " + e.getMessage(), e);
         }
         if (!MembershipCalls.checksum(backup.getSettings()).equals(backup.getSettingsSha256())) {
             throw new BadInputException("the backup is damaged: its settings do not match their checksum");
         }
-        settings = SettingsEdits.withRestoredConfig(settings.build(), settings.getConfig());
-        settings.setRevision(1)
-                .setTicketKeysVersion(settings.getTicketKeysVersion() + SettingsEdits.RESTORE_VERSION_GAP);
-        Settings restored = RestoredAccess.of(settings.build(), backup.getWallMs(), revokedTokens, keptTokens);
+        Settings restored =
+                RestoredAccess.of(Generations.restored(settings), backup.getWallMs(), revokedTokens, keptTokens);
         create(controllerKeys, data, backup.getControllersList(), backup.getShards(), restored);
         return restored;
     }

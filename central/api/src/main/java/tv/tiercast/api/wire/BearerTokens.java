@@ -28,7 +28,8 @@ public final class BearerTokens {
     /** Only who has the token or its hash can work this out, so a site cannot claim that a live one was revoked. */
     public static long mark(TokenHash token) {
         return Hashing.hmacSha256(token.getSha256().toByteArray())
-                .hashString("revoked", StandardCharsets.UTF_8)
+                .hashString(
+                        "revoked" + (token.getKeptWallMs() == 0 ? "" : token.getKeptWallMs()), StandardCharsets.UTF_8)
                 .asLong();
     }
 

@@ -20,7 +20,7 @@ class ConfigCallsTest {
                 .forEach(id -> large.addSitesBuilder().setId(id).setName("x".repeat(50)));
         Settings settings = SettingsEdits.first(large.build(), TicketKey.getDefaultInstance(), ByteString.EMPTY);
         for (int i = 0; i < 8; i++) {
-            settings = ConfigCalls.trimmed(SettingsEdits.withConfig(settings, large.build()));
+            settings = SettingsEdits.trimmed(SettingsEdits.withConfig(settings, large.build()));
         }
         assertThat(settings.getSerializedSize()).isLessThan(Replica.MAX_ENTRY_BYTES - (1 << 20));
         assertThat(settings.getEarlierConfigsList())

@@ -54,6 +54,14 @@ class RestartSafetyTest {
         assertThat(RestartSafety.ofForwarder(with(forwarder))).contains("cannot save its tables");
     }
 
+    @Test
+    void aSiteThatHasNotReportedSinceARestoreIsNotTakenForEmpty() {
+        SiteState.Builder site = SiteState.newBuilder();
+        assertThat(RestartSafety.ofSite(site.build(), RestartSafety::ofAgent)).isNull();
+        assertThat(RestartSafety.ofSite(site.setUnreported(true).build(), RestartSafety::ofForwarder))
+                .contains("has not reported");
+    }
+
     private static SiteState with(NodeVitals.Builder vitals) {
         return SiteState.newBuilder().addVitals(vitals).build();
     }

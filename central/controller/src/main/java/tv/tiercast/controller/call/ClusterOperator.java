@@ -41,6 +41,8 @@ public final class ClusterOperator implements Operator {
     private final List<Supplier<HealthCheck>> addedChecks = new CopyOnWriteArrayList<>();
     private final Map<Integer, NodeVitals> heardVitals = new ConcurrentHashMap<>();
     private volatile @Nullable Running running;
+    /** The one in which an operator last accepted a loss. */
+    private volatile long recoveredGeneration = -1;
 
     /** Starts at random, so that an answer meant for an earlier run matches no call of this one. */
     private long nextCall;
@@ -81,6 +83,16 @@ public final class ClusterOperator implements Operator {
         running = new Running(vitals, new DeclareCalls(loop, node), new QueryCalls(loop, node, vitals::isUnserved));
     }
 
+    /** An operator has let shards go on from their last copies. Any thread may call it. */
+    public void onRecovery() {
+        recoveredGeneration = settings().getGeneration();
+    }
+
+    /** Whether no generation has begun since. */
+    public boolean isRecovering(Settings settings) {
+        return settings.getGeneration() == recoveredGeneration;
+    }
+
     /** Takes a replica's answer, on any thread. */
     public void onAnswer(int from, PeerMessage message) {
         Running now = running;
@@ -101,6 +113,11 @@ public final class ClusterOperator implements Operator {
 
     @Override
     public CompletableFuture<Boolean> updateSettings(Settings next) {
+        // Its versions may be those of changes that were lost.
+        if (isRecovering(next)) {
+            return CompletableFuture.failedFuture(
+                    new OperationFailedException("the cluster is still being recovered; nothing was changed"));
+        }
         return cluster.updateSettings(
                 next.getRevision(), encode(next, settings().getConfig()));
     }

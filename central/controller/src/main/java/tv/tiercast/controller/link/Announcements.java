@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Presence;
@@ -46,7 +48,12 @@ final class Announcements {
             Settings settings = fleet.settings();
             NetworkConfig catalog =
                     settings.getConfig().toBuilder().clearSites().build();
-            frame.setConfig(catalog).addAllConfigSeals(LostCatalog.seals(catalog, settings.getTicketKeysList()));
+            NetworkConfig asApplied = catalog.toBuilder()
+                    .setVersion(SettingsEdits.catalogVersion(settings))
+                    .build();
+            frame.setConfig(catalog)
+                    .addAllConfigSeals(Seals.of(asApplied, settings))
+                    .setFounding(settings.getFounding());
             if (settings.hasRestoredFrom()) {
                 frame.setRestoredFrom(settings.getRestoredFrom());
             }

@@ -12,10 +12,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -36,7 +38,7 @@ final class LinkLane implements LinkHandler {
     private final LinkGuard guard;
     private final OldAgents oldAgents;
     private final ProbePort probes;
-    private final LostCatalog lostCatalog;
+    private final LostSettings lostSettings;
     private final Announcements announcements;
     private final Map<Integer, ? extends HostedShard> shards;
 
@@ -56,7 +58,7 @@ final class LinkLane implements LinkHandler {
             LinkGuard guard,
             OldAgents oldAgents,
             ProbePort probes,
-            LostCatalog lostCatalog,
+            LostSettings lostSettings,
             Announcements announcements,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
@@ -65,7 +67,7 @@ final class LinkLane implements LinkHandler {
         this.guard = guard;
         this.oldAgents = oldAgents;
         this.probes = probes;
-        this.lostCatalog = lostCatalog;
+        this.lostSettings = lostSettings;
         this.announcements = announcements;
         this.shards = shards;
         this.directoryChecked = directoryChecked;
@@ -134,9 +136,11 @@ final class LinkLane implements LinkHandler {
                 agent.datesFrames = true;
             }
             agent.readMs = loop.nowMs();
-            guard.revoke(parsed.getRevocationsList()); // a cluster restored from a backup may lack some
+            if (guard.revoke(parsed.getRevocationsList())) {
+                lostSettings.wake();
+            }
             if (parsed.hasCatalog()) {
-                lostCatalog.onOffer(parsed.getCatalog(), node.fleet().settings());
+                lostSettings.onCatalog(parsed.getCatalog(), link.peer().name());
             }
             if (oldAgents.sent(agent, parsed.getMessagesList())) {
                 onClose(link);
@@ -166,7 +170,11 @@ final class LinkLane implements LinkHandler {
         for (FromSite message : messages) {
             int site = message.getSite();
             if (agent.mayServe(site)) {
-                if (message.hasAdopt() && lostCatalog.delays(message.getAdopt(), fleet.settings(), loop.nowMs())) {
+                if (message.hasAttach() || message.hasAdopt()) {
+                    takeKept(message, fleet);
+                }
+                if (message.hasAdopt()
+                        && lostSettings.delays(site, message.getAdopt().getConfigVersion(), loop.nowMs())) {
                     continue;
                 }
                 urgent |= agent.isUrgent(message);
@@ -185,6 +193,22 @@ final class LinkLane implements LinkHandler {
             }
         }
         outbox.flush();
+    }
+
+    private void takeKept(FromSite message, ClusterView fleet) {
+        int site = message.getSite();
+        SiteKeys kept = message.getKeptKeys();
+        // The table that an agent has not read comes with the keys that an earlier one kept.
+        boolean unheard = fleet.originOf(site).hasUnheard()
+                && (kept.hasSealed() || !message.getAttach().getTableUnread());
+        if (unheard
+                || !kept.getSealed().getSettings().equals(fleet.settingsOf(site).toByteString())) {
+            lostSettings.onSite(site, kept, unheard);
+        }
+        List<Long> marks = message.getAttach().getRevokedTokensList();
+        if (!marks.equals(fleet.settings().getRevokedTokensList())) {
+            lostSettings.onRevokedTokens(marks);
+        }
     }
 
     private void beat(List<AgentLink> due) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -22,7 +23,6 @@ public final class SitePort implements LinkHandler {
 
     private final Network network;
     private final ProbePort probes;
-    private final LostCatalog lostCatalog = new LostCatalog();
     private final List<LinkLane> lanes = new ArrayList<>();
     private final AtomicInteger accepted = new AtomicInteger();
 
@@ -30,6 +30,7 @@ public final class SitePort implements LinkHandler {
     public SitePort(
             Platform platform,
             NodeContext node,
+            LostSettings lostSettings,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
         this.network = platform.network();
@@ -43,7 +44,7 @@ public final class SitePort implements LinkHandler {
                     network.guard(),
                     oldAgents,
                     probes,
-                    lostCatalog,
+                    lostSettings,
                     announcements,
                     shards,
                     directoryChecked));
@@ -64,10 +65,6 @@ public final class SitePort implements LinkHandler {
     /** Tells a shard's agents of a change in its presence. Any thread may call it. */
     public void announce(int shard) {
         lanes.forEach(lane -> lane.announceSoon(LinkLane.bitOf(shard)));
-    }
-
-    public LostCatalog lostCatalog() {
-        return lostCatalog;
     }
 
     public int linkCount() {

@@ -14,14 +14,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
+import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.site.SiteSettings;
+import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.runtime.BadInputException;
@@ -36,6 +42,7 @@ public final class ClusterView {
     private final Lineup lineup;
     private final Int2ObjectMap<SiteConfig> sites;
     private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, SiteOrigin> origins;
     private final Map<Integer, List<Declaration>> restored;
 
     /** Reuses whatever has not changed since {@code previous}. */
@@ -58,6 +65,9 @@ public final class ClusterView {
                         .collect(groupingBy(
                                 SiteDeclaration::getSite, mapping(SiteDeclaration::getDeclaration, toList())));
         settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
+        this.origins = previous != null && previous.settings.getRevision() == settings.getRevision()
+                ? previous.origins
+                : new Int2ObjectOpenHashMap<>(SiteOrigins.of(settings));
     }
 
     private ClusterView(ClusterView whole, int site) {
@@ -65,6 +75,7 @@ public final class ClusterView {
         this.settings = whole.settings;
         this.lineup = whole.lineup;
         this.restored = whole.restored;
+        this.origins = Map.of();
         this.sites =
                 sitesBy(List.of(whole.sites.get(site).toBuilder().setId(site).build()));
     }
@@ -132,10 +143,30 @@ public final class ClusterView {
 
     /** With the overrides, so that an agent can never check a ticket without them. */
     public SiteKeys keysOf(int site) {
-        return MasterKeys.forSite(settings.getTicketKeysList(), keysVersion(site), site).toBuilder()
-                .setOverrides(overridesOf(site).getOverrides())
+        ViewerOverrides ruled = overridesOf(site).getOverrides();
+        SiteKeys.Builder keys = MasterKeys.forSite(settings.getTicketKeysList(), keysVersion(site), site).toBuilder()
+                .setOverrides(ruled)
                 .addAllRevokedTokens(settings.getRevokedTokensList())
-                .build();
+                .setSealed(Seals.of(settingsOf(site), ruled, settings));
+        settings.getLostTicketKeysList().forEach(id -> keys.addKeysBuilder().setId(id));
+        return keys.build();
+    }
+
+    /** What the site is given to keep. */
+    public SiteSettings settingsOf(int site) {
+        SiteSettings.Builder kept = SiteSettings.newBuilder()
+                .setSite(site)
+                .setFounding(settings.getFounding())
+                .setKeysVersion(keysVersion(site))
+                .setConfigVersion(originOf(site).getConfigVersion())
+                .setOverridesVersion(overridesOf(site).getVersion())
+                .addAllTicketKeys(SettingsEdits.ticketKeyIds(settings));
+        settings.getRetiredTicketKeysList().forEach(key -> kept.addRetiredTicketKeys(key.getId()));
+        return (hasSite(site) ? kept.setConfig(sites.get(site)) : kept).build();
+    }
+
+    public SiteOrigin originOf(int site) {
+        return origins.getOrDefault(site, SiteOrigin.getDefaultInstance());
     }
 
     private SiteOverrides overridesOf(int site) {

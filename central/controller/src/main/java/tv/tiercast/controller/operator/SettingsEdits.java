@@ -1,8 +1,10 @@
 package tv.tiercast.controller.operator;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.Stream;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
@@ -13,8 +15,10 @@ public final class SettingsEdits {
     /** How many earlier configurations are kept for rollback. */
     public static final int KEPT_CONFIGS = 8;
 
-    /** Puts a restored cluster's versions past any that the lost one can have given its agents since the backup. */
-    public static final long RESTORE_VERSION_GAP = 10_000;
+    /** How many retired ticket keys are kept, and so how many rotations a backup may lie behind what it is handed back. */
+    private static final int KEPT_RETIRED_KEYS = 32;
+    /** It leaves room under the directory's limit for the rest of the settings to grow. */
+    private static final int TRIMMED_BYTES = 6 << 20;
 
     private SettingsEdits() {}
 
@@ -25,32 +29,47 @@ public final class SettingsEdits {
                 .setConfig(config.toBuilder().setVersion(1))
                 .addTicketKeys(masterKey)
                 .setTicketKeysVersion(1)
+                .setFounding(Hashing.sha256().hashBytes(config.toByteArray()).asLong())
                 .setAccess(access)
                 .build();
     }
 
     /** Gives {@code config} the next version, so a rollback is a new version with old contents. */
     public static Settings withConfig(Settings settings, NetworkConfig config) {
-        List<NetworkConfig> earlier = settings.getEarlierConfigsList();
-        return settings.toBuilder()
-                .setConfig(config.toBuilder().setVersion(settings.getConfig().getVersion() + 1))
+        NetworkConfig next = config.toBuilder()
+                .setVersion(settings.getConfig().getVersion() + 1)
+                .build();
+        return keepingForRollback(SiteOrigins.onConfig(settings, next).build())
+                .setConfig(next)
                 .clearRestoredFrom()
-                .clearEarlierConfigs()
-                .addEarlierConfigs(settings.getConfig())
-                .addAllEarlierConfigs(earlier.subList(0, Math.min(earlier.size(), KEPT_CONFIGS - 1)))
                 .build();
     }
 
-    /** Numbers a lost cluster's configuration anew, as the present one. */
-    public static Settings.Builder withRestoredConfig(Settings settings, NetworkConfig lost) {
+    /** Adds the present configuration to the earlier ones. */
+    public static Settings.Builder keepingForRollback(Settings settings) {
+        List<NetworkConfig> earlier = settings.getEarlierConfigsList();
         return settings.toBuilder()
-                .setRestoredFrom(lost.getVersion())
-                .setConfig(lost.toBuilder().setVersion(lost.getVersion() + RESTORE_VERSION_GAP));
+                .clearEarlierConfigs()
+                .addEarlierConfigs(settings.getConfig())
+                .addAllEarlierConfigs(earlier.subList(0, Math.min(earlier.size(), KEPT_CONFIGS - 1)));
     }
 
-    /** Whether this is a restored cluster that lacks this version of the lost one's catalog. */
-    public static boolean lacksCatalog(Settings settings, long version) {
-        return settings.hasRestoredFrom() && version > settings.getRestoredFrom();
+    /** All the versions travel in one log entry, so a large network keeps fewer. */
+    public static Settings trimmed(Settings settings) {
+        Settings kept = settings;
+        while (kept.getSerializedSize() > TRIMMED_BYTES && kept.getEarlierConfigsCount() > 1) {
+            kept = kept.toBuilder()
+                    .removeEarlierConfigs(kept.getEarlierConfigsCount() - 1)
+                    .build();
+        }
+        return kept;
+    }
+
+    /** The version that the channels, devices and policy were applied as. A new generation gives them a later one. */
+    public static long catalogVersion(Settings settings) {
+        return settings.hasRestoredFrom()
+                ? settings.getRestoredFrom()
+                : settings.getConfig().getVersion();
     }
 
     public static PriorityOverrides overridesOf(Settings settings, int site) {
@@ -66,15 +85,42 @@ public final class SettingsEdits {
         Settings.Builder next = settings.toBuilder();
         SiteOverrides.Builder own = row < 0 ? next.addOverridesBuilder().setSite(site) : next.getOverridesBuilder(row);
         own.setVersion(own.getVersion() + 1).setOverrides(overrides.columns());
+        SiteOrigins.onOverrides(next, site, overridesOf(settings, site), overrides);
         return next.build();
     }
 
     public static Settings withTicketKeys(Settings settings, List<TicketKey> masterKeys) {
-        return settings.toBuilder()
+        List<TicketKey> dropped = settings.getTicketKeysList().stream()
+                .filter(key -> !masterKeys.contains(key))
+                .toList();
+        return withRetired(settings, dropped)
                 .clearTicketKeys()
                 .addAllTicketKeys(masterKeys)
                 .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
                 .build();
+    }
+
+    /** Retires a key that only the sites have. */
+    public static Settings withoutLostKey(Settings settings, int id) {
+        return withRetired(settings, List.of(TicketKey.newBuilder().setId(id).build()))
+                .clearLostTicketKeys()
+                .addAllLostTicketKeys(Iterables.filter(settings.getLostTicketKeysList(), other -> other != id))
+                .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
+                .build();
+    }
+
+    /** The numbers of the keys whose tickets work, rising. */
+    public static List<Integer> ticketKeyIds(Settings settings) {
+        return Stream.concat(
+                        settings.getTicketKeysList().stream().map(TicketKey::getId),
+                        settings.getLostTicketKeysList().stream())
+                .sorted()
+                .toList();
+    }
+
+    /** A generation numbers its keys from the second at which it began, past any that a lost cluster has used. */
+    public static int nextTicketKeyId(Settings settings) {
+        return (int) Math.max(Iterables.getLast(ticketKeyIds(settings)) + 1L, settings.getGeneration() / 1_000);
     }
 
     /** The sites get the mark with their ticket keys. */
@@ -84,6 +130,14 @@ public final class SettingsEdits {
                 .addAllRevokedTokens(RevokedTokens.merged(settings.getRevokedTokensList(), List.of(mark)))
                 .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
                 .build();
+    }
+
+    private static Settings.Builder withRetired(Settings settings, List<TicketKey> keys) {
+        List<TicketKey> all = Stream.concat(settings.getRetiredTicketKeysList().stream(), keys.stream())
+                .toList();
+        return settings.toBuilder()
+                .clearRetiredTicketKeys()
+                .addAllRetiredTicketKeys(all.subList(Math.max(0, all.size() - KEPT_RETIRED_KEYS), all.size()));
     }
 
     private static int overridesRow(Settings settings, int site) {

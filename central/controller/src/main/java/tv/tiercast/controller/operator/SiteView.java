@@ -28,9 +28,9 @@ public interface SiteView {
         return null;
     }
 
-    /** The marks of the API tokens that a restore brought back, and that its agents know to be revoked. */
-    default Collection<Long> revokedTokens() {
-        return List.of();
+    /** Whether the controllers may have lost history since the site last said what it holds. Its ledger is then a guess. */
+    default boolean isUnreported() {
+        return false;
     }
 
     /** As its forwarder last said, however long ago; empty if it never has. */

@@ -236,7 +236,7 @@ public final class Queries implements QueryHandler {
                 .setForwarderDown(contact.forwarderDown())
                 .setInstalledVersion(contact.installedVersion())
                 .addAllVitals(site.vitals())
-                .addAllRevokedTokens(site.revokedTokens())
+                .setUnreported(site.isUnreported())
                 .build();
     }
 
@@ -249,7 +249,8 @@ public final class Queries implements QueryHandler {
             // Those who were lowered before may be among the moved, so this is the least that it can be.
             int lowered = Math.max(shortage.lowered(), fallback.getMoved()) - (fallback.getParked() - parked);
             state.setFallback(fallback).setParked(fallback.getParked()).setLowered(Math.max(0, lowered));
-        } else if (contact.budgetPending() && !contact.connected() && contact.installedVersion() == 0) {
+        } else if (site.isUnreported()
+                || (contact.budgetPending() && !contact.connected() && contact.installedVersion() == 0)) {
             state.setUnheard(true);
         } else {
             state.setParked(parked)

@@ -140,7 +140,7 @@ final class HeldDeclarations {
             one.version = log.budgetVersion();
             one.committedAtMs = host.nowMs();
         }
-        if (contact.savedVersion() >= one.version) {
+        if (contact.savedVersion() >= one.version && log.lineage.agreesWith(contact.haveVersion(), contact.stamp())) {
             return outcome(State.IN_FORCE).setNothingToWithdraw(committed.getFoundNothing());
         }
         // Only the leader gives up, since a follower may be the one that is cut off from the site.

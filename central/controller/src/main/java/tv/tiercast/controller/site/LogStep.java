@@ -13,4 +13,9 @@ public record LogStep(SiteStep encoded, SiteRecord record) {
                         .build(),
                 record);
     }
+
+    /** Whether it brings another owner or another ledger, or is the site's report, so that the site must be heard anew. */
+    boolean endsSession() {
+        return record.hasOwner() || encoded.hasAdopted() || encoded.getGeneration() != 0;
+    }
 }

@@ -7,20 +7,16 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 
-/** Agents that want to own a site, and a site's own ledger when it is newer than the cluster's. */
+/** Agents that want to own a site. */
 final class OwnershipClaims {
     static final long STANDBY_SILENCE_MS = 3000;
 
     /** A claimant repeats itself, so one that has fallen silent is forgotten. */
     private static final long HOLD_MS = 1000;
-
-    /** Longer than any agent that holds a site's table leaves between two messages. */
-    private static final long AHEAD_FOR_MS = 3_000;
 
     private static final long LONGEST_BID_GAP_MS = 2_500;
     private static final int MAX_ADDRESS_CHARS = 300;
@@ -29,17 +25,15 @@ final class OwnershipClaims {
 
     private final SiteLog log;
     private final SiteHost host;
+    private final LedgerAdoption adoption;
     private final Set<AgentLink> standbys = new LinkedHashSet<>(0);
     private @Nullable Claim claim;
-    private @Nullable SiteSnapshot offered;
     private boolean ownerIsOfEarlierRelease;
-    private long aheadVersion;
-    private long aheadUntilMs = Long.MIN_VALUE;
-    private long nextAskMs = Long.MIN_VALUE;
     private long firstBidMs = Long.MIN_VALUE / 2;
     private long lastBidMs = Long.MIN_VALUE / 2;
 
-    OwnershipClaims(SiteLog log, SiteHost host) {
+    OwnershipClaims(SiteLog log, SiteHost host, LedgerAdoption adoption) {
+        this.adoption = adoption;
         this.log = log;
         this.host = host;
     }
@@ -68,46 +62,13 @@ final class OwnershipClaims {
                 || (wantsIt && isWitnessed(ownerSilentMs));
         if (wantsIt) {
             noteStandby(origin.link());
-            boolean mayHoldMore = isAhead(message) || (attach.getTableUnread() && !log.isOwned());
-            hold(new Claim(origin, message, host.nowMs(), vacant && !mayHoldMore));
+            hold(new Claim(origin, message, host.nowMs(), vacant && !adoption.mustPrecede(message)));
         }
         if (log.isOwned() && !(wantsIt && vacant)) {
             reply(origin, ToSite.newBuilder().setFencedBy(log.ledger().owner()));
         }
         if (origin.link() != null && message.getRelay()) {
             host.tellLeader(PeerMessage.newBuilder().setPassedOn(message));
-        }
-    }
-
-    /**
-     * Asks for, and takes, the ledger of a site that holds records unknown here. A leader that has merely been
-     * deposed asks too, but can commit nothing.
-     */
-    void checkForLostState(ReplicatedSite.Origin origin, FromSite message, boolean ownerIsHeard) {
-        // A standby offers no ledger beside a living owner, so there is nothing to wait for.
-        if (isAhead(message)
-                && host.isLeading()
-                && (!ownerIsHeard || log.isOwner(message.getClockId()))
-                && isPossible(message.getHaveVersion(), log.ledger().version())) {
-            aheadVersion = message.getHaveVersion();
-            aheadUntilMs = host.nowMs() + AHEAD_FOR_MS;
-        }
-        if (!isAhead(message) || !host.isLeading() || (origin.link() == null && !message.hasAdopt())) {
-            return;
-        }
-        if (message.hasAdopt() && message.getAdopt().getSite() == log.ledger().site()) {
-            SiteSnapshot snapshot = message.getAdopt();
-            if (isPossible(snapshot.getOwner().getEpoch(), log.ledger().owner().getEpoch())
-                    && isPossible(snapshot.getVersion(), log.ledger().version())) {
-                offered = snapshot;
-            } else {
-                reply(origin, ToSite.newBuilder().setError("the ledger's epoch or version is out of range"));
-            }
-        } else if (host.nowMs() >= nextAskMs || message.hasAttach()) {
-            // Every claimant is asked, since only the one that is next in line may answer.
-            // It must not use up the owner's turn, whose messages claim nothing.
-            nextAskMs = message.hasAttach() ? nextAskMs : host.nowMs() + HOLD_MS / 2;
-            reply(origin, ToSite.newBuilder().setWantSnapshot(true));
         }
     }
 
@@ -118,29 +79,19 @@ final class OwnershipClaims {
                 .forEach(link -> host.outbox().add(link, message));
     }
 
-    /** Whether an agent has lately shown records that this ledger has lost. One that never had an owner has sent none. */
-    boolean isSiteAhead() {
-        return log.isOwned() && isAhead(aheadVersion) && host.nowMs() < aheadUntilMs;
-    }
-
     boolean hasWork() {
         if (claim != null && host.nowMs() - claim.atMs > HOLD_MS) {
             claim = null;
         }
-        return offered != null || (claim != null && claim.grantable);
-    }
-
-    /** The site's own ledger, if it is still newer than ours. It is handed out once. */
-    @Nullable
-    SiteSnapshot takeOffered() {
-        SiteSnapshot snapshot = offered;
-        offered = null;
-        return snapshot != null && isAhead(snapshot.getVersion()) ? snapshot : null;
+        return claim != null && claim.grantable;
     }
 
     /** The owner that the waiting claim would make. */
     @Nullable
     Owner nextOwner() {
+        if (claim != null && claim.grantable && adoption.mustPrecede(claim.message)) {
+            claim = null; // a generation has begun since it was made
+        }
         if (claim == null || !claim.grantable) {
             return null;
         }
@@ -229,15 +180,6 @@ final class OwnershipClaims {
 
     private boolean isPossible(long number, long known) {
         return CountLimit.allows(number, known, host.node().wallMs().getAsLong());
-    }
-
-    private boolean isAhead(FromSite message) {
-        return isAhead(message.getHaveVersion());
-    }
-
-    /** The records of a ledger that has never had an owner have never reached a site. */
-    private boolean isAhead(long siteVersion) {
-        return siteVersion > (log.isOwned() ? log.ledger().version() : 0);
     }
 
     private void reply(ReplicatedSite.Origin origin, ToSite.Builder message) {

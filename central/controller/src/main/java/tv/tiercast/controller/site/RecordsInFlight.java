@@ -47,14 +47,19 @@ final class RecordsInFlight {
         return stepsByEntry.size();
     }
 
-    /** Whether the last one brings another owner or another ledger, which no record can be planned for yet. */
+    /** Whether the last one ends the owner's session, so that no record can be planned on top of it yet. */
     boolean endsSession() {
-        LogStep last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
-        return last != null && (last.record().hasOwner() || last.encoded().hasAdopted());
+        return !steps.isEmpty() && steps.get(steps.size() - 1).endsSession();
     }
 
     long version() {
         return log.ledger().version() + steps.size();
+    }
+
+    long stamp() {
+        return steps.isEmpty()
+                ? log.ledger().stamp()
+                : steps.get(steps.size() - 1).record().getStamp();
     }
 
     Budget budget() {

@@ -31,22 +31,25 @@ public final class ReplicatedSite implements SiteView {
     final SiteLog log;
     final SiteHost host;
     final HeldDeclarations declarations = new HeldDeclarations();
+    final LedgerAdoption adoption;
     final OwnershipClaims claims;
-    final InstalledVersions installedVersions = new InstalledVersions();
+    /** Replaced when the site's own ledger is adopted. */
+    InstalledVersions installedVersions = new InstalledVersions();
 
     /** Replaced when the site gets a new owner. */
     OwnerSession session;
 
     private final LoadSeries series = new LoadSeries();
     private final SiteReports reports = new SiteReports();
-    private final UnappliedMoves unapplied = new UnappliedMoves();
+    private UnappliedMoves unapplied = new UnappliedMoves();
     private long nextSampleMs;
     private long sampledBudgetVersion;
 
     public ReplicatedSite(SiteLog log, SiteHost host) {
         this.log = log;
         this.host = host;
-        this.claims = new OwnershipClaims(log, host);
+        this.adoption = new LedgerAdoption(log, host);
+        this.claims = new OwnershipClaims(log, host, adoption);
         this.session = new OwnerSession(log, host);
         this.nextSampleMs = host.nowMs() + log.ledger().site() * 37L % LoadSeries.PERIOD_MS;
     }
@@ -61,11 +64,12 @@ public final class ReplicatedSite implements SiteView {
 
     /** Takes a message from an agent, which may or may not be the owner. */
     public void onMessage(Origin origin, FromSite message, boolean withStates) {
-        claims.checkForLostState(origin, message, isConnected());
-        if (message.hasAttach()) {
-            reports.onAttach(message.getAttach(), host.node().fleet().settings().getRestoredTokensList());
-        }
+        adoption.onMessage(origin, message, isConnected());
         if (log.isOwner(message.getClockId())) {
+            // Its versions would mean other records here.
+            if (isUnreported() || log.lineage.isLeftBy(message.getHaveVersion(), message.getStamp(), ledger())) {
+                return;
+            }
             claims.onOwner(origin);
             session.onMessage(origin, message, withStates);
             reports.onMessage(message, host.node().wallMs().getAsLong());
@@ -107,11 +111,15 @@ public final class ReplicatedSite implements SiteView {
         }
         SiteRecord record = step.record();
         count(record);
+        if (step.endsSession()) {
+            changeOwner();
+        } else if (log.lineage.isLeftBy(session.contact.haveVersion(), session.contact.stamp(), ledger())) {
+            session = new OwnerSession(log, host); // what the owner has said is of another history
+        }
         if (step.encoded().hasAdopted()) {
             declarations.onAdopted();
-        }
-        if (record.hasOwner() || step.encoded().hasAdopted()) {
-            changeOwner();
+            installedVersions = new InstalledVersions();
+            unapplied = new UnappliedMoves();
         }
         session.requests.settleThrough(ledger().throughSeq());
         if (record.hasBudget()) {
@@ -191,8 +199,8 @@ public final class ReplicatedSite implements SiteView {
     }
 
     @Override
-    public Collection<Long> revokedTokens() {
-        return reports.revokedTokens();
+    public boolean isUnreported() {
+        return log.isUnreported(host.node().fleet());
     }
 
     @Override

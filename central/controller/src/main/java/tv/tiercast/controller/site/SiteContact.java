@@ -29,6 +29,7 @@ final class SiteContact {
     private long firstDelayMs;
     private long newestSiteMs;
     private long haveVersion;
+    private long stamp;
     private long installedVersion;
     private long unsavedAfterVersion = Long.MAX_VALUE;
 
@@ -61,7 +62,10 @@ final class SiteContact {
         } else if (message.getNowMs() == newestSiteMs) {
             installedVersion = Math.max(installedVersion, message.getInstalledVersion());
         }
-        haveVersion = Math.max(haveVersion, message.getHaveVersion());
+        if (message.getHaveVersion() >= haveVersion) {
+            haveVersion = message.getHaveVersion();
+            stamp = message.getStamp();
+        }
         heard = true;
         heardMs = nowMs;
     }
@@ -143,6 +147,11 @@ final class SiteContact {
 
     long haveVersion() {
         return haveVersion;
+    }
+
+    /** Of the record {@link #haveVersion}. */
+    long stamp() {
+        return stamp;
     }
 
     long installedVersion() {

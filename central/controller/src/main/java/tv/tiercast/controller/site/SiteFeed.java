@@ -78,11 +78,11 @@ final class SiteFeed {
 
     /** Sends whatever the owner may lack. */
     void push() {
-        if (link == null || !link.isOpen()) {
+        ClusterView fleet = host.node().fleet();
+        if (link == null || !link.isOpen() || log.isUnreported(fleet)) {
             return;
         }
         int site = log.ledger().site();
-        ClusterView fleet = host.node().fleet();
         if (sentKeysVersion != fleet.keysVersion(site)) {
             sentKeysVersion = fleet.keysVersion(site);
             host.outbox().add(link, ToSite.newBuilder().setSite(site).setKeys(fleet.keysOf(site)));

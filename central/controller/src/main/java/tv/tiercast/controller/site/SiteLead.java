@@ -18,7 +18,6 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.ledger.Budget;
-import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -50,6 +49,9 @@ public final class SiteLead {
     private final ReplicatedSite site;
     private final RecordsInFlight inFlight;
     private final SiteHost host;
+    /** On all its records; see {@link Lineage}. */
+    private final long stamp;
+
     private final Measurements unmeasured = new Measurements();
     private SitePlanner planner = new SitePlanner();
     /** The last entry left requests waiting, and the next need not wait for its commit. */
@@ -60,6 +62,7 @@ public final class SiteLead {
     public SiteLead(ReplicatedSite site) {
         this.site = site;
         this.host = site.host;
+        this.stamp = host.node().wallMs().getAsLong();
         this.inFlight = new RecordsInFlight(site.log);
     }
 
@@ -73,15 +76,20 @@ public final class SiteLead {
         if (host.nowMs() < retryAtMs || inFlight.endsSession() || !hasRoom(MAX_IN_FLIGHT, CUTS_GO_AHEAD_MS, commitMs)) {
             return WorkUrgency.NONE;
         }
-        // A record would take a version that the site already has for another. Only its ledger, or a new owner, can
-        // help.
-        if (site.claims.isSiteAhead()) {
-            return site.claims.hasWork() ? WorkUrgency.BUDGET : WorkUrgency.NONE;
+        if (site.adoption.hasOffer() || site.claims.hasWork()) {
+            return WorkUrgency.BUDGET;
         }
         Budget budget = inFlight.budget();
+        if (site.isUnreported()) {
+            return site.declarations.addTo(budget).equals(budget) ? WorkUrgency.NONE : WorkUrgency.BUDGET;
+        }
+        // A record would take a version that the site already has for another. Only its ledger, or a new owner, can
+        // help.
+        if (site.adoption.isSiteAhead()) {
+            return WorkUrgency.NONE;
+        }
         OptionalLong capacity = site.session.contact.capacityKbps();
-        if (site.claims.hasWork()
-                || openMend() != null
+        if (openMend() != null
                 || !site.declarations.addTo(budget).equals(budget)
                 || (capacity != null && capacity.orElse(Long.MAX_VALUE) < Budgets.effectiveKbps(budget))) {
             return WorkUrgency.BUDGET;
@@ -137,13 +145,16 @@ public final class SiteLead {
 
     private @Nullable LogStep nextStep(List<SiteRequest> requests, long wallMs, long commitMs) {
         try {
-            SiteSnapshot offered = site.claims.takeOffered();
+            SiteSnapshot offered = site.adoption.takeOffered();
             if (offered != null) {
-                return launch(adopt(offered));
+                return launch(
+                        asReport(site.adoption.isPartOfOurs(offered) ? step(emptyRecord()) : adopt(offered, wallMs)));
             }
             Owner owner = site.claims.nextOwner();
-            SiteRecord.Builder record =
-                    owner != null ? emptyRecord().setOwner(owner) : plan(requests, wallMs, commitMs);
+            if (owner != null) {
+                return launch(asReport(step(emptyRecord().setOwner(owner))));
+            }
+            SiteRecord.Builder record = site.isUnreported() ? planDeclarations() : plan(requests, wallMs, commitMs);
             return record == null ? null : launch(step(record));
         } catch (RuntimeException e) {
             // Stopping would only hand the same site, and the same failure, to the next controller.
@@ -265,7 +276,7 @@ public final class SiteLead {
         Ledger ledger = site.ledger();
         Budget budget = inFlight.budget();
         if (ledger.configVersion() == 0) {
-            budget = declareAll(budget, fleet.restoredDeclarations(site.id()));
+            budget = AdoptedBudget.of(budget, fleet.restoredDeclarations(site.id()));
         }
         if (fleet.lineup().version() >= ledger.configVersion()) {
             budget = Budgets.withBase(budget, fleet.baseKbps(site.id()));
@@ -285,12 +296,23 @@ public final class SiteLead {
         return mayCap ? Budgets.withUplink(budget, fleet.uplinkKbps(site.id())) : budget;
     }
 
+    /** For a site that has not reported. What is declared for it waits in our ledger, and is then added to its own. */
+    private SiteRecord.@Nullable Builder planDeclarations() {
+        ClusterView fleet = host.node().fleet();
+        Budget budget = wantedBudget(fleet, 0);
+        return budget.equals(inFlight.budget())
+                ? null
+                : planner.plan(
+                        inFlight.ledger(), fleet.lineup(), unmeasured, Work.of(budget), SitePlanner.NO_SITE_TIME);
+    }
+
     /** Takes the site's ledger in place of ours, keeping the declarations that it has not heard of. */
-    private @Nullable LogStep adopt(SiteSnapshot snapshot) {
+    private @Nullable LogStep adopt(SiteSnapshot snapshot, long wallMs) {
         ClusterView fleet = host.node().fleet();
         Ledger adopted = Ledger.fromSnapshot(snapshot);
-        List<Declaration> ours = wantedBudget(fleet, 0).getDeclarationsList();
-        Budget budget = Budgets.withBase(declareAll(adopted.budget(), ours), fleet.baseKbps(site.id()));
+        Budget budget =
+                AdoptedBudget.of(adopted.budget(), wantedBudget(fleet, 0).getDeclarationsList());
+        budget = Budgets.withBase(Budgets.expire(budget, wallMs), fleet.baseKbps(site.id()));
         budget = Budgets.withUplink(budget, fleet.uplinkKbps(site.id()));
         planner = new SitePlanner();
         SiteRecord.Builder record =
@@ -298,21 +320,25 @@ public final class SiteLead {
         if (record == null) {
             return null;
         }
-        LogStep step = step(record.setConfigVersion(fleet.lineup().version()));
+        LogStep step = stamped(record.setConfigVersion(fleet.lineup().version()), adopted.stamp());
         SiteStep whole = step.encoded().toBuilder().setAdopted(snapshot).build();
         if (adopted.size() > SitePlanner.MAX_VIEWERS || whole.getSerializedSize() > MAX_ADOPTED_BYTES) {
             throw new IllegalArgumentException("the ledger that its agent offers is too large to adopt");
+        }
+        if (!site.isUnreported()) {
+            host.siteLog().warn(site.id(), "it holds records that the controllers have lost; adopting its own ledger");
         }
         host.node().counters().count(Counter.SITES_ADOPTED);
         return new LogStep(whole, step.record());
     }
 
-    private static Budget declareAll(Budget budget, List<Declaration> declarations) {
-        Budget next = budget;
-        for (Declaration declaration : declarations) {
-            next = Budgets.hasRoomFor(next, declaration) ? Budgets.declare(next, declaration) : next;
+    /** With this step the site's state is known, if it was not. */
+    private @Nullable LogStep asReport(@Nullable LogStep step) {
+        if (step == null || !site.isUnreported()) {
+            return step;
         }
-        return next;
+        long generation = host.node().fleet().originOf(site.id()).getAwaitedIn();
+        return new LogStep(step.encoded().toBuilder().setGeneration(generation).build(), step.record());
     }
 
     private SiteRecord.Builder emptyRecord() {
@@ -324,6 +350,15 @@ public final class SiteLead {
         if (installedVersion >= site.session.firstVersion && installedVersion < record.getVersion()) {
             record.setInstalledVersion(Math.max(installedVersion, record.getInstalledVersion()));
         }
-        return LogStep.of(record.setWallMs(host.node().clock().likeliestMs()).build());
+        return stamped(record, inFlight.stamp());
+    }
+
+    private LogStep stamped(SiteRecord.Builder record, long follows) {
+        if (follows != stamp) {
+            record.setFollows(follows);
+        }
+        return LogStep.of(record.setStamp(stamp)
+                .setWallMs(host.node().clock().likeliestMs())
+                .build());
     }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
@@ -20,11 +21,13 @@ public final class SiteLog {
     private final RecordTail tail = new RecordTail();
     private final ViewerHistory history = new ViewerHistory();
     final DeclarationHistory declared = new DeclarationHistory();
+    final Lineage lineage = new Lineage();
     private final LongArrayList formerClockIds = new LongArrayList();
     private Ledger ledger;
     private long logIndex;
     private long budgetVersion;
     private long mendId;
+    private long generation;
 
     public SiteLog(int site) {
         ledger = new Ledger(site);
@@ -35,6 +38,8 @@ public final class SiteLog {
         logIndex = image.getLogIndex();
         budgetVersion = image.getBudgetVersion();
         mendId = image.getMendId();
+        generation = image.getGeneration();
+        lineage.load(image);
         formerClockIds.addAll(image.getFormerClockIdsList());
         image.getTailList().forEach(tail::add);
         history.load(image);
@@ -59,7 +64,12 @@ public final class SiteLog {
         if (step.hasAdopted()) {
             tail.keepNewest(0);
             history.adopt(step.getAdopted());
+            lineage.clear();
+            lineage.add(step.getAdopted().getVersion(), step.getAdopted().getStamp());
+            mendId = 0;
         }
+        lineage.add(record.getVersion(), record.getStamp());
+        generation = Math.max(generation, step.getGeneration());
         if (record.hasOwner()) {
             retire(clockIdBefore);
         }
@@ -84,11 +94,13 @@ public final class SiteLog {
                 .setLedger(ledger.snapshot())
                 .setBudgetVersion(budgetVersion)
                 .setMendId(mendId)
+                .setGeneration(generation)
                 .addAllDeclared(declared.all())
                 .setListsDeclared(true)
                 .addAllFormerClockIds(formerClockIds)
                 .addAllTail(tail.toSave());
         history.save(image);
+        lineage.save(image);
         return image.build().toByteString();
     }
 
@@ -109,6 +121,16 @@ public final class SiteLog {
     /** The owner's newest mend that has been answered. */
     long mendId() {
         return mendId;
+    }
+
+    /** Whether the controllers may have lost history since the site last said what it holds. */
+    boolean isUnreported(ClusterView fleet) {
+        return generation < fleet.originOf(ledger.site()).getAwaitedIn();
+    }
+
+    /** Whether it has all that a site with this record has. The records of a ledger without an owner reach no site. */
+    boolean includes(long version, long stamp) {
+        return version <= (isOwned() ? ledger.version() : 0) && lineage.agreesWith(version, stamp);
     }
 
     boolean isOwned() {

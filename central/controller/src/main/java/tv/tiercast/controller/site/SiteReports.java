@@ -1,20 +1,17 @@
 package tv.tiercast.controller.site;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.LocalRefusal;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
-/** What a site's digests and claims say for the API alone. None of it is replicated or saved. */
+/** What a site's digests say for the API alone. None of it is replicated or saved. */
 final class SiteReports {
     private static final int KEPT_REFUSALS = 1024;
     private static final int KEPT_VITALS = 8;
@@ -28,7 +25,6 @@ final class SiteReports {
 
     private List<NodeVitals> vitals = List.of();
     private List<Long> untold = List.of();
-    private final Set<Long> revokedTokens = new HashSet<>(0);
     private long clockId;
     private Optional<Boolean> steersVideo = Optional.empty();
 
@@ -51,15 +47,6 @@ final class SiteReports {
         for (LocalRefusal refusal : digest.getLocalRefusalsList()) {
             keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
         }
-    }
-
-    /** Takes a claim from any of the site's agents. */
-    void onAttach(Attach attach, List<Long> restoredTokens) {
-        restoredTokens.stream().filter(attach.getRevokedTokensList()::contains).forEach(revokedTokens::add);
-    }
-
-    Set<Long> revokedTokens() {
-        return revokedTokens;
     }
 
     Optional<Boolean> steersVideo() {

@@ -31,6 +31,7 @@ public final class InstallBacklog {
     private Ledger installed;
     private @Nullable FallbackOverlay fallback;
     private long version;
+    private long stamp;
     private Owner owner = Owner.getDefaultInstance();
     private long throughSeq;
     private Budget budget = Budget.getDefaultInstance();
@@ -67,9 +68,13 @@ public final class InstallBacklog {
         fallback = confirmed;
     }
 
-    /** The newest version received without a gap. The next three getters describe it too. */
+    /** The newest version received without a gap. The next four getters describe it too. */
     public long version() {
         return version;
+    }
+
+    public long stamp() {
+        return stamp;
     }
 
     public Owner owner() {
@@ -148,6 +153,12 @@ public final class InstallBacklog {
         return steps;
     }
 
+    /** Whether the record was planned on this history. A release that sets no stamps leaves only the version to go by. */
+    boolean isFollowedBy(SiteRecord record) {
+        long before = record.hasFollows() ? record.getFollows() : record.getStamp();
+        return record.getVersion() == version + 1 && (before == stamp || before == 0 || stamp == 0);
+    }
+
     /** Adds the record that follows {@link #version}. A measurement on an unknown clock has no age that we can trust. */
     InstallStep add(SiteRecord record, long ownClockId) {
         if (record.hasOwner()) {
@@ -155,6 +166,7 @@ public final class InstallBacklog {
             throughSeq = 0;
         }
         version = record.getVersion();
+        stamp = record.getStamp();
         throughSeq = Math.max(throughSeq, record.getThroughSeq());
         long beforeKbps = budgetKbps;
         if (record.hasBudget()) {
@@ -266,6 +278,7 @@ public final class InstallBacklog {
 
     private void describe(SiteSnapshot snapshot) {
         version = snapshot.getVersion();
+        stamp = snapshot.getStamp();
         owner = snapshot.getOwner();
         throughSeq = snapshot.getThroughSeq();
         setBudget(snapshot.getBudget());

@@ -43,7 +43,7 @@ public final class InstallGate {
     }
 
     public Receipt receive(SiteRecord record, long ownClockId) {
-        if (record.getVersion() != backlog.version() + 1) {
+        if (!backlog.isFollowedBy(record)) {
             return record.getVersion() <= backlog.version() ? Receipt.REPEAT : Receipt.GAP;
         }
         InstallStep step = backlog.add(record, ownClockId);

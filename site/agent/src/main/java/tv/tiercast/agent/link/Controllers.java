@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
@@ -32,11 +31,9 @@ public final class Controllers {
     private final UnaryOperator<Address> routes;
     private final Listener listener;
     private final DatagramPort probes;
+    private final KeptCatalog catalog = new KeptCatalog();
     private List<ControllerLink> links = List.of();
     private List<ShardRoute> shards;
-    /** The last catalog that an operator applied, which a cluster restored from an earlier backup lacks. */
-    private SealedCatalog kept = SealedCatalog.getDefaultInstance();
-
     private Topology topology = Topology.getDefaultInstance();
 
     public Controllers(Network network, Loop loop, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
@@ -81,19 +78,11 @@ public final class Controllers {
         }
         if (frame.hasConfig()) {
             from.configVersion = frame.getConfig().getVersion();
-            if (links.stream().allMatch(link -> link.configVersion <= from.configVersion)) {
+            boolean newest = links.stream().allMatch(link -> link.configVersion <= from.configVersion);
+            if (newest) {
                 listener.onConfig(frame.getConfig());
-                if (!frame.hasRestoredFrom()) {
-                    kept = SealedCatalog.newBuilder()
-                            .setConfig(frame.getConfig())
-                            .addAllSeals(frame.getConfigSealsList())
-                            .build();
-                }
             }
-            if (frame.hasRestoredFrom()
-                    && frame.getRestoredFrom() < kept.getConfig().getVersion()) {
-                from.handBack(kept);
-            }
+            catalog.onFrame(frame, newest, from::handBack);
         }
         shards.forEach(ShardRoute::listen);
         for (ToSite message : frame.getMessagesList()) {

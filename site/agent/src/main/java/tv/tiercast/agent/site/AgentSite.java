@@ -246,7 +246,8 @@ public final class AgentSite implements Standing {
         // Without the table, a claim would be answered with a snapshot, which needs a mend.
         if ((tableSeen || forwarderDown)
                 && nowMs - attachedMs >= attachEveryMs(nowMs)
-                && leaderClient.attach(shard, claimer.attach(tableSeen, keyring.revokedTokens()), attaches, nowMs)) {
+                && leaderClient.attach(
+                        shard, claimer.attach(tableSeen, keyring.revokedTokens()), keyring.kept(), attaches, nowMs)) {
             attachedMs = nowMs;
             attaches++;
         }
@@ -386,6 +387,7 @@ public final class AgentSite implements Standing {
             adopter.send(leaderClient
                     .header(lane.clock().nowMs())
                     .setAdopt(backlog.newest().snapshot())
+                    .setKeptKeys(keyring.kept())
                     .build());
         }
     }
@@ -447,6 +449,10 @@ public final class AgentSite implements Standing {
         if (!ownership.owned()) {
             return Math.max(
                     claimer.everyMs(backlog.installed().size(), nowMs), lastError.isEmpty() ? 0 : KEYS_IF_DOUBTED_MS);
+        }
+        // Controllers on a new link may have lost what the claim hands back.
+        if (shard().lastOpenedMs() > attachedMs) {
+            return 0;
         }
         return keyring.doubted() ? KEYS_IF_DOUBTED_MS : KEYS_EVERY_MS + id % 1_000 * 10L;
     }

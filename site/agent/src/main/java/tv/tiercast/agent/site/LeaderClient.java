@@ -12,6 +12,7 @@ import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.site.SiteKeys;
 
 /**
  * Carries one site's questions to its shard's leader until they are answered. It sends them all again at once when the
@@ -89,6 +90,7 @@ final class LeaderClient {
                 .setClockId(ownership.clockId())
                 .setNowMs(nowMs)
                 .setHaveVersion(backlog.version())
+                .setStamp(backlog.stamp())
                 .setInstalledVersion(backlog.installed().version());
         FallbackNotice notice = fallback.notice();
         if (notice != null) {
@@ -98,13 +100,14 @@ final class LeaderClient {
     }
 
     /** Claims the site, or asks for its keys. Every other attempt goes through a relay. Returns whether it went. */
-    boolean attach(ShardRoute shard, Attach attach, int attempt, long nowMs) {
+    boolean attach(ShardRoute shard, Attach attach, SiteKeys kept, int attempt, long nowMs) {
         ShardRoute.Route way = shard.route();
         if (way == null) {
             return false;
         }
         ControllerLink relay = attempt % 2 == 1 ? shard.relay(attempt / 2) : null;
-        FromSite.Builder message = header(nowMs).setAttach(attach).setRelay(relay != null || way.relay());
+        FromSite.Builder message =
+                header(nowMs).setAttach(attach).setKeptKeys(kept).setRelay(relay != null || way.relay());
         ControllerLink first = relay != null ? relay : way.link();
         first.send(message.build());
         if (!ownership.owned() && attach.getStandby() && attach.getFailedEpoch() == 0) {

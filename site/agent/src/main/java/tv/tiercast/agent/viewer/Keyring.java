@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -35,6 +36,7 @@ public final class Keyring {
     private @Nullable ByteString note;
     private ByteString keyBytes = ByteString.EMPTY;
     private List<Long> revokedTokens = List.of();
+    private SiteKeys kept = SiteKeys.getDefaultInstance();
     private long version;
     /** When a controller last sent this version. */
     private long confirmedMs = NEVER;
@@ -66,11 +68,13 @@ public final class Keyring {
     }
 
     /**
-     * Only a restored cluster takes them back to an earlier version, and only through its leader. It comes on new links, so
-     * unless one has opened since, the sender is just late, or its words have waited behind a partition.
+     * Controllers that seal the site's settings number their keys past whatever it hands back. Others may go back to an
+     * earlier version after a restore, but only through the leader, and on new links. Unless one has opened since, the
+     * sender is just late, or its words have waited behind a partition.
      */
     public void onKeys(SiteKeys sent, boolean fromLeader, long linkOpenedMs, long nowMs) {
-        if (sent.getVersion() >= version || (fromLeader && linkOpenedMs > confirmedMs)) {
+        boolean mayGoBack = !(sent.hasSealed() && kept.hasSealed()) && fromLeader && linkOpenedMs > confirmedMs;
+        if (sent.getVersion() >= version || mayGoBack) {
             set(sent);
             confirmedMs = nowMs;
         }
@@ -124,6 +128,11 @@ public final class Keyring {
         return revokedTokens;
     }
 
+    /** What controllers that have lost their settings need back. It holds no secret. */
+    public SiteKeys kept() {
+        return kept;
+    }
+
     PriorityOverrides overrides() {
         return overrides;
     }
@@ -155,11 +164,14 @@ public final class Keyring {
         SiteKeys next = sent.toBuilder()
                 .clearRevokedTokens()
                 .addAllRevokedTokens(revokedTokens)
+                .clearKeys()
+                .addAllKeys(sent.getKeysList().stream().map(this::withSecret).toList())
                 .build();
         ByteString bytes = next.toByteString();
         if (!bytes.equals(keyBytes)) {
             keyBytes = bytes;
             note = null;
+            kept = next.toBuilder().clearKeys().clearRevokedTokens().build();
             confirmedMs = next.getVersion() == version ? confirmedMs : NEVER;
             version = next.getVersion();
             overrides = overridesOf(next);
@@ -173,6 +185,12 @@ public final class Keyring {
     /** The very ones in use, if they are the same. */
     private PriorityOverrides overridesOf(SiteKeys sent) {
         return sent.getOverrides().equals(overrides.columns()) ? overrides : new PriorityOverrides(sent.getOverrides());
+    }
+
+    /** A restored cluster can only name the keys that were made after its backup. */
+    private TicketKey withSecret(TicketKey sent) {
+        SiteKey held = sent.getSecret().isEmpty() ? find(sent.getId()) : null;
+        return held == null ? sent : held.toMessage();
     }
 
     private @Nullable SiteKey find(int id) {

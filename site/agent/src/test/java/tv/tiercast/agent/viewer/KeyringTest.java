@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.SealedSiteSettings;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 
 class KeyringTest {
@@ -48,6 +52,33 @@ class KeyringTest {
         LongStream.range(0, 20_000).forEach(i -> crowd.put(Ticket.MAX_VIEWER - i, "a:7500"));
         owner.members.noteStranded(crowd);
         assertThat(crowd.keySet()).map(successor()::lastAgentOf).containsOnly("a:7500");
+    }
+
+    @Test
+    void aKeyThatTheControllersHaveLostWorksUntilTheyStopNamingIt() {
+        TicketKey master = MasterKeys.generate(2, () -> 7);
+        Ticket ticket = SiteKey.derive(master, 0).issue(1, Priority.STANDARD, 0);
+        owner.onKeys(MasterKeys.forSite(List.of(master), 1, 0), true, 0, 0);
+        Credential before = owner.credential(1, ticket.claimBytes());
+
+        SiteKeys.Builder named = SiteKeys.newBuilder()
+                .setVersion(2)
+                .addKeys(TicketKey.newBuilder().setId(2));
+        owner.onKeys(named.build(), true, 0, 0);
+        Keyring next = new Keyring(0, () -> 1);
+        next.onNote(owner.note(), false);
+        assertThat(next.credential(1, ticket.claimBytes())).isNotNull().isEqualTo(before);
+
+        owner.onKeys(named.setVersion(3).clearKeys().build(), true, 0, 0);
+        assertThat(owner.credential(1, ticket.claimBytes())).isNull();
+    }
+
+    @Test
+    void sealedSettingsAreNotGivenUpForThoseOfALeaderThatHasLostThem() {
+        SiteKeys.Builder keys = SiteKeys.newBuilder().setSealed(SealedSiteSettings.getDefaultInstance());
+        owner.onKeys(keys.setVersion(5).build(), true, 0, 10);
+        owner.onKeys(keys.setVersion(4).build(), true, 20, 30);
+        assertThat(owner.kept().getVersion()).isEqualTo(5);
     }
 
     private MemberFacts successor() {

@@ -26,22 +26,23 @@ import tv.tiercast.replication.Member;
 final class Chores {
     private static final long RETRY_MS = 200;
     private static final long DRAIN_AFTER_MS = 2_000;
-    private static final long RESTORED_VERSION = 1_001;
 
     private final SimFleet fleet;
     private final SimSeat seat;
     private final RunLog log;
-    private final Settings first;
+    /** Then a {@link SettingsWatch} tells the checker of each configuration. */
+    private final boolean watched;
+
     private final List<String> unfinished = new ArrayList<>();
     private final List<Runnable> atEnd = new ArrayList<>();
     private NetworkConfig network;
     private long addedByVersion;
 
-    Chores(SimFleet fleet, SimSeat seat, RunLog log, Settings first) {
+    Chores(SimFleet fleet, SimSeat seat, RunLog log, Settings first, boolean watched) {
         this.fleet = fleet;
         this.seat = seat;
         this.log = log;
-        this.first = first;
+        this.watched = watched;
         this.network = first.getConfig();
     }
 
@@ -97,17 +98,6 @@ final class Chores {
                 () -> {});
     }
 
-    /** Kills every controller and restores a backup taken just now. Returns what starts them again. */
-    Runnable restoreCluster() {
-        List<Runnable> restarts = fleet.founders().stream().map(SimHost::kill).toList();
-        fleet.createCluster(logged(first.toBuilder()
-                .setConfig(network.toBuilder().setVersion(RESTORED_VERSION))
-                .setTicketKeysVersion(RESTORED_VERSION)
-                .addAllRestoredDeclarations(seat.newestDeclarations())
-                .build()));
-        return () -> restarts.forEach(Runnable::run);
-    }
-
     /** Adds the spare controller, then drains and removes any one. */
     void replaceController(int leaving, Runnable whenDone) {
         Runnable drain = () -> insist(
@@ -132,7 +122,9 @@ final class Chores {
 
     /** The checker finds a record's catalog by its version. */
     private Settings logged(Settings settings) {
-        log.write(RunEvent.newBuilder().setNetwork(settings.getConfig()));
+        if (!watched) {
+            log.write(RunEvent.newBuilder().setNetwork(settings.getConfig()));
+        }
         return settings;
     }
 
@@ -172,7 +164,7 @@ final class Chores {
                 : change.get().thenApply(done::test);
     }
 
-    private void insist(String what, Function<ControllerNode, CompletableFuture<Boolean>> attempt, Runnable then) {
+    void insist(String what, Function<ControllerNode, CompletableFuture<Boolean>> attempt, Runnable then) {
         if (!unfinished.contains(what)) {
             unfinished.add(what);
         }
@@ -189,7 +181,7 @@ final class Chores {
                         log.loop());
     }
 
-    private static NetworkConfig edit(NetworkConfig network, int pick) {
+    static NetworkConfig edit(NetworkConfig network, int pick) {
         NetworkConfig.Builder next = network.toBuilder();
         switch (pick % 4) {
             case 0, 1 -> {

@@ -6,7 +6,7 @@ public enum Mix {
     DEFAULT,
     /** Budgets always bind, and requests come in crowds behind slow commits. */
     TIGHT,
-    /** The cluster is restored from a backup while a forwarder is down or paused. */
+    /** The cluster is restored or recovered, often from an old state, while a forwarder or a site is away. */
     RESTORE,
     /** Some viewers sleep for longer than the session expiry, while agents take over from each other. */
     LONG,

@@ -23,6 +23,14 @@ public record Plot(long seed, String scenario, int shards, LadderShape ladders, 
         return new Plot(seed, scenario, 2, LadderShape.BUILT_IN, List.of());
     }
 
+    boolean has(Twist.Kind kind) {
+        return twists.stream().anyMatch(twist -> twist.kind() == kind);
+    }
+
+    boolean losesHistory() {
+        return twists.stream().anyMatch(Twist::losesHistory);
+    }
+
     static SiteSet sitesOfHost(int host, int sites) {
         return SiteSet.of(IntStream.range(0, sites).filter(site -> site % HOSTS == host));
     }

@@ -104,7 +104,7 @@ public final class Plotter {
             script.add(DURATION_S, what + ", for_s: " + LONG_OUTAGE_S);
         }
         List<Twist> twists = new ArrayList<>();
-        for (Twist.Kind kind : EnumSet.complementOf(EnumSet.of(Twist.Kind.STALLS))) {
+        for (Twist.Kind kind : EnumSet.range(Twist.Kind.PAIR_PARTITION, Twist.Kind.RESTORE)) {
             if (random.nextInt(kind == Twist.Kind.RESTORE ? 14 : 7) == 0) {
                 double atS = script.moment();
                 twists.add(new Twist(
@@ -115,13 +115,20 @@ public final class Plotter {
             case TIGHT -> Traps.addCrowds(script);
             case RESTORE -> {
                 twists.removeIf(twist -> twist.kind() == Twist.Kind.RESTORE);
-                twists.add(Traps.addForwarderFaultAcrossARestore(script));
+                Twist restore = Traps.addForwarderFaultAcrossARestore(script);
+                if (random.nextInt(4) == 0) {
+                    twists.add(restore);
+                } else {
+                    // It would overwrite the changes that the sites are to hand back.
+                    twists.removeIf(twist -> twist.kind() == Twist.Kind.CONFIG_CHANGE);
+                    twists.addAll(LossTraps.widen(restore, script));
+                }
             }
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
             case FALLBACK -> FallbackTraps.addSome(script);
             default -> {}
         }
-        if (twists.stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE)) {
+        if (twists.stream().anyMatch(Twist::losesHistory)) {
             twists.removeIf(twist -> NOT_WITH_A_RESTORE.contains(twist.kind()));
         }
         return twists;

@@ -50,7 +50,7 @@ final class SimFleet {
     private final List<SimHost> retired = new ArrayList<>();
     private @Nullable SimHost lastSpoiled;
     private boolean shortOfAMember;
-    private int clusters;
+    private boolean lostHistory;
 
     SimFleet(World world, Scenario scenario, int shards) {
         this.shards = shards;
@@ -92,12 +92,28 @@ final class SimFleet {
             }
             host.keepCopyOfDisk();
         }
-        clusters++;
+        lostHistory = !forwarders.isEmpty();
     }
 
-    /** How many clusters have been created on these machines. */
-    int clusters() {
-        return clusters;
+    /** Empties the other founders' disks, while they are down. */
+    void loseDisksBut(int survivor) {
+        founders().stream()
+                .filter(host -> host != founders().get(survivor))
+                .forEach(host -> host.machine().disk().erase());
+        lostHistory = true;
+    }
+
+    boolean hasLostHistory() {
+        return lostHistory;
+    }
+
+    /** Each is another object after a restart. */
+    List<Object> runningAgents() {
+        return agents.stream()
+                .map(agent -> agent.host.machine())
+                .filter(Machine::isRunning)
+                .<Object>map(machine -> machine.program(AgentNode.class))
+                .toList();
     }
 
     List<SimHost> founders() {

@@ -4,9 +4,11 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,6 +37,7 @@ final class SimSeat implements OperatorSeat {
     private final SimFleet fleet;
     private final int shards;
     private final Map<Integer, SiteDeclaration> newestBySite = new TreeMap<>();
+    private final Set<SiteDeclaration> inForce = new HashSet<>();
 
     SimSeat(World world, SimFleet fleet, int shards) {
         this.world = world;
@@ -57,7 +60,13 @@ final class SimSeat implements OperatorSeat {
         world.after(
                 Duration.ofMillis(world.random().nextInt(LATEST_COPY_MS)),
                 () -> call(node -> node.operator().declare(declarations)));
-        return call(node -> node.operator().declare(declarations));
+        return call(node -> node.operator().declare(declarations)).whenComplete((outcomes, failure) -> {
+            for (int i = 0; outcomes != null && i < outcomes.size(); i++) {
+                if (outcomes.get(i).getState() == DeclarationOutcome.State.IN_FORCE) {
+                    inForce.add(declarations.get(i));
+                }
+            }
+        });
     }
 
     @Override
@@ -83,6 +92,13 @@ final class SimSeat implements OperatorSeat {
 
     List<SiteDeclaration> newestDeclarations() {
         return List.copyOf(newestBySite.values());
+    }
+
+    /** Those of the newest that have not been answered {@code in_force}. */
+    List<SiteDeclaration> notInForce() {
+        return newestBySite.values().stream()
+                .filter(each -> !inForce.contains(each))
+                .toList();
     }
 
     <T> CompletableFuture<T> call(Function<ControllerNode, CompletableFuture<T>> call) {

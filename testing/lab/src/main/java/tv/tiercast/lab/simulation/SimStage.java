@@ -30,13 +30,16 @@ final class SimStage implements Stage {
 
     /** Then a forwarder's disk may be a ledger's only copy, and is not spoiled as well. */
     private final boolean restores;
+    /** Then the same goes for a controller's. */
+    private final boolean recovers;
 
     SimStage(World world, SimFleet fleet, Plot plot) {
         Platform monitor = world.machine("rosters", new Identity(Identity.Role.MONITOR, "rosters", SiteSet.ALL))
                 .boot();
         this.agents = new ActiveAgents(
                 monitor, Scenario.parse(plot.scenario()), site -> SimFleet.forwarderAddress(site % Plot.HOSTS), 0);
-        this.restores = plot.twists().stream().anyMatch(twist -> twist.kind() == Twist.Kind.RESTORE);
+        this.restores = plot.losesHistory();
+        this.recovers = plot.has(Twist.Kind.RECOVERY);
         this.world = world;
         this.fleet = fleet;
     }
@@ -66,7 +69,7 @@ final class SimStage implements Stage {
         SimHost host = fleet.host(node);
         if (fault instanceof Action.Kill kill) {
             boolean spoils = kill.disk() != Action.Kill.Disk.KEPT
-                    && (node.kind() == Node.Kind.CONTROLLER ? fleet.claimBadDisk(host) : !restores);
+                    && (node.kind() == Node.Kind.CONTROLLER ? !recovers && fleet.claimBadDisk(host) : !restores);
             if (kill.silent()) {
                 host.machine().powerLoss();
             }

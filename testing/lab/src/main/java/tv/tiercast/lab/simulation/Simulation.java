@@ -119,13 +119,24 @@ public final class Simulation {
                     new ShareSettings("all", scenario, fleet.routes(), masterKey, RUNNER, 1),
                     null);
             await("the first audience has joined", audience::ready);
+            Chores chores = new Chores(fleet, seat, log, first, plot.losesHistory());
+            SettingsWatch settings = new SettingsWatch(fleet, log, first, problems);
+            Losses losses = new Losses(world, fleet, seat, chores, log, settings);
+            if (plot.losesHistory()) {
+                settings.start();
+            }
+            for (Twist twist : plot.twists()) {
+                if (twist.kind() == Twist.Kind.EARLY_BACKUP) {
+                    losses.prepare(twist.pick());
+                    await("the early backup is taken", losses::isPrepared);
+                }
+            }
             fleet.keepCopiesOfDisks();
 
             long startUs = log.nowUs() + 100_000;
             long endUs = startUs + Math.round(scenario.durationS() * 1e6);
-            Chores chores = new Chores(fleet, seat, log, first);
             coordinator.start(startUs);
-            new TwistPlayer(world, fleet, chores, log).play(plot.twists(), startUs);
+            new TwistPlayer(world, fleet, chores, losses, log).play(plot.twists(), startUs);
             log.at(endUs + 1_000, chores::onFaultsEnded);
             CompletableFuture<Conductor.Ending> played = conductor.play(
                     startUs,
@@ -140,7 +151,8 @@ public final class Simulation {
 
             coordinator.finish(false);
             await("the history is whole", audience::finished);
-            return chores.network();
+            problems.addAll(losses.flaws());
+            return plot.has(Twist.Kind.EARLY_BACKUP) ? settings.newest().getConfig() : chores.network();
         }
     }
 

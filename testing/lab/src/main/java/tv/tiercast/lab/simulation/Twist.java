@@ -18,10 +18,20 @@ public record Twist(Kind kind, double atS, double forS, int pick) {
         MEMBERSHIP_CHANGE,
         /** A controller is lost for good; the operator declares that, and replaces it. */
         MEMBER_GONE,
-        /** Every controller's disk is lost, and a new cluster is made from a backup of the settings. */
+        /** Every controller's disk is lost, and a new cluster is made from the backup, or from one taken just now. */
         RESTORE,
         /** Each direction between an agent and a controller stalls now and then, as a connection does under loss. */
-        STALLS
+        STALLS,
+        /** Two disks of three are lost, and the operator recovers from the third, as it was at the backup or is now. */
+        RECOVERY,
+        /** The operator takes a backup, and one controller's disk stops here. */
+        BACKUP,
+        /** Before the run, the same is done between changes to the network, the ticket keys and the overrides. */
+        EARLY_BACKUP
+    }
+
+    boolean losesHistory() {
+        return kind == Kind.RESTORE || kind == Kind.RECOVERY;
     }
 
     @Override

@@ -22,11 +22,13 @@ final class TwistPlayer {
     private final World world;
     private final SimFleet fleet;
     private final Chores chores;
+    private final Losses losses;
     private final RunLog log;
     private int nextId = FIRST_FAULT_ID;
     private boolean spareTaken;
 
-    TwistPlayer(World world, SimFleet fleet, Chores chores, RunLog log) {
+    TwistPlayer(World world, SimFleet fleet, Chores chores, Losses losses, RunLog log) {
+        this.losses = losses;
         this.world = world;
         this.fleet = fleet;
         this.chores = chores;
@@ -71,7 +73,13 @@ final class TwistPlayer {
                 chores.changeConfig(pick);
                 yield () -> {};
             }
-            case RESTORE -> record(twist, controller, chores.restoreCluster());
+            case RESTORE -> record(twist, controller, losses.restore());
+            case RECOVERY -> losses.recover(pick, record(twist, controller, () -> {}));
+            case BACKUP -> {
+                losses.backUp();
+                yield () -> {};
+            }
+            case EARLY_BACKUP -> () -> {};
             case STALLS -> stallOften();
             case MEMBERSHIP_CHANGE, MEMBER_GONE -> {
                 // There is one spare controller.

@@ -1,0 +1,51 @@
+package tv.tiercast.api.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.api.model.Role;
+import tv.tiercast.api.model.TokenHash;
+import tv.tiercast.api.wire.BearerTokens;
+import tv.tiercast.controller.operator.Settings;
+
+class RestoredTokensTest {
+    private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
+    private static final TokenHash SECOND = BearerTokens.record("second", Role.OPERATOR, "two");
+    private static final Set<Long> FIRST_REVOKED = Set.of(BearerTokens.mark(FIRST));
+
+    @Test
+    void aTokenThatOneRestoreKeptOutlastsTheNextUnlessItIsRevokedAgain() {
+        Settings kept = restore(with(FIRST), FIRST_REVOKED, "first");
+        assertThat(names(kept)).containsExactly("first");
+        assertThat(names(restore(kept, FIRST_REVOKED))).containsExactly("first");
+
+        Set<Long> again = Set.copyOf(
+                TokenCalls.without(Backend.accessOf(kept).getTokens(0), kept).getRevokedTokensList());
+        assertThat(names(restore(kept, again))).isEmpty();
+        assertThat(names(restore(with(FIRST), again))).isEmpty();
+    }
+
+    @Test
+    void aRecoveryRevokesATokenAgainButLocksNobodyOut() {
+        Settings both = with(FIRST, SECOND).toBuilder().setRecovered(true).build();
+        assertThat(names(RestoredTokens.revised(both, FIRST_REVOKED, 1))).containsExactly("second");
+        Settings alone = with(FIRST).toBuilder().setRecovered(true).build();
+        assertThat(names(RestoredTokens.revised(alone, FIRST_REVOKED, 1))).containsExactly("first");
+    }
+
+    private static Settings restore(Settings backedUp, Set<Long> revokedAtSites, String... kept) {
+        return RestoredTokens.revised(RestoredAccess.of(backedUp, 1, List.of(), List.of(kept)), revokedAtSites, 2);
+    }
+
+    private static Settings with(TokenHash... tokens) {
+        return SettingsWriter.withAccess(Settings.getDefaultInstance(), access -> access.addAllTokens(List.of(tokens)));
+    }
+
+    private static List<String> names(Settings settings) {
+        return Backend.accessOf(settings).getTokensList().stream()
+                .map(TokenHash::getName)
+                .toList();
+    }
+}

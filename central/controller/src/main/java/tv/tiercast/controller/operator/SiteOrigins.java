@@ -1,0 +1,97 @@
+package tv.tiercast.controller.operator;
+
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+
+/** Keeps each site's {@link SiteOrigin}, by which its copy of its settings and the controllers' are told apart. */
+public final class SiteOrigins {
+    private SiteOrigins() {}
+
+    /** By site. The caller may change the map. */
+    public static Map<Integer, SiteOrigin> of(Settings settings) {
+        Map<Integer, SiteOrigin> origins = new TreeMap<>();
+        settings.getSiteOriginsList().forEach(origin -> origins.put(origin.getSite(), origin));
+        return origins;
+    }
+
+    public static Settings.Builder in(Settings settings, Map<Integer, SiteOrigin> origins) {
+        return settings.toBuilder().clearSiteOrigins().addAllSiteOrigins(origins.values());
+    }
+
+    public static SiteOrigin.Builder edit(Map<Integer, SiteOrigin> origins, int site) {
+        return origins.getOrDefault(site, SiteOrigin.getDefaultInstance()).toBuilder()
+                .setSite(site);
+    }
+
+    /** Makes the site's state unknown until it has reported in this generation. */
+    public static void await(Map<Integer, SiteOrigin> origins, int site, long generation, long overridesVersion) {
+        SiteOrigin.Builder origin = edit(origins, site).setAwaitedIn(generation);
+        if (!origin.hasUnheard()) {
+            origin.getUnheardBuilder().setFromVersion(overridesVersion);
+        }
+        origins.put(site, origin.build());
+    }
+
+    public static Map<Integer, Long> overridesVersions(Settings settings) {
+        Map<Integer, Long> versions = new HashMap<>();
+        settings.getOverridesList().forEach(row -> versions.put(row.getSite(), row.getVersion()));
+        return versions;
+    }
+
+    /** By number, in the configuration's order. The caller may change the map. */
+    public static Map<Integer, SiteConfig> sitesOf(NetworkConfig config) {
+        Map<Integer, SiteConfig> sites = new LinkedHashMap<>();
+        config.getSitesList().forEach(site -> sites.put(site.getId(), site));
+        return sites;
+    }
+
+    /** Dates the sites whose entries an operator changes. They get their new copies with their ticket keys. */
+    static Settings.Builder onConfig(Settings settings, NetworkConfig next) {
+        Map<Integer, SiteConfig> before = sitesOf(settings.getConfig());
+        Map<Integer, SiteConfig> after = sitesOf(next);
+        if (before.equals(after)) {
+            return settings.toBuilder();
+        }
+        Map<Integer, SiteOrigin> origins = of(settings);
+        for (int site : Sets.union(before.keySet(), after.keySet())) {
+            if (!Objects.equals(before.get(site), after.get(site))) {
+                origins.put(
+                        site,
+                        edit(origins, site).setConfigVersion(next.getVersion()).build());
+            }
+            // The first change after a loss may put back a site that the lost cluster had.
+            if (!before.containsKey(site) && settings.hasRestoredFrom()) {
+                await(origins, site, settings.getGeneration(), 0);
+            }
+        }
+        return in(settings, origins).setTicketKeysVersion(settings.getTicketKeysVersion() + 1);
+    }
+
+    /** Notes whose overrides change while the site's own are unheard, so that the change outlasts them. */
+    static void onOverrides(Settings.Builder settings, int site, PriorityOverrides before, PriorityOverrides after) {
+        for (int row = 0; row < settings.getSiteOriginsCount(); row++) {
+            SiteOrigin origin = settings.getSiteOrigins(row);
+            if (origin.getSite() == site && origin.hasUnheard()) {
+                Set<Long> edited = new TreeSet<>(before.viewers());
+                edited.addAll(after.viewers());
+                edited.removeIf(viewer -> before.get(viewer) == after.get(viewer));
+                edited.addAll(origin.getUnheard().getEditedViewersList());
+                settings.setSiteOrigins(
+                        row,
+                        origin.toBuilder()
+                                .setUnheard(origin.getUnheard().toBuilder()
+                                        .clearEditedViewers()
+                                        .addAllEditedViewers(edited)));
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package tv.tiercast.controller.restore;
+
+import java.time.Instant;
+import java.util.Map;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.protocol.config.SiteConfig;
+
+/**
+ * A generation begins whenever the controllers may have lost history. Every site must then report, and versions go on
+ * from the time of day, so that none is used twice even if one backup is restored twice.
+ */
+public final class Generations {
+    /** A generation's number is the milliseconds since then. No change of the settings takes less than one. */
+    private static final long FIRST_MS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+    /** How far versions leap if the clock does not take them further. */
+    private static final long GAP = 10_000;
+
+    private Generations() {}
+
+    /** A backup's settings as a restored cluster starts with them. They read no clock, so every founder's are alike. */
+    public static Settings restored(Settings backedUp) {
+        return begin(backedUp, 0, 0, 0).toBuilder()
+                .setRevision(1)
+                .setGenerationDue(true)
+                .setRecovered(false)
+                .build();
+    }
+
+    /** The new versions are also past these two, which a site is known to hold. */
+    static Settings begin(Settings settings, long wallMs, long configVersion, long keysVersion) {
+        long used = Math.max(configVersion, settings.getConfig().getVersion());
+        long byClock = wallMs - FIRST_MS;
+        long generation = byClock > used ? byClock : used + GAP;
+        Map<Integer, SiteOrigin> origins = SiteOrigins.of(settings);
+        Map<Integer, Long> overrides = SiteOrigins.overridesVersions(settings);
+        for (SiteConfig site : settings.getConfig().getSitesList()) {
+            SiteOrigins.await(origins, site.getId(), generation, overrides.getOrDefault(site.getId(), 0L));
+        }
+        return SiteOrigins.in(settings, origins)
+                .setGeneration(generation)
+                .setGenerationDue(false)
+                .setRecovered(!settings.getGenerationDue())
+                .setRestoredFrom(SettingsEdits.catalogVersion(settings))
+                .setConfig(settings.getConfig().toBuilder().setVersion(generation))
+                .setTicketKeysVersion(
+                        Math.max(wallMs * 1_000, Math.max(keysVersion, settings.getTicketKeysVersion()) + GAP))
+                .build();
+    }
+}

@@ -1,0 +1,156 @@
+package tv.tiercast.controller.restore;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.controller.operator.SiteOverrides;
+import tv.tiercast.controller.operator.TakenBack;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.site.SiteSettings;
+import tv.tiercast.protocol.site.ViewerOverrides;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.runtime.SiteSet;
+
+/**
+ * One edit of the settings that takes in what sites have kept. Each part is taken only if it is newer than ours, so the
+ * same copies may come again, and in any order.
+ */
+final class HandBack {
+    private static final int MOST_UNAUDITED = 100;
+
+    private final Settings before;
+    private final Map<Integer, SiteOrigin> origins;
+    private final Map<Integer, SiteConfig> sites;
+    private final Map<Integer, SiteOverrides> overrides = new LinkedHashMap<>();
+    private final KeptTicketKeys keys = new KeptTicketKeys();
+    private final Set<Integer> changedSites = new TreeSet<>();
+    private final Set<Integer> overriddenSites = new TreeSet<>();
+    private @Nullable NetworkConfig catalog;
+
+    HandBack(Settings before) {
+        this.before = before;
+        this.origins = SiteOrigins.of(before);
+        this.sites = SiteOrigins.sitesOf(before.getConfig());
+        before.getOverridesList().forEach(row -> overrides.put(row.getSite(), row));
+    }
+
+    void takeCatalog(NetworkConfig kept) {
+        long known = catalog == null ? SettingsEdits.catalogVersion(before) : catalog.getVersion();
+        catalog = kept.getVersion() > known ? kept : catalog;
+    }
+
+    void takeSite(SiteSettings kept, ViewerOverrides keptOverrides) {
+        int site = kept.getSite();
+        SiteOrigin.Builder origin = SiteOrigins.edit(origins, site);
+        if (kept.getConfigVersion() > origin.getConfigVersion()) {
+            SiteConfig ours = kept.hasConfig() ? sites.put(site, kept.getConfig()) : sites.remove(site);
+            if (!Objects.equals(ours, sites.get(site))) {
+                changedSites.add(site);
+            }
+            origin.setConfigVersion(kept.getConfigVersion());
+            origins.put(
+                    site,
+                    origin.setAwaitedIn(ours == null ? before.getGeneration() : origin.getAwaitedIn())
+                            .build());
+        }
+        takeOverrides(origin.build(), kept.getOverridesVersion(), new PriorityOverrides(keptOverrides));
+        keys.add(kept);
+    }
+
+    /** The site has nothing more to hand back. */
+    void onHeard(int site) {
+        origins.computeIfPresent(
+                site, (unused, origin) -> origin.toBuilder().clearUnheard().build());
+    }
+
+    /** @param random must be unpredictable */
+    Settings result(LongSupplier random) {
+        NetworkConfig present = before.getConfig();
+        NetworkConfig config = (catalog == null ? present : catalog)
+                .toBuilder()
+                        .setVersion(present.getVersion())
+                        .clearSites()
+                        .addAllSites(sites.values())
+                        .build();
+        boolean changed = !config.equals(present);
+        // The generation's first configuration stays, for a rollback.
+        Settings kept = changed && present.getVersion() == before.getGeneration()
+                ? SettingsEdits.keepingForRollback(before).build()
+                : before;
+        Settings.Builder next = SiteOrigins.in(kept, origins).clearOverrides().addAllOverrides(overrides.values());
+        if (changed || catalog != null) {
+            next.setRestoredFrom(catalog == null ? SettingsEdits.catalogVersion(before) : catalog.getVersion());
+        }
+        if (changed) {
+            next.setConfig(config.toBuilder().setVersion(present.getVersion() + 1));
+            note(next, "config apply", describeConfig(), next.getConfig().getVersion());
+        }
+        if (!changedSites.isEmpty()) {
+            next.setTicketKeysVersion(next.getTicketKeysVersion() + 1);
+        }
+        if (!overriddenSites.isEmpty()) {
+            note(next, "priority", "the overrides that sites " + setOf(overriddenSites) + " had kept", 0);
+        }
+        return SettingsEdits.trimmed(keys.addTo(next.build(), random));
+    }
+
+    static Settings.Builder note(Settings.Builder settings, String action, String detail, long configVersion) {
+        if (settings.getUnauditedCount() >= MOST_UNAUDITED) {
+            settings.removeUnaudited(0);
+        }
+        return settings.addUnaudited(
+                TakenBack.newBuilder().setAction(action).setDetail(detail).setConfigVersion(configVersion));
+    }
+
+    /** What an operator has ruled since the loss goes on top. */
+    private void takeOverrides(SiteOrigin origin, long keptVersion, PriorityOverrides kept) {
+        int site = origin.getSite();
+        SiteOverrides ours = overrides.getOrDefault(site, SiteOverrides.getDefaultInstance());
+        if (keptVersion <= (origin.hasUnheard() ? origin.getUnheard().getFromVersion() : ours.getVersion())) {
+            return;
+        }
+        List<Long> edited = origin.getUnheard().getEditedViewersList();
+        PriorityOverrides ruled = new PriorityOverrides(ours.getOverrides());
+        PriorityOverrides merged = kept;
+        for (long viewer : edited) {
+            merged = merged.with(viewer, ruled.get(viewer));
+        }
+        // They must still fit the forwarder's note.
+        for (int row = kept.viewers().size() - 1; merged.viewers().size() > PriorityOverrides.MAX_PER_SITE; row--) {
+            long viewer = kept.viewers().get(row);
+            merged = edited.contains(viewer) ? merged : merged.with(viewer, null);
+        }
+        if (!merged.equals(ruled)) {
+            overriddenSites.add(site);
+        }
+        overrides.put(
+                site,
+                SiteOverrides.newBuilder()
+                        .setSite(site)
+                        .setVersion(Math.max(keptVersion, ours.getVersion()) + (edited.isEmpty() ? 0 : 1))
+                        .setOverrides(merged.columns())
+                        .build());
+    }
+
+    private String describeConfig() {
+        String ofSites = changedSites.isEmpty() ? "" : "the entries that sites " + setOf(changedSites) + " had kept";
+        return catalog == null
+                ? ofSites
+                : "the channels, devices and policy of the lost version " + catalog.getVersion()
+                        + ", which an agent had kept" + (ofSites.isEmpty() ? "" : ", and " + ofSites);
+    }
+
+    private static SiteSet setOf(Set<Integer> sites) {
+        return SiteSet.of(sites.stream().mapToInt(site -> site));
+    }
+}

@@ -1,0 +1,199 @@
+package tv.tiercast.controller.restore;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.operator.Operator;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+
+/**
+ * Collects what sites hand back to this controller, and commits whatever of it the settings lack. It also begins the
+ * generations. Any thread may call it.
+ */
+public final class LostSettings {
+    /** Time for an agent that still has the catalog to connect. */
+    static final long LEDGERS_WAIT_MS = 5_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LostSettings.class);
+    /** Many sites' offers go in one edit. */
+    private static final long GATHER_MS = 50;
+
+    private static final long AFTER_REFUSAL_MS = 1_000;
+    private static final int MOST_CATALOGS = 2;
+    private static final int MOST_TOKEN_MARKS = 10_000;
+
+    private final Platform platform;
+    private final Operator operator;
+    private final Predicate<Settings> recovering;
+    private final Loop loop;
+    private final List<SealedCatalog> catalogs = new ArrayList<>();
+    private final Map<Integer, SiteKeys> sites = new TreeMap<>();
+    /** By site, the last offer that the settings were found to have taken in. */
+    private final Map<Integer, SiteKeys> settled = new HashMap<>();
+
+    private final Set<Long> tokenMarks = new LinkedHashSet<>();
+    private boolean due;
+    private boolean working;
+    private long waitEndsMs = Long.MAX_VALUE;
+    private long waitGeneration;
+
+    /** Checking seals and editing large settings take a while, so no shard or link may run on the loop. */
+    public LostSettings(Platform platform, Operator operator, Predicate<Settings> recovering, Loop loop) {
+        this.recovering = recovering;
+        this.platform = platform;
+        this.operator = operator;
+        this.loop = loop;
+    }
+
+    public void onCatalog(SealedCatalog offer, String agent) {
+        Settings settings = operator.settings();
+        if (offer.getConfig().getVersion() < SettingsEdits.catalogVersion(settings)) {
+            return;
+        }
+        if (!Seals.isGenuine(offer, settings)) {
+            LOG.warn(
+                    "Ignoring version {} of the channels, which {} has kept: no ticket key of this cluster has sealed it",
+                    offer.getConfig().getVersion(),
+                    agent);
+            return;
+        }
+        synchronized (this) {
+            if (!catalogs.contains(offer)) {
+                catalogs.add(offer);
+                catalogs.sort(Comparator.comparingLong(kept -> kept.getConfig().getVersion()));
+                catalogs.subList(0, Math.max(0, catalogs.size() - MOST_CATALOGS))
+                        .clear();
+                wake();
+            }
+        }
+    }
+
+    /**
+     * Takes keys that differ from those which the site would be sent now.
+     *
+     * @param unheard the settings wait for the site's word, even if it has kept nothing
+     */
+    public synchronized void onSite(int site, SiteKeys kept, boolean unheard) {
+        boolean news = kept.hasSealed() && !kept.equals(settled.get(site));
+        if (unheard || news) {
+            sites.merge(
+                    site,
+                    news ? kept : SiteKeys.getDefaultInstance(),
+                    (one, other) -> one.getVersion() > other.getVersion() ? one : other);
+            wake();
+        }
+    }
+
+    /** Takes the marks of revoked API tokens that a site knows. Only the API can tell whose they are. */
+    public synchronized void onRevokedTokens(List<Long> marks) {
+        tokenMarks.addAll(marks);
+        while (tokenMarks.size() > MOST_TOKEN_MARKS) {
+            tokenMarks.remove(tokenMarks.iterator().next());
+        }
+    }
+
+    public synchronized Set<Long> revokedTokens() {
+        return Set.copyOf(tokenMarks);
+    }
+
+    /** Has the settings looked at soon, as when a generation is due or a node has heard of a revocation. */
+    public synchronized void wake() {
+        due = true;
+        if (!working) {
+            working = true;
+            loop.execute(() -> loop.schedule(GATHER_MS, MILLISECONDS, this::work));
+        }
+    }
+
+    /**
+     * Whether a site's ledger must wait for the settings that it was planned under, as ours would move or park its
+     * viewers. The leader asks for the ledger again.
+     */
+    public synchronized boolean delays(int site, long configVersion, long nowMs) {
+        Settings settings = operator.settings();
+        if (sites.containsKey(site)) {
+            return true;
+        }
+        if (configVersion <= SettingsEdits.catalogVersion(settings)) {
+            return false;
+        }
+        // One wait serves all the sites, so that none can hold up the others with ever higher versions.
+        if (waitEndsMs == Long.MAX_VALUE || waitGeneration != settings.getGeneration()) {
+            waitEndsMs = nowMs + LEDGERS_WAIT_MS;
+            waitGeneration = settings.getGeneration();
+        }
+        return !catalogs.isEmpty() || nowMs < waitEndsMs;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // whatever the outcome, the settings are looked at again
+    private void work() {
+        Settings before = operator.settings();
+        Offers offers = gather(before);
+        Settings after =
+                before.getRevision() == 0 ? before : offers.addTo(before, platform.wallMs(), platform::randomLong);
+        if (after.equals(before)) {
+            onSettled(offers);
+        } else {
+            commit(after).whenCompleteAsync((done, failure) -> onTried(offers, failure), loop);
+        }
+    }
+
+    private CompletableFuture<Boolean> commit(Settings settings) {
+        try {
+            return operator.updateSettings(settings);
+        } catch (BadInputException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** What can never be committed is given up, or the sites would wait for it for ever. */
+    private synchronized void onTried(Offers offers, @Nullable Throwable failure) {
+        boolean refused = failure instanceof BadInputException;
+        if (refused) {
+            LOG.error("What sites have handed back cannot be taken in: {}", String.valueOf(failure));
+            catalogs.removeAll(offers.catalogs());
+            if (offers.catalogs().isEmpty()) {
+                settled.putAll(offers.sites());
+                offers.sites().forEach((site, kept) -> sites.replace(site, kept, SiteKeys.getDefaultInstance()));
+            }
+        }
+        loop.schedule(refused ? AFTER_REFUSAL_MS : GATHER_MS, MILLISECONDS, this::work);
+    }
+
+    private Offers gather(Settings settings) {
+        List<String> revocations = platform.network().guard().revocations();
+        synchronized (this) {
+            due = false;
+            return new Offers(recovering.test(settings), List.copyOf(catalogs), new TreeMap<>(sites), revocations);
+        }
+    }
+
+    private synchronized void onSettled(Offers offers) {
+        catalogs.removeAll(offers.catalogs());
+        offers.sites().forEach(sites::remove);
+        settled.putAll(Maps.filterValues(offers.sites(), SiteKeys::hasSealed));
+        working = false;
+        if (due) {
+            wake();
+        }
+    }
+}

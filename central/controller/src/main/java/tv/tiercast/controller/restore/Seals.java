@@ -1,0 +1,95 @@
+package tv.tiercast.controller.restore;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SealedSiteSettings;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.site.SiteSettings;
+import tv.tiercast.protocol.site.ViewerOverrides;
+
+/**
+ * Seals what sites keep of the settings, so that none can make up what it hands back. There is a seal under each master
+ * key, and under each retired one, since a backup may have no other.
+ */
+public final class Seals {
+    private Seals() {}
+
+    public static List<ByteString> of(NetworkConfig catalog, Settings settings) {
+        return under(keys(settings, true), statement(catalog));
+    }
+
+    public static SealedSiteSettings of(SiteSettings site, ViewerOverrides overrides, Settings settings) {
+        ByteString bytes = site.toByteString();
+        return SealedSiteSettings.newBuilder()
+                .setSettings(bytes)
+                .addAllSeals(under(keys(settings, true), statement(bytes, overrides)))
+                .build();
+    }
+
+    /** A retired key may have leaked, so it counts only while the cluster is taking back what it has lost. */
+    static boolean isGenuine(SealedCatalog offer, Settings settings) {
+        return anyFits(offer.getSealsList(), keys(settings, settings.hasRestoredFrom()), statement(offer.getConfig()));
+    }
+
+    /** Null unless they are genuine, and this site's. */
+    static @Nullable SiteSettings open(int site, SiteKeys kept, Settings settings, boolean unheard) {
+        SealedSiteSettings sealed = kept.getSealed();
+        List<TicketKey> keys = keys(settings, unheard || settings.hasRestoredFrom());
+        if (!anyFits(sealed.getSealsList(), keys, statement(sealed.getSettings(), kept.getOverrides()))) {
+            return null;
+        }
+        try {
+            SiteSettings opened = SiteSettings.parseFrom(sealed.getSettings());
+            return opened.getSite() == site ? opened : null;
+        } catch (InvalidProtocolBufferException e) {
+            return null;
+        }
+    }
+
+    private static byte[] statement(NetworkConfig catalog) {
+        return Bytes.concat("tiercast catalog ".getBytes(US_ASCII), catalog.toByteArray());
+    }
+
+    private static byte[] statement(ByteString site, ViewerOverrides overrides) {
+        byte[] both = Bytes.concat(Ints.toByteArray(site.size()), site.toByteArray(), overrides.toByteArray());
+        return Bytes.concat(
+                "tiercast site ".getBytes(US_ASCII),
+                Hashing.sha256().hashBytes(both).asBytes());
+    }
+
+    private static List<TicketKey> keys(Settings settings, boolean withRetired) {
+        return Stream.concat(
+                        settings.getTicketKeysList().stream(),
+                        settings.getRetiredTicketKeysList().stream()
+                                .filter(key -> withRetired && !key.getSecret().isEmpty()))
+                .toList();
+    }
+
+    private static List<ByteString> under(List<TicketKey> keys, byte[] statement) {
+        return keys.stream()
+                .map(key ->
+                        ByteString.copyFrom(Hashing.hmacSha256(key.getSecret().toByteArray())
+                                .hashBytes(statement)
+                                .asBytes()))
+                .toList();
+    }
+
+    private static boolean anyFits(List<ByteString> seals, List<TicketKey> keys, byte[] statement) {
+        return under(keys, statement).stream()
+                .anyMatch(own ->
+                        seals.stream().anyMatch(sent -> MessageDigest.isEqual(own.toByteArray(), sent.toByteArray())));
+    }
+}

@@ -1,0 +1,146 @@
+package tv.tiercast.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.controller.TestCluster.declaration;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.DeclarationOutcome.State;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.restore.Generations;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.simulator.SimDisk;
+
+/** The controllers go back to a state that a site has left. */
+class LostHistoryTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestAgent agent = cluster.audience(0, 10);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSiteKeepsItsLedgerThoughTheControllersHaveGivenItsVersionsToOtherRecords(boolean recovered) {
+        List<SimDisk.Copy> old = disks();
+        join(11, 12, 13);
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        if (recovered) {
+            recoverFrom(old.get(0));
+        } else {
+            cluster.restartWith(old.get(0), old.get(1), old.get(2));
+            cluster.await("the restart", () -> cluster.isReady(0));
+        }
+        for (int source = 1; source <= 5; source++) {
+            assertThat(cluster.declare(0, 0, declaration(1, 900_000 - source).setSource("noc" + source))
+                            .getState())
+                    .isEqualTo(State.PENDING);
+        }
+        assertThat(cluster.ledger(0, 0).version()).isGreaterThan(agent.ledger.version());
+
+        away.heal();
+        cluster.await("the budgets", () -> agent.ledger.budgetKbps() == 899_995);
+        join(14);
+        assertThat(cluster.ledger(0, 0).size()).isEqualTo(14);
+        assertThat(cluster.ledger(0, 0).snapshot()).isEqualTo(agent.ledger.snapshot());
+    }
+
+    @Test
+    void aRecoveredSiteIsUnknownAndGoesToNoAgentThatHasNotReadItsTable() {
+        SimDisk.Copy old = disks().get(0);
+        join(11);
+        agent.machine.kill();
+        recoverFrom(old);
+        TestAgent next = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        next.tableUnread = true;
+        cluster.run(5_000);
+        assertThat(next.owns()).isFalse();
+        assertThat(isUnreported()).isTrue();
+
+        next.ledger = new Ledger(agent.ledger);
+        next.tableUnread = false;
+        cluster.await("the new owner", next::owns);
+        assertThat(cluster.ledger(0, 0).size()).isEqualTo(11);
+        assertThat(isUnreported()).isFalse();
+    }
+
+    @Test
+    void aSurvivorThatIsAheadOfTheSiteKeepsItsOwnRecords() {
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        cluster.declare(0, 0, declaration(1, 700_000));
+        recoverFrom(disks().get(0));
+        away.heal();
+        cluster.await("the budget", () -> agent.ledger.budgetKbps() == 700_000);
+        IntStream.range(0, 3)
+                .forEach(id -> assertThat(cluster.operator(id).counters().get("sites_adopted_total"))
+                        .isZero());
+    }
+
+    @Test
+    void aLaterOwnersLedgerReplacesAnOlderOneThatWasAdoptedFirst() {
+        SiteSnapshot older = agent.ledger.snapshot();
+        join(11);
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        TestAgent stale = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        stale.ledger = Ledger.fromSnapshot(older);
+        stale.standby = true;
+        cluster.found(Generations.restored(TestCluster.firstSettings()));
+        stale.machine.kill();
+        cluster.declare(0, 0, declaration(1, 700_000));
+        assertThat(cluster.ledger(0, 0).size()).isEqualTo(10);
+        assertThat(cluster.ledger(0, 0).version()).isGreaterThan(agent.ledger.version());
+
+        away.heal();
+        cluster.await("the budget", () -> agent.ledger.budgetKbps() == 700_000);
+        assertThat(cluster.ledger(0, 0).size()).isEqualTo(11);
+    }
+
+    @Test
+    void aBackupWhoseDeclarationsWouldNotFitTheSettingsIsRestored() {
+        agent.machine.kill();
+        Settings.Builder backedUp = TestCluster.firstSettings().toBuilder();
+        for (int row = 0; row < 4 * Budgets.MAX_SOURCES; row++) {
+            backedUp.addRestoredDeclarations(SiteDeclaration.newBuilder()
+                    .setSite(row % 4)
+                    .setDeclaration(declaration(1, 9_000 - row).setSource(row / 4 + "x".repeat(30_000))));
+        }
+        cluster.found(Generations.restored(backedUp.build()));
+        assertThat(cluster.ledger(0, 3).budget().getDeclarationsCount()).isEqualTo(Budgets.MAX_SOURCES);
+        assertThat(cluster.ledger(0, 3).budgetKbps()).isEqualTo(9_000 - 255);
+        assertThat(cluster.operator(0).settings().getSerializedSize()).isLessThan(100_000);
+    }
+
+    private List<SimDisk.Copy> disks() {
+        cluster.run(500);
+        return cluster.controllers.stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
+    }
+
+    private void recoverFrom(SimDisk.Copy survivor) {
+        cluster.restartWith(survivor, null, null);
+        cluster.await(
+                "the loss to show",
+                () -> cluster.node(0).cluster().status().lostCopies().size() == TestCluster.SHARDS + 1);
+        assertThat(cluster.node(0).recover()).isTrue();
+        cluster.await(
+                "a new generation",
+                () -> cluster.isReady(0) && cluster.operator(0).settings().getGeneration() != 0);
+    }
+
+    private void join(int... viewers) {
+        for (int viewer : viewers) {
+            agent.request(viewer, 1);
+            cluster.await("a join", () -> agent.ledger.contains(viewer));
+        }
+    }
+
+    private boolean isUnreported() {
+        return cluster.read(0, 0, SiteView::isUnreported);
+    }
+}

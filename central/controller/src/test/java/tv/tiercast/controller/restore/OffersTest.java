@@ -1,0 +1,218 @@
+package tv.tiercast.controller.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Placement;
+
+class OffersTest {
+    private static final TicketKey FIRST_KEY = MasterKeys.generate(1, () -> 7);
+    private static final long NOW_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Settings backedUp = SettingsEdits.first(network(2, 5_000), FIRST_KEY, ByteString.EMPTY);
+    private final Settings restored = restoredAt(NOW_MS);
+
+    @Test
+    void oneBackupThatIsRestoredTwiceUsesNoNumberTwice() {
+        Settings first = SettingsEdits.withConfig(restored, network(3, 5_000));
+        Settings second = restoredAt(NOW_MS + 5_000);
+        assertThat(second.getConfig().getVersion())
+                .isGreaterThan(first.getConfig().getVersion());
+        assertThat(second.getTicketKeysVersion()).isGreaterThan(first.getTicketKeysVersion());
+        assertThat(SettingsEdits.nextTicketKeyId(second)).isGreaterThan(SettingsEdits.nextTicketKeyId(first));
+    }
+
+    @Test
+    void aRecoveryNumbersPastWhatWasLostAndTakesTheCatalogBack() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(3, 5_000));
+        Settings recovered = add(new Offers(true, List.of(), Map.of(), List.of()), backedUp);
+        assertThat(recovered.getConfig().getVersion())
+                .isGreaterThan(lost.getConfig().getVersion());
+        assertThat(withCatalogOf(lost, recovered).getConfig().getChannelsCount())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void theCatalogIsTakenBackThoughTheBackupsOnlyKeyHasBeenRetired() {
+        Settings lost = SettingsEdits.withConfig(rotated(backedUp), network(3, 5_000));
+        Settings taken = withCatalogOf(lost, restored);
+        assertThat(taken.getConfig().getChannelsCount()).isEqualTo(3);
+        assertThat(taken.getEarlierConfigsList()).containsExactly(restored.getConfig());
+        assertThat(withCatalogOf(lost, taken)).isEqualTo(taken);
+        assertThat(withCatalogOf(backedUp, taken)).as("an older one").isEqualTo(taken);
+    }
+
+    @Test
+    void noCatalogReplacesOneThatAnOperatorHasAppliedSince() {
+        Settings applied = SettingsEdits.withConfig(restored, network(4, 5_000));
+        assertThat(withCatalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)), applied))
+                .isEqualTo(applied);
+    }
+
+    @Test
+    void aClusterThatWasMadeAnewKeepsItsNetworkUnderANumberThatNoAgentHas() {
+        Settings former = SettingsEdits.withConfig(backedUp, network(3, 9_000));
+        Settings anew = SettingsEdits.first(network(4, 5_000), FIRST_KEY, ByteString.EMPTY);
+        Settings told = withSiteOf(former, 0, withCatalogOf(former, anew));
+        assertThat(told.getConfig().getVersion()).isGreaterThan(2);
+        assertThat(told.getConfig().toBuilder().setVersion(1).build()).isEqualTo(anew.getConfig());
+    }
+
+    @Test
+    void aLossThatNobodyDeclaredIsNoticed() {
+        Settings told = withSiteOf(SettingsEdits.withConfig(backedUp, network(2, 9_000)), 0, backedUp);
+        assertThat(told.getGeneration()).isPositive();
+        assertThat(told.getConfig().getSites(0).getUplinkKbps()).isEqualTo(9_000);
+        assertThat(told.getUnaudited(0).getAction()).isEqualTo("incomplete");
+    }
+
+    @Test
+    void aSiteHandsBackItsUplinkAndOneThatWasAddedHandsBackItself() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(2, 100_000, 7_000));
+        Settings taken = withSiteOf(lost, 1, withSiteOf(lost, 0, restored));
+        assertThat(taken.getConfig().getSitesList()).isEqualTo(lost.getConfig().getSitesList());
+        assertThat(withSiteOf(backedUp, 0, taken)).as("an older copy").isEqualTo(taken);
+    }
+
+    @Test
+    void anOperatorsLaterChangeCountsOnlyForTheSitesThatItTouched() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(2, 100_000, 7_000));
+        Settings applied = SettingsEdits.withConfig(restored, network(3, 5_000, 8_000));
+        assertThat(withSiteOf(lost, 1, withSiteOf(lost, 0, applied)).getConfig().getSitesList())
+                .extracting(SiteConfig::getUplinkKbps)
+                .containsExactly(100_000L, 8_000L);
+    }
+
+    @Test
+    void aRetiredKeyStaysRetiredAndALostOneStillWorks() {
+        Settings taken = withSiteOf(rotated(backedUp), 0, restored);
+        int fresh = MasterKeys.newest(taken.getTicketKeysList()).getId();
+        assertThat(SettingsEdits.ticketKeyIds(taken)).containsExactly(2, fresh);
+        assertThat(view(taken).keysOf(0).getKeysList())
+                .contains(TicketKey.newBuilder().setId(2).build());
+
+        Settings retired = SettingsEdits.withoutLostKey(taken, 2);
+        assertThat(withSiteOf(rotated(backedUp), 0, retired)).isEqualTo(retired);
+    }
+
+    @Test
+    void aSitesOverridesComeBackUnderThoseOfAnOperatorSince() {
+        Settings lost = ruled(ruled(backedUp, 1, PriorityOverrides.REVOKED), 2, Priority.BASIC);
+        Settings taken = withSiteOf(lost, 0, ruled(restored, 2, Priority.CRITICAL));
+        assertThat(SettingsEdits.overridesOf(taken, 0))
+                .isEqualTo(PriorityOverrides.NONE
+                        .with(1, PriorityOverrides.REVOKED)
+                        .with(2, Priority.CRITICAL));
+        Settings cleared = ruled(taken, 1, null);
+        assertThat(withSiteOf(lost, 0, cleared)).isEqualTo(cleared);
+    }
+
+    @Test
+    void aRevokedCertificateIsCommitted() {
+        List<String> enforced = List.of("tiercast-revocation-1 b 1700000000 c2lnbmVk");
+        Settings taken = add(new Offers(false, List.of(), Map.of(), enforced), restored);
+        assertThat(taken.getRevocationsList()).isEqualTo(enforced);
+    }
+
+    @Test
+    void noSiteCanMakeUpWhatItHandsBack() {
+        Settings lost = ruled(SettingsEdits.withConfig(backedUp, network(3, 9_000, 9_000)), 1, Priority.BASIC);
+        SealedCatalog catalog = catalogOf(lost);
+        assertThat(Seals.isGenuine(catalog.toBuilder().setConfig(network(9)).build(), restored))
+                .isFalse();
+        assertThat(Seals.isGenuine(catalog, rotated(backedUp)))
+                .as("under a retired key, which may have leaked")
+                .isFalse();
+
+        SiteKeys kept = view(lost).keysOf(0);
+        SiteKeys raised = kept.toBuilder()
+                .setOverrides(PriorityOverrides.NONE.with(1, Priority.CRITICAL).columns())
+                .build();
+        Settings told = add(new Offers(false, List.of(), Map.of(0, raised, 1, kept), List.of()), restored);
+        assertThat(told.getConfig()).isEqualTo(restored.getConfig());
+        assertThat(told.getOverridesList()).isEmpty();
+    }
+
+    private Settings restoredAt(long wallMs) {
+        return new Offers(false, List.of(), Map.of(), List.of())
+                .addTo(Generations.restored(backedUp), wallMs, random::nextLong);
+    }
+
+    private Settings withCatalogOf(Settings lost, Settings settings) {
+        assertThat(Seals.isGenuine(catalogOf(lost), settings)).isTrue();
+        return add(new Offers(false, List.of(catalogOf(lost)), Map.of(), List.of()), settings);
+    }
+
+    private Settings withSiteOf(Settings lost, int site, Settings settings) {
+        return add(new Offers(false, List.of(), Map.of(site, view(lost).keysOf(site)), List.of()), settings);
+    }
+
+    private Settings add(Offers offers, Settings settings) {
+        return offers.addTo(settings, NOW_MS + 1_000, random::nextLong);
+    }
+
+    private static SealedCatalog catalogOf(Settings settings) {
+        NetworkConfig catalog = settings.getConfig().toBuilder().clearSites().build();
+        return SealedCatalog.newBuilder()
+                .setConfig(catalog)
+                .addAllSeals(Seals.of(catalog, settings))
+                .setFounding(settings.getFounding())
+                .build();
+    }
+
+    private static Settings rotated(Settings settings) {
+        return SettingsEdits.withTicketKeys(settings, List.of(MasterKeys.generate(2, () -> 8)));
+    }
+
+    private static Settings ruled(Settings settings, long viewer, @Nullable Priority priority) {
+        return SettingsEdits.withOverrides(
+                settings, 0, SettingsEdits.overridesOf(settings, 0).with(viewer, priority));
+    }
+
+    private static NetworkConfig network(int channels, long... uplinksKbps) {
+        NetworkConfig.Builder network = BuiltIn.network(channels).toBuilder().clearSites();
+        for (long kbps : uplinksKbps) {
+            network.addSites(SiteConfig.newBuilder()
+                    .setId(network.getSitesCount())
+                    .setUplinkKbps(kbps)
+                    .setTvShare(1));
+        }
+        return network.build();
+    }
+
+    private static ClusterView view(Settings settings) {
+        Placement alone = new Placement(List.of(0), -1);
+        return new ClusterView(
+                new Directory(
+                        1,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        Map.of(),
+                        alone,
+                        List.of(alone),
+                        1,
+                        settings.toByteString()),
+                null);
+    }
+}

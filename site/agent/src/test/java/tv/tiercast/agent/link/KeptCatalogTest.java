@@ -1,0 +1,47 @@
+package tv.tiercast.agent.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.ControllerFrame;
+
+class KeptCatalogTest {
+    private final KeptCatalog kept = new KeptCatalog();
+    private final List<Long> handedBack = new ArrayList<>();
+
+    @Test
+    void anAgentThatFirstHeardARestoredClusterHandsItsCatalogToTheNext() {
+        hear(frame(5_001).setRestoredFrom(3));
+        hear(frame(9_000).setRestoredFrom(1));
+        hear(frame(9_000).setRestoredFrom(1));
+        assertThat(handedBack).containsExactly(3L, 3L);
+
+        hear(frame(9_001).setRestoredFrom(3));
+        hear(frame(9_002));
+        assertThat(handedBack).hasSize(2);
+    }
+
+    @Test
+    void aFormerClustersCatalogIsGivenUpOnceTheNewOneHasNumberedPastIt() {
+        hear(frame(3).setFounding(7));
+        hear(frame(1).setFounding(8));
+        hear(frame(5_000).setRestoredFrom(1).setFounding(8));
+        handedBack.clear();
+        hear(frame(5_000).setRestoredFrom(1).setFounding(8));
+        assertThat(handedBack).isEmpty();
+    }
+
+    private void hear(ControllerFrame.Builder frame) {
+        kept.onFrame(
+                frame.build(),
+                true,
+                catalog -> handedBack.add(catalog.getConfig().getVersion()));
+    }
+
+    private static ControllerFrame.Builder frame(long version) {
+        return ControllerFrame.newBuilder().setConfig(NetworkConfig.newBuilder().setVersion(version));
+    }
+}
