@@ -37,6 +37,14 @@ public interface DatagramPort {
     /** Call it every few milliseconds after {@link #letWait}. */
     void readWaiting();
 
+    /**
+     * Whether half of the kernel's room for this port's datagrams is taken. One for a neighbour that answers no ARP stays
+     * there for 3 s, and nothing else leaves once it is full.
+     */
+    default boolean isCongested() {
+        return false;
+    }
+
     /** For the handler: about how many datagrams it has been given since none was last waiting. */
     int readInARow();
 

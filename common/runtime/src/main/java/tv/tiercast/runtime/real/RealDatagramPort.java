@@ -125,12 +125,22 @@ final class RealDatagramPort implements DatagramPort {
     }
 
     @Override
+    public boolean isCongested() {
+        return !channel.isWritable()
+                || (channel instanceof UnixChannel socket
+                        && channel.isActive()
+                        && SendQueue.bytes(socket.fd().intValue())
+                                > channel.config().getOption(ChannelOption.SO_SNDBUF) / 2);
+    }
+
+    @Override
     public int readInARow() {
         return receiver.readInARow;
     }
 
     @Override
     public void letWait(DatagramSieve sieve, BatchReader.Handler batches) {
+        isCongested(); // the first call loads native code, which a cut must not wait for
         sorting = socket -> socket.quiet = QuietSocket.beside(socket.channel, sieve, loop, (batch, backlog) -> {
             receiver = socket;
             recipient = null;

@@ -33,9 +33,9 @@ final class LeaderClient {
     private final Audience audience;
     private final Digests digests;
     private final SiteFallback fallback;
+    private final MendCopies mendCopies = new MendCopies();
     private ShardRoute.@Nullable Route route;
     private long sentSeq;
-    private long sentMendId;
     private long mendSinceMs = NEVER;
     private long overCapacitySinceMs = NEVER;
     private long answeredSeq;
@@ -128,7 +128,7 @@ final class LeaderClient {
             return;
         }
         Mend mend = gate.mend();
-        boolean newMend = mend != null && mend.getId() != sentMendId;
+        boolean newMend = mend != null && mendCopies.isNew(mend);
         mendSinceMs = mend == null ? NEVER : newMend ? nowMs : mendSinceMs;
         if (mend != null && newMend && mend.getFallen()) {
             audience.repeatRequests(nowMs);
@@ -184,7 +184,7 @@ final class LeaderClient {
     /** Sends the new questions, or with {@code again} all that are unanswered. */
     private void ask(ShardRoute shard, ControllerLink link, boolean relay, boolean again, long nowMs) {
         Mend mend = gate.mend();
-        boolean withMend = mend != null && (again || mend.getId() != sentMendId);
+        boolean withMend = mend != null && mendCopies.take(mend, again, nowMs);
         if (!again && !withMend && !catchUpDue && audience.lastSeq() == sentSeq) {
             return;
         }
@@ -195,7 +195,6 @@ final class LeaderClient {
                         audience.requestsAfter(again ? backlog.throughSeq() : sentSeq, nowMs + aheadMs(shard, nowMs)));
         if (mend != null && withMend) {
             message.setMend(mend.toBuilder().setLinkAssumed(digests.isCapacityAssumed()));
-            sentMendId = mend.getId();
         }
         link.send(message.build());
         sentSeq = audience.lastSeq();

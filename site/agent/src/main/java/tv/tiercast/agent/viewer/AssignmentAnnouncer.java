@@ -32,6 +32,11 @@ final class AssignmentAnnouncer {
     /** By then, about 10 s later, the {@link StandbyAnnouncer} should have called it over. */
     private static final int TELLINGS_BEFORE_SUMMONS = 5;
 
+    /** A viewer that has not reported for this long may have gone dark. */
+    static final long MAYBE_DARK_MS = 3_000;
+
+    private static final long CONGESTED_PAUSE_MS = 400;
+
     private static final int MOST_LISTED = 256;
 
     /** When to look at a viewer next. It lapses when the viewer is owed something newer. */
@@ -123,6 +128,12 @@ final class AssignmentAnnouncer {
             ViewerEndpoint to = session.endpoint();
             boolean owed = session.reminderOrder == reminder.order && isOwed(session);
             boolean due = owed && nowMs >= dueMs(session);
+            if (due && to != null && (session.tellings > 0 || mayBeDark(session, nowMs)) && to.isCongested()) {
+                // A viewer that is there is told in answer to its next report.
+                reminders.add(new Reminder(nowMs + CONGESTED_PAUSE_MS, reminder.order, session));
+                looks += LOOKS_PER_TELLING;
+                continue;
+            }
             if (due && session.tellings > 0 && !repeats.draw(1, nowMs)) {
                 reminders.add(reminder);
                 return;
@@ -161,6 +172,10 @@ final class AssignmentAnnouncer {
     void clear() {
         summons = null;
         reminders.clear();
+    }
+
+    private static boolean mayBeDark(Session session, long nowMs) {
+        return session.newestReportMs() < nowMs - MAYBE_DARK_MS;
     }
 
     private static boolean isOwed(Session session) {

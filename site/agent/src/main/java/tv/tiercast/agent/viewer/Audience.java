@@ -91,7 +91,7 @@ public final class Audience {
         for (int slot = 0; slot < fallen.size(); slot++) {
             Session session = fallen.number(slot) > aboveNumber ? sessions.find(fallen.viewer(slot)) : null;
             ViewerEndpoint to = session == null ? null : session.endpoint();
-            if (session != null && to != null && session.tellings == 0) {
+            if (session != null && to != null && session.tellings == 0 && !to.isCongested()) {
                 announcer.send(session, to, ToViewer.newBuilder(), nowMs);
             }
         }

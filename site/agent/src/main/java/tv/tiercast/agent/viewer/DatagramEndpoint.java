@@ -57,6 +57,11 @@ final class DatagramEndpoint implements ViewerEndpoint {
     }
 
     @Override
+    public boolean isCongested() {
+        return replyPort.isCongested();
+    }
+
+    @Override
     public Datagram seal(ToViewer message) {
         return new Datagram(replyPort, datagramAddress(), Arrays.copyOf(scratch, write(message)));
     }

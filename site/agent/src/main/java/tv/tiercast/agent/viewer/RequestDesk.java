@@ -68,7 +68,7 @@ final class RequestDesk {
         } else if (keyring.lapsed(session.viewer, ticket)) {
             queue.settle(ask, ask.refused(Reason.TICKET_EXPIRED), nowMs);
         } else if (sessions.isFullFor(session.viewer)) {
-            queue.settle(ask, ask.refused(Reason.SITE_FULL), nowMs);
+            queue.settle(ask, ask.refused(sessions.whyFull()), nowMs);
         } else if (queue.isFull()) {
             queue.settle(ask, ask.refused(Reason.OVERLOAD), nowMs);
         } else {

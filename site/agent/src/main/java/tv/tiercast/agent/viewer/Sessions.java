@@ -1,6 +1,8 @@
 package tv.tiercast.agent.viewer;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,9 @@ final class Sessions {
     /** Viewers in the ledger always have a session. */
     static final int MAX_SESSIONS = 100_000;
 
+    /** Ended sessions are remembered too, so that a retry gets the same answer. */
+    static final int MAX_REMEMBERED = 2 * MAX_SESSIONS;
+
     /** Past the limit, so many of the latest newcomers are kept, only to be refused. */
     static final int MAX_TURNED_AWAY = 4_096;
 
@@ -32,6 +37,7 @@ final class Sessions {
     final SessionTable table = new SessionTable();
 
     private final Long2ObjectLinkedOpenHashMap<Session> turnedAway = new Long2ObjectLinkedOpenHashMap<>(0);
+    private final LongSet ended = new LongOpenHashSet(0);
     private final AssignmentAnnouncer announcer;
     private final Consumer<Session> onNewTicket = this::doubtPriority;
 
@@ -78,7 +84,16 @@ final class Sessions {
 
     /** Whether this viewer would be one too many. */
     boolean isFullFor(long viewer) {
-        return table.size() >= MAX_SESSIONS && table.slotOf(viewer) == SessionTable.NONE;
+        return (hasMostSessions() || table.size() >= MAX_REMEMBERED) && table.slotOf(viewer) == SessionTable.NONE;
+    }
+
+    /** Why a viewer is one too many: for those that are here, or for those that have lately come and gone. */
+    Reason whyFull() {
+        return hasMostSessions() ? Reason.SITE_FULL : Reason.OVERLOAD;
+    }
+
+    private boolean hasMostSessions() {
+        return table.size() - ended.size() >= MAX_SESSIONS;
     }
 
     List<Session> all() {
@@ -174,6 +189,7 @@ final class Sessions {
             boolean forgotten = isSilent(session) && !session.isMember();
             if (forgotten) {
                 doubted.remove(session);
+                ended.remove(session.viewer);
             }
             return forgotten;
         });
@@ -230,6 +246,7 @@ final class Sessions {
             return;
         }
         if (!session.isMember()) {
+            ended.remove(session.viewer);
             doubtPriority(session);
         }
         if (session.keepsPlace(ledger, slot)) {
@@ -259,6 +276,7 @@ final class Sessions {
     }
 
     private void end(Session session, long number, Reason reason) {
+        ended.add(session.viewer);
         session.setTier(0, 0);
         session.address = 0;
         session.source = 0;

@@ -150,7 +150,7 @@ final class StandbyAnnouncer {
             ViewerEndpoint to = session.endpoint();
             boolean stranded = session.isMember() && session.lastAgent != null && agents.toUs() != null;
             if (to != null && needsNotice(session) && (round < ROUNDS || stranded)) {
-                if (!notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
+                if (to.isCongested() || !notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
                     return;
                 }
                 notify(session, to, nowMs);

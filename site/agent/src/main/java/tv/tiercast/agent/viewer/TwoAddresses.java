@@ -25,6 +25,11 @@ record TwoAddresses(ViewerEndpoint checkedIn, ViewerEndpoint briefed) implements
     }
 
     @Override
+    public boolean isCongested() {
+        return checkedIn.isCongested() || briefed.isCongested();
+    }
+
+    @Override
     public long fingerprint() {
         return 31 * checkedIn.fingerprint() + briefed.fingerprint();
     }

@@ -10,6 +10,11 @@ public interface ViewerEndpoint {
     /** May lose the message. Called on the lane's loop. */
     void send(ToViewer message);
 
+    /** Whether messages that can wait should, to leave room for answers. */
+    default boolean isCongested() {
+        return false;
+    }
+
     /** The message as a datagram, to be sent later; null if the viewer speaks in none. */
     default @Nullable Datagram seal(ToViewer message) {
         return null;

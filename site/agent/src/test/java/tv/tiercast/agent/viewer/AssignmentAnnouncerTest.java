@@ -20,6 +20,7 @@ class AssignmentAnnouncerTest {
     private final List<Long> told = new ArrayList<>();
     private final List<Long> called = new ArrayList<>();
     private boolean woken;
+    private boolean congested;
     private final Allowance repeats = new Allowance(10_000, 500);
     private final AssignmentAnnouncer announcer = new AssignmentAnnouncer(() -> woken = true, repeats);
     private final List<Session> sessions =
@@ -32,6 +33,20 @@ class AssignmentAnnouncerTest {
         assertThat(told).hasSize(TELLINGS_PER_TURN);
         finish(1000);
         assertThat(told).hasSize(VIEWERS).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void viewersThatMayBeDarkWaitWhileThePortIsCongested() {
+        sessions.forEach(this::move);
+        congested = true;
+        announcer.tell(60_000);
+        finish(60_000);
+        assertThat(told).isEmpty();
+
+        congested = false;
+        announcer.tell(61_000);
+        finish(61_000);
+        assertThat(told).hasSize(VIEWERS);
     }
 
     @Test
@@ -137,6 +152,11 @@ class AssignmentAnnouncerTest {
                 if (message.hasRedirect()) {
                     called.add(viewer);
                 }
+            }
+
+            @Override
+            public boolean isCongested() {
+                return congested;
             }
 
             @Override

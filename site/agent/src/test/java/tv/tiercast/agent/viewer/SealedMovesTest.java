@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Ledger;
@@ -41,6 +42,19 @@ class SealedMovesTest {
             whenSent.run();
         }
         assertThat(moves.areSent()).isTrue();
+    }
+
+    @Test
+    void aViewerThatMayBeDarkIsLeftOutOfTheBurst() {
+        Ledger ledger = ledgerOf(3);
+        sessions.run(10_000, session -> {});
+        sessions.heard(sessions.findOrAdd(2));
+        List<Long> told = new ArrayList<>();
+
+        new SealedMoves(ledger, sessions)
+                .send((burst, whenSent) -> burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes()))));
+
+        assertThat(told).containsExactly(2L);
     }
 
     private Ledger ledgerOf(int viewers) {
