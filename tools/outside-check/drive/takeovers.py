@@ -86,7 +86,7 @@ class Takeovers:
     def _stumble(self, owner: str) -> None:
         """About as long as the standby's patience, so that the owner wakes in the middle of the takeover."""
         with self._faults.paused(owner, "brief pause", self._node):
-            time.sleep(self._draw.uniform(0.1, 0.2))
+            time.sleep(self._draw.uniform(0.5, 0.6))
 
     def _stand_in(self, owner: str) -> None:
         with self._faults.cut_off(self._half):

@@ -29,7 +29,7 @@ class AcrossMachinesIT {
                   - {at_s: 3.005, do: pause, node: controller-0, for_s: 1}
                   - {at_s: 7, do: pause, node: all-controllers, for_s: 1}
                   - {at_s: 4.5, do: kill, silent: true, node: agent-of-site-0, for_s: 0.5}
-                  - {at_s: 9, do: pause, node: agent-of-site-0, for_s: 0.5}
+                  - {at_s: 9, do: pause, node: agent-of-site-0, for_s: 0.9}
                 """);
         try (Ports ports = Ports.claim();
                 Distribution tiercast = new Distribution(home)) {

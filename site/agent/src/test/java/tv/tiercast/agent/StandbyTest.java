@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import org.junit.jupiter.params.provider.Arguments;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
@@ -22,26 +23,32 @@ import tv.tiercast.simulator.SimNetwork;
 
 class StandbyTest {
     private static final Address STANDBY = Address.loopback(7501);
+    /** From when an owner's pulses are late until it counts as silent. */
+    private static final long LONGER_IF_SILENT_MS = 400;
 
     private final AgentRig rig = new AgentRig();
     private final Player viewer = behindNat(rig.watching(1, 5));
     private final Machine standby = rig.startStandby("standby", STANDBY);
 
-    static Stream<Named<Consumer<AgentRig>>> failures() {
+    static Stream<Arguments> failures() {
         return Stream.of(
-                Named.of("kill", site -> site.agent.kill()),
-                Named.of("pause", site -> site.agent.pause()),
-                Named.of("power loss", site -> site.agent.powerLoss()));
+                failure("kill", site -> site.agent.kill(), 0),
+                failure("pause", site -> site.agent.pause(), LONGER_IF_SILENT_MS),
+                failure("power loss", site -> site.agent.powerLoss(), LONGER_IF_SILENT_MS));
+    }
+
+    private static Arguments failure(String name, Consumer<AgentRig> fault, long longerMs) {
+        return Arguments.of(Named.of(name, fault), longerMs);
     }
 
     @ParameterizedTest
     @MethodSource("failures")
-    void aMoveOnItsWayIsHeardInTimeAndIsNotPlannedAgain(Consumer<AgentRig> failure) {
+    void aMoveOnItsWayIsHeardInTimeAndIsNotPlannedAgain(Consumer<AgentRig> failure, long longerMs) {
         rig.run(100_000);
         rig.controllers.move(1, 800, 3_000);
         failure.accept(rig);
 
-        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+        rig.await("the move", 200 + longerMs, () -> viewer.assignment.getKbps() == 800);
         assertThat(rig.controllers.mends).isEmpty();
     }
 
@@ -116,7 +123,7 @@ class StandbyTest {
         rig.run(5_000);
         rig.cutOff();
 
-        rig.await("the takeover", 350, () -> epoch() == 2);
+        rig.await("the takeover", 750, () -> epoch() == 2);
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
     }
 
@@ -157,7 +164,7 @@ class StandbyTest {
 
         rig.controllers.move(1, 800, 0);
         standby.powerLoss();
-        rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+        rig.await("the move", 200 + LONGER_IF_SILENT_MS, () -> viewer.assignment.getKbps() == 800);
     }
 
     @Test
@@ -194,6 +201,30 @@ class StandbyTest {
     }
 
     @Test
+    void aFirstStallOfSomeTenthsOfASecondCostsNoTakeover() {
+        rig.run(15_000);
+        stallOwner(400);
+        assertThat(epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void norDoesSuchAGapInWhatTheOwnerHearsOfTheControllers() {
+        rig.run(5_000);
+        SimNetwork.Partition gap = rig.cutOff();
+        rig.run(300);
+        gap.heal();
+        rig.run(3_000);
+        assertThat(epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void anOwnerThatIsAskedToStopIsReplacedAtOnce() {
+        rig.run(3_000);
+        var unused = rig.agent.program(AgentNode.class).handOver();
+        rig.await("the takeover", 50, () -> epoch() == 2);
+    }
+
+    @Test
     void anOwnerWhosePulsesHaveBeenLateIsGivenLongerForAWhile() {
         rig.run(3_000);
         stallOwner(75);
@@ -203,7 +234,7 @@ class StandbyTest {
 
         rig.run(10_000);
         rig.agent.pause();
-        rig.await("the takeover", 150, () -> epoch() == 2);
+        rig.await("the takeover", 150 + LONGER_IF_SILENT_MS, () -> epoch() == 2);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.forwarder.PulsePatience.Verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashMap;
@@ -17,20 +18,23 @@ final class Pulses {
     /** The name keeps one agent from vouching for another. */
     private record LaneKey(String agent, long laneId) {}
 
+    private record Beat(Link link, boolean late) {}
+
     /** A loop checks all its links at once, since each wake-up costs more than the checks. */
     private final Map<Loop, Map<Link, Monitor>> monitorsByLoop = new ConcurrentHashMap<>();
 
-    private final Map<LaneKey, Link> beating = new ConcurrentHashMap<>();
+    private final Map<LaneKey, Beat> beating = new ConcurrentHashMap<>();
     private final LongConsumer onChange;
 
-    /** {@code onChange} hears, on any thread, of a lane that has fallen silent or begun to beat. */
+    /** {@code onChange} hears, on any thread, of a lane that is late, has fallen silent or beats again. */
     Pulses(LongConsumer onChange) {
         this.onChange = onChange;
     }
 
     /** Any thread may ask. */
-    boolean isBeating(Link agent, long laneId) {
-        return beating.containsKey(new LaneKey(agent.peer().name(), laneId));
+    Verdict verdictOn(Link agent, long laneId) {
+        Beat beat = beating.get(new LaneKey(agent.peer().name(), laneId));
+        return beat == null ? Verdict.SILENT : beat.late() ? Verdict.LATE : Verdict.PROMPT;
     }
 
     /** Call it, and {@link #onClose}, on the link's loop. */
@@ -56,31 +60,37 @@ final class Pulses {
     }
 
     private final class Monitor {
-        private final Link link;
+        private final Beat prompt;
+        private final Beat late;
         private final LaneKey key;
         private final PulsePatience patience = new PulsePatience();
 
         Monitor(Link link, long laneId) {
-            this.link = link;
+            this.prompt = new Beat(link, false);
+            this.late = new Beat(link, true);
             this.key = new LaneKey(link.peer().name(), laneId);
         }
 
         void onPulse() {
             patience.onPulse();
-            if (beating.put(key, link) == null) {
+            Beat before = beating.put(key, prompt);
+            if (before == null || before.late()) {
                 onChange.accept(key.laneId());
             }
         }
 
         void onSilence() {
-            if (beating.remove(key, link)) {
+            if (beating.remove(key, prompt) || beating.remove(key, late)) {
                 onChange.accept(key.laneId());
             }
         }
 
         private void check() {
-            if (patience.isOverAfterCheck()) {
+            Verdict verdict = patience.afterCheck();
+            if (verdict == Verdict.SILENT) {
                 onSilence();
+            } else if (verdict == Verdict.LATE && beating.replace(key, prompt, late)) {
+                onChange.accept(key.laneId());
             }
         }
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.forwarder.PulsePatience.Verdict;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -112,10 +113,14 @@ final class SiteAgents {
 
     private void publish() {
         AgentRoster.Builder next = AgentRoster.newBuilder();
-        attending.forEach((link, attendance) -> next.addEntriesBuilder()
-                .setAttendance(attendance)
-                .setName(link.peer().name())
-                .setSilent(!pulses.isBeating(link, attendance.getLaneId())));
+        attending.forEach((link, attendance) -> {
+            Verdict verdict = pulses.verdictOn(link, attendance.getLaneId());
+            next.addEntriesBuilder()
+                    .setAttendance(attendance)
+                    .setName(link.peer().name())
+                    .setSilent(verdict == Verdict.SILENT)
+                    .setLate(verdict == Verdict.LATE);
+        });
         AgentRoster before = roster;
         roster = next.build();
         if (!roster.equals(before)) {

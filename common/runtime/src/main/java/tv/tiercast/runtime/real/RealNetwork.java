@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.real;
 
+import io.netty.handler.ssl.SslContext;
 import com.google.common.base.Suppliers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -118,19 +119,26 @@ final class RealNetwork implements Network {
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.IP_TOS, Transport.CONTROL_TOS)
                 .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        new RealLink(channel, contexts.client(channel.alloc()), loop, handler, guard, failed).install();
-                    }
-                });
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
         lookups.execute(() -> {
             InetSocketAddress resolved = address.resolve();
             if (resolved.isUnresolved()) {
                 failed.accept("unknown host " + address.host());
                 return;
             }
+            SslContext secured;
+            try {
+                secured = contexts.client();
+            } catch (OperationFailedException e) {
+                failed.accept(String.valueOf(e.getMessage()));
+                return;
+            }
+            bootstrap.handler(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                    new RealLink(channel, secured.newHandler(channel.alloc()), loop, handler, guard, failed).install();
+                }
+            });
             loop.execute(() -> bootstrap.connect(resolved).addListener(connect -> {
                 if (!connect.isSuccess()) {
                     failed.accept(String.valueOf(connect.cause().getMessage()));

@@ -59,8 +59,9 @@ final class Tls {
         return current().server().newHandler(allocator);
     }
 
-    SslHandler client(ByteBufAllocator allocator) {
-        return current().client().newHandler(allocator);
+    /** It reads the key files, and takes a tenth of a second if they are new, so no loop may call it. */
+    SslContext client() {
+        return current().client();
     }
 
     private synchronized Contexts current() {

@@ -1,5 +1,7 @@
 package tv.tiercast.runtime.real;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -154,6 +156,26 @@ class RealPlatformTest {
         pki.issue(new Identity(Identity.Role.AGENT, "edge", SiteSet.parse("2")), List.of(), 1, folder.resolve("edge"));
         assertThat(List.of(server.next(), server.next())).containsExactly("open edge 2", "closed");
         assertThat(client.queue).containsExactly("open hub all", "closed", "open hub all");
+    }
+
+    @Test
+    void aLoopThatDialsDoesNotWaitForTheKeys() throws Exception {
+        Pki pki = Pki.create(folder);
+        Address address = listen(node(pki, "hub", "all"));
+        pki.issue(new Identity(Identity.Role.AGENT, "edge", SiteSet.ALL), List.of(), 1, folder.resolve("edge"));
+        Credentials keys = Credentials.load(folder.resolve("edge"));
+        RealPlatform dialer = keep(RealPlatform.start(keys));
+        Loop loop = dialer.newLoop("dial");
+        dialer.network().dial(address, loop, client);
+        assertThat(client.next()).isEqualTo("open hub all");
+
+        synchronized (keys) { // as while new ones are read
+            CompletableFuture<Void> ran = new CompletableFuture<>();
+            dialer.network().dial(address, loop, client);
+            loop.schedule(200, TimeUnit.MILLISECONDS, () -> ran.complete(null));
+            ran.get(10, TimeUnit.SECONDS);
+        }
+        assertThat(client.next()).isEqualTo("open hub all");
     }
 
     @Test

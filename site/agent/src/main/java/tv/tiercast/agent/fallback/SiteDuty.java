@@ -10,6 +10,9 @@ public interface SiteDuty {
     /** Whether the forwarder hears another agent that owns the site. */
     boolean ownerIsAlive();
 
+    /** Whether, what is more, that agent's pulses come on time. */
+    boolean ownerIsPrompt();
+
     /** Whether this agent would be the one to take the site over. */
     boolean isNextInLine();
 

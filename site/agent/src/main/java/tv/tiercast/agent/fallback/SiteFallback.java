@@ -143,7 +143,7 @@ public final class SiteFallback {
         Ledger delivered = backlog.delivered();
         Budget overdue = passed.addOverdue(delivered.budget(), backlog.budget(), nowMs);
         // A standby hears late of the records that its owner installs, so it cannot tell that one is overdue.
-        Budget declared = duty.ownsSite() || !duty.ownerIsAlive() ? overdue : delivered.budget();
+        Budget declared = duty.ownsSite() || !duty.ownerIsPrompt() ? overdue : delivered.budget();
         if (delivered.loadKbps() <= Math.min(capacityKbps, Budgets.effectiveKbps(declared))) {
             overSinceMs = NEVER;
             tableRead = false;
@@ -160,7 +160,7 @@ public final class SiteFallback {
     private boolean isStandbysTurn(long nowMs) {
         return duty.isNextInLine()
                 && (tableRead
-                        || !duty.ownerIsAlive()
+                        || !duty.ownerIsPrompt()
                         || (nowMs - overSinceMs >= OWNERS_TURN_MS && forOthers.draw(1, nowMs)));
     }
 
@@ -181,9 +181,9 @@ public final class SiteFallback {
         }
     }
 
-    /** An owner that has fallen silent may not have told the viewers of its own fallback either. */
+    /** An owner that stands still may not have told the viewers of its own fallback either. */
     private void tellAsStandby(FallbackOverlay fallback, long nowMs) {
-        if (fallback.number() == sentNumber || (duty.isNextInLine() && !duty.ownerIsAlive())) {
+        if (fallback.number() == sentNumber || (duty.isNextInLine() && !duty.ownerIsPrompt())) {
             long knownNumber = Math.max(toldNumber, fallback.message().getTableVersion());
             audience.tellInOwnersPlace(fallback.delivered(), knownNumber, nowMs);
             toldNumber = fallback.number();

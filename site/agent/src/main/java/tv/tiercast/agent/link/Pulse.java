@@ -17,17 +17,20 @@ import tv.tiercast.runtime.Redialer;
  */
 public final class Pulse implements LinkHandler {
     private static final long PERIOD_MS = 20;
-    private static final int PULSES_FOR_A_STUCK_LANE = 100;
+    /** With the forwarder's patience, this makes 2 s. */
+    private static final int PULSES_FOR_A_STUCK_LANE = 75;
+
     private static final long SILENCE_MS = 3_000;
 
     private final byte[] frame;
+    private final Loop loop;
     private final Redialer redialer;
     private volatile boolean laneRan;
-    private volatile boolean stopped;
     private int pulsesSinceLaneRan;
 
     public Pulse(Network network, Address forwarder, Loop loop, long laneId) {
         frame = ToForwarder.newBuilder().setPulse(laneId).build().toByteArray();
+        this.loop = loop;
         redialer = new Redialer(network, forwarder, loop, SILENCE_MS, this);
         loop.every(PERIOD_MS, MILLISECONDS, this::beat);
     }
@@ -37,16 +40,16 @@ public final class Pulse implements LinkHandler {
         laneRan = true;
     }
 
-    /** For good, so that a standby takes the lane's sites. */
+    /** For good, so that a standby takes the lane's sites at once. */
     public void stop() {
-        stopped = true;
+        loop.execute(redialer::close);
     }
 
     private void beat() {
         pulsesSinceLaneRan = laneRan ? 0 : pulsesSinceLaneRan + 1;
         laneRan = false;
         Link link = redialer.link();
-        if (link != null && !stopped && pulsesSinceLaneRan < PULSES_FOR_A_STUCK_LANE) {
+        if (link != null && pulsesSinceLaneRan < PULSES_FOR_A_STUCK_LANE) {
             link.send(frame);
         }
     }

@@ -12,9 +12,10 @@ import tv.tiercast.protocol.viewer.Standby;
  *
  * @param alive those whose pulses the forwarder hears, this agent among them
  * @param owner another agent that is alive and owns the site
+ * @param ownerIsLate whether that one's pulses are overdue
  * @param line those that own nothing, in the order in which they would take over; this agent may be among them
  */
-record Colleagues(List<Attendance> alive, @Nullable Attendance owner, List<Attendance> line) {
+record Colleagues(List<Attendance> alive, @Nullable Attendance owner, boolean ownerIsLate, List<Attendance> line) {
 
     private static final int MAX_NAMED = 4;
     private static final int MAX_NAMED_BYTES = 300;
@@ -33,7 +34,9 @@ record Colleagues(List<Attendance> alive, @Nullable Attendance owner, List<Atten
                 .filter(agent -> agent.getEpoch() == 0)
                 .sorted(Comparator.comparing(agent -> !agent.getInTouch()))
                 .toList();
-        return new Colleagues(alive, owner, line);
+        boolean late = roster.getEntriesList().stream()
+                .anyMatch(entry -> entry.getLate() && entry.getAttendance().equals(owner));
+        return new Colleagues(alive, owner, late, line);
     }
 
     boolean isAlive(long laneId) {

@@ -25,11 +25,11 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     /** An owner that we have never seen may still be dialling a forwarder that has just started. */
     private static final long NEW_FORWARDER_US = 2_500_000;
     /** Or news of its grant may have reached us before it could tell the forwarder. */
-    private static final long NEW_OWNER_MS = 500;
+    private static final long NEW_OWNER_MS = 1_500;
     /** Longer than an owner takes to dial the controllers again once a cut-off of the whole site has ended. */
     private static final long SERVED_MS = 3_000;
-    /** Time for the owner to take its complaint back, if the controllers have just found their voice. */
-    private static final long CROSSING_MS = 25;
+    /** Time for an owner on a busy machine to take its complaint back. It ends before that would refuse requests as cut off. */
+    private static final long CROSSING_MS = 500;
 
     /** The same if our own links have been losing segments too. */
     private static final long SHARED_LOSS_MS = 3_000;
@@ -142,7 +142,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
 
     /** Whether the site has an owner that gives no cause for doubt, and we hear all that we should. */
     boolean isAtRest() {
-        return hearing.isSteady() && (ownership.owned() || (ownerIsAlive() && complaintMs == NEVER));
+        return hearing.isSteady() && (ownership.owned() || (ownerIsPrompt() && complaintMs == NEVER));
     }
 
     /** Why this agent should replace the site's owner now; null if it should not. */
@@ -223,6 +223,11 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     @Override
     public boolean ownerIsAlive() {
         return colleagues != null && colleagues.owner() != null;
+    }
+
+    @Override
+    public boolean ownerIsPrompt() {
+        return colleagues != null && colleagues.owner() != null && !colleagues.ownerIsLate();
     }
 
     /** The standby, if it could be granted the site now. */
