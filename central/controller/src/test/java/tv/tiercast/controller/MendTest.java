@@ -1,5 +1,9 @@
 package tv.tiercast.controller;
 
+import java.util.function.UnaryOperator;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.core.ledger.Groups;
+import tv.tiercast.core.lineup.BuiltIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -187,6 +191,56 @@ class MendTest {
 
         assertThat(agent.ledger.contains(21)).isNotEqualTo(withdrawn);
         assertThat(agent.ledger.parked()).isZero();
+    }
+
+    @Test
+    void aFallbackThatOvertookAnAdmissionIsAnsweredThoughItsViewersDeviceHasBeenRemoved() {
+        Mend.Builder question = fallen(LOWEST_TIERS_KBPS);
+        agent.request(21, 2);
+        cluster.await("the admission", () -> agent.ledger.contains(21));
+        String device = table.device(0);
+        reconfigure(network -> {
+            network.getDevicesBuilderList().stream()
+                    .filter(each -> each.getName().equals(device))
+                    .forEach(each -> each.setName("another"));
+            return network;
+        });
+
+        answerTo(question);
+
+        assertThat(agent.ledger.loadKbps()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "10"})
+    void aWithdrawnChangeGoesBackToItsChannelAsTheCatalogNowHasIt(int lessKbps) {
+        Mend.Builder question = fallen(table.loadKbps() - 1);
+        Ledger delivered = Ledger.fromSnapshot(table.site(), question.getTable());
+        question.setLinkKbps(delivered.loadKbps());
+        int heldKbps = delivered.kbps(delivered.slotOf(3));
+        assertThat(heldKbps).as("the fallback has spared it").isEqualTo(table.kbps(table.slotOf(3)));
+        agent.priority = Priority.BASIC;
+        agent.request(3, 16);
+        cluster.await("the change", () -> agent.ledger.throughSeq() == 21);
+        long address = BuiltIn.address(99, 0);
+        reconfigure(network -> {
+            network.getChannelsBuilder(3).getTiersBuilderList().stream()
+                    .filter(tier -> tier.getKbps() == heldKbps)
+                    .forEach(tier -> tier.setKbps(heldKbps - lessKbps).setAddress(address));
+            return network;
+        });
+
+        assertThat(answerTo(question).getWithdrawnList()).containsExactly(3L);
+
+        Groups groups = agent.ledger.groups();
+        assertThat(groups.next(groups.first(4))).isEqualTo(Ledger.NONE);
+        assertThat(groups.kbps(groups.first(4))).isEqualTo(heldKbps - lessKbps);
+        assertThat(groups.address(groups.first(4))).isEqualTo(address);
+    }
+
+    private void reconfigure(UnaryOperator<NetworkConfig.Builder> change) {
+        cluster.configure(change);
+        cluster.await("the new catalog", () -> agent.ledger.configVersion() > table.configVersion());
     }
 
     @Test

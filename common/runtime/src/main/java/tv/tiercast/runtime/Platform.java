@@ -1,5 +1,6 @@
 package tv.tiercast.runtime;
 
+import org.slf4j.LoggerFactory;
 import java.nio.file.Path;
 
 /**
@@ -31,6 +32,11 @@ public interface Platform extends AutoCloseable {
 
     /** Stops the node at once and reports the cause. */
     void fail(String cause, Throwable error);
+
+    /** Reports a bug that the node has contained. A simulation still fails on it. */
+    default void survive(String cause, RuntimeException error) {
+        LoggerFactory.getLogger(Platform.class).error("Carrying on, though {}", cause, error);
+    }
 
     /** Stops every loop and closes every socket and file. */
     @Override

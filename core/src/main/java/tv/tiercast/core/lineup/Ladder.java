@@ -130,9 +130,9 @@ public final class Ladder {
         return tier < 0 ? 0 : 1 << tier;
     }
 
-    /** The tiers that a device can play, within the {@link CodecRule}: bit t for tier t. */
+    /** The tiers that a device can play, within the {@link CodecRule}: bit t for tier t. None for a device that the lineup lacks. */
     public int playable(int device) {
-        return playableByDevice[device];
+        return device < 0 ? 0 : playableByDevice[device];
     }
 
     /** The tiers at or below a rate, as bits. */

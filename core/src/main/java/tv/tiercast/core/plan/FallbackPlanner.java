@@ -62,6 +62,20 @@ public final class FallbackPlanner {
                 .build();
     }
 
+    /** Whether the table can have been planned under this lineup. A cluster that has lost a catalog may use its number again. */
+    public static boolean knows(Ledger table, Lineup lineup) {
+        Groups groups = table.groups();
+        for (int group = 0; group < groups.limit(); group++) {
+            if (groups.isOpen(group) && groups.kbps(group) > 0) {
+                Ladder ladder = lineup.ladder(groups.channel(group));
+                if (ladder == null || ladder.tierOf(groups.kbps(group)) < 0) {
+                    return false;
+                }
+            }
+        }
+        return lineup.version() == table.configVersion();
+    }
+
     private CohortRules fit(long budgetKbps) {
         for (int slot = 0; slot < table.size(); slot++) {
             viewersByCohort[table.group(slot) * cohortsPerGroup + CohortRuleWriter.cohortOf(table, slot)]++;

@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.agent.site.GuardedSite;
+import com.google.common.collect.Collections2;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -43,12 +45,12 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     private final Controllers controllers;
     private final ForwarderLink forwarder;
     private final Ladders ladders = new Ladders();
-    private final Int2ObjectLinkedOpenHashMap<AgentSite> sites = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<GuardedSite> sites = new Int2ObjectLinkedOpenHashMap<>();
     private final ViewerUdpPort door;
     private final long id;
     private final Pulse pulse;
-    private final Set<AgentSite> cutSites = new HashSet<>();
-    private List<AgentSite> woken = new ArrayList<>();
+    private final Set<GuardedSite> cutSites = new HashSet<>();
+    private List<GuardedSite> woken = new ArrayList<>();
 
     AgentLane(Platform platform, Loop loop, Loop pulses, LaneSettings settings, AgentSettings agent) {
         this.loop = loop;
@@ -83,13 +85,13 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
 
     @Override
     public @Nullable ViewerMessageHandler reception(int number) {
-        AgentSite site = sites.get(number);
+        AgentSite site = site(number);
         return site == null ? null : site.reception();
     }
 
     @Override
     public boolean serves(int number) {
-        AgentSite site = sites.get(number);
+        AgentSite site = site(number);
         long nowMs = clock.nowMs();
         // An agent that hears nobody cannot know that it has been replaced.
         return site != null
@@ -99,14 +101,14 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
 
     /** Completes when the lane may stop. */
     CompletableFuture<Void> handOver() {
-        return ShutdownHandover.begin(loop, clock, pulse, sites.values());
+        return ShutdownHandover.begin(loop, clock, pulse, Collections2.transform(sites.values(), GuardedSite::site));
     }
 
     @Override
     public void onSiteMessage(ControllerLink from, ToSite message) {
-        AgentSite site = sites.get(message.getSite());
-        if (site != null) {
-            site.onControllerMessage(from, message);
+        GuardedSite guarded = sites.get(message.getSite());
+        if (guarded != null) {
+            guarded.run(site -> site.onControllerMessage(from, message));
         }
     }
 
@@ -117,7 +119,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
 
     @Override
     public void onRoutesChanged() {
-        sites.values().forEach(AgentSite::wake);
+        sites.values().forEach(guarded -> guarded.run(AgentSite::wake));
     }
 
     @Override
@@ -127,13 +129,18 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
 
     @Override
     public void onForwarderEvent(ForwarderEvent event) {
-        AgentSite site = sites.get(event.getSite());
-        if (site != null) {
-            site.onForwarderEvent(event);
-            if (site.isFallingBack()) {
-                cutSites.add(site);
+        GuardedSite guarded = sites.get(event.getSite());
+        if (guarded != null) {
+            guarded.onForwarderEvent(event);
+            if (guarded.site().isFallingBack()) {
+                cutSites.add(guarded);
             }
         }
+    }
+
+    private @Nullable AgentSite site(int number) {
+        GuardedSite guarded = sites.get(number);
+        return guarded == null ? null : guarded.site();
     }
 
     private void start(Platform platform, LaneSettings settings, AgentSettings agent) {
@@ -152,7 +159,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
                 new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop),
                 this::wake);
         double count = settings.sites().size();
-        settings.sites().stream().forEach(site -> sites.put(site, new AgentSite(site, sites.size() / count, services)));
+        settings.sites().stream().forEach(site -> sites.put(site, new GuardedSite(site, sites.size() / count, services)));
         door.open();
         controllers.start(agent.controllers());
         forwarder.start(platform.network(), settings.route(settings.forwarder()), loop);
@@ -167,13 +174,13 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         if (woken.isEmpty()) {
             loop.execute(this::advanceWoken);
         }
-        woken.add(site);
+        woken.add(sites.get(site.id()));
     }
 
     private void advanceWoken() {
         long nowMs = clock.nowMs();
         // A site that wakes itself again waits for the next turn.
-        List<AgentSite> due = woken;
+        List<GuardedSite> due = woken;
         woken = new ArrayList<>();
         due.forEach(site -> site.advance(nowMs));
         flush(nowMs);
@@ -187,7 +194,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     private boolean hasCutUnderWay() {
-        cutSites.removeIf(site -> !site.isFallingBack());
+        cutSites.removeIf(guarded -> !guarded.site().isFallingBack());
         return !cutSites.isEmpty();
     }
 

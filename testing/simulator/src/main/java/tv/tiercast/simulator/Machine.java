@@ -26,6 +26,7 @@ public final class Machine {
     private @Nullable Object program;
     private @Nullable NodeFailedException failure;
     private boolean toleratesFailure;
+    private boolean expectsBugs;
     private long wallOffsetMs;
     private long hiccupNanos = 500_000;
     private long taskNanos;
@@ -135,6 +136,15 @@ public final class Machine {
 
     public void setToleratesFailure(boolean tolerates) {
         toleratesFailure = tolerates;
+    }
+
+    /** From now on, a bug that the program contains is no failure. */
+    public void expectBugs() {
+        expectsBugs = true;
+    }
+
+    boolean expectsBugs() {
+        return expectsBugs;
     }
 
     /** Why the program stopped itself since its newest start. */

@@ -77,6 +77,13 @@ final class SimProcess implements Platform {
     }
 
     @Override
+    public void survive(String cause, RuntimeException error) {
+        if (!machine.expectsBugs()) {
+            fail(cause, error);
+        }
+    }
+
+    @Override
     public void close() {
         if (alive) {
             machine.exit();

@@ -133,10 +133,27 @@ final class Withdrawals {
         if (held == Ledger.NONE) {
             return back.setGone(true).build();
         }
-        return MendAnswer.asPlaced(back, table, held)
+        return underLineup(MendAnswer.asPlaced(back, table, held), held)
                 .setRequestKey(table.requestKey(held))
                 .setPriority(table.priority(held))
                 .setDevice(table.device(held))
                 .build();
+    }
+
+    /** The table may be of an earlier catalog, whose tier or address has gone since. */
+    private Change.Builder underLineup(Change.Builder place, int held) {
+        Ladder ladder = lineup.ladder(place.getChannel());
+        int options = ladder == null ? 0 : ladder.options(lineup.device(table.device(held)), place.getKbps());
+        if (ladder == null || options == 0 || place.getKbps() == 0) {
+            return place.setKbps(0).clearAddress().clearSource();
+        }
+        int tier = Integer.numberOfTrailingZeros(Integer.highestOneBit(options));
+        place.setKbps(ladder.kbps(tier));
+        // Whoever enters a group gives it its address. If an open one's is out of date, the planner tells all its members.
+        Groups groups = ledger.groups();
+        int group = groups.find(place.getChannel(), place.getKbps());
+        return group == Ledger.NONE
+                ? place.setAddress(ladder.address(tier)).setSource(ladder.source(tier))
+                : place.setAddress(groups.address(group)).setSource(groups.source(group));
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.fallback;
 
+import java.util.Objects;
+import tv.tiercast.core.plan.FallbackPlanner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.EnumSet;
@@ -23,6 +25,7 @@ final class FallbackObstacles {
     private final ForwarderFitness forwarder;
     private final Set<FallbackObstacle> counted = EnumSet.noneOf(FallbackObstacle.class);
     private final IntArrayList counts = new IntArrayList(0);
+    private @Nullable Lineup unplannable;
 
     FallbackObstacles(SiteDuty duty, InstallBacklog backlog, ForwarderFitness forwarder) {
         this.duty = duty;
@@ -48,6 +51,12 @@ final class FallbackObstacles {
     /** The site is no longer overloaded. */
     void onFitted() {
         counted.clear();
+        unplannable = null;
+    }
+
+    /** This catalog has proved not to be the table's, so the present cut is left to the controllers. */
+    void onUnplannable(Lineup lineup) {
+        unplannable = lineup;
     }
 
     /** By the obstacles' numbers. */
@@ -68,7 +77,7 @@ final class FallbackObstacles {
             return FallbackObstacle.DOUBTED_TABLE;
         }
         Ledger delivered = backlog.delivered();
-        if (lineup == null || lineup.version() != delivered.configVersion()) {
+        if (lineup == null || Objects.equals(unplannable, lineup) || !FallbackPlanner.knows(delivered, lineup)) {
             return FallbackObstacle.OTHER_CATALOG;
         }
         int maxRecords = Math.min(forwarder.maxRecords(), duty.maxFallbackRecords());

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.fallback;
 
+import java.util.function.BiConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class SiteFallback {
     private final Audience audience;
     private final Ladders ladders;
     private final Allowance forOthers;
+    private final BiConsumer<String, RuntimeException> survive;
     private final FallbackObstacles obstacles;
     private final PassedCuts passed = new PassedCuts();
     private FallbackState state = FallbackState.NONE;
@@ -56,13 +58,15 @@ public final class SiteFallback {
             Installer installer,
             Audience audience,
             Ladders ladders,
-            Allowance forOthers) {
+            Allowance forOthers,
+            BiConsumer<String, RuntimeException> survive) {
         this.duty = duty;
         this.backlog = backlog;
         this.installer = installer;
         this.audience = audience;
         this.ladders = ladders;
         this.forOthers = forOthers;
+        this.survive = survive;
         this.obstacles = new FallbackObstacles(duty, backlog, installer.fitness());
     }
 
@@ -97,13 +101,26 @@ public final class SiteFallback {
         }
         if (due && cut != null && lineup != null && installer.isSettled()) {
             CutStage.HEARD.reachedBy(backlog.delivered().site());
-            SiteRecord record = FallbackPlanner.plan(backlog.delivered(), lineup, cut);
-            CutStage.PLANNED.reachedBy(record.getSite());
-            installer.fallBack(record, duty.highestEpoch(), FallbackObstacles.leaseEndMs(shard), nowMs);
-            sentNumber = record.getVersion();
-            sentMs = nowMs;
+            SiteRecord record = plan(lineup, cut);
+            if (record != null) {
+                CutStage.PLANNED.reachedBy(record.getSite());
+                installer.fallBack(record, duty.highestEpoch(), FallbackObstacles.leaseEndMs(shard), nowMs);
+                sentNumber = record.getVersion();
+                sentMs = nowMs;
+            }
         }
         review(due, nowMs);
+    }
+
+    /** Starting the site afresh would only meet the same table and catalog again, and keep the cut from the controllers too. */
+    private @Nullable SiteRecord plan(Lineup lineup, Budget cut) {
+        try {
+            return FallbackPlanner.plan(backlog.delivered(), lineup, cut);
+        } catch (RuntimeException e) {
+            survive.accept("site " + backlog.delivered().site() + " has no fallback under this catalog", e);
+            obstacles.onUnplannable(lineup);
+            return null;
+        }
     }
 
     /** Call it before the forwarder's confirmation is taken, which may come before the next {@link #advance}. */

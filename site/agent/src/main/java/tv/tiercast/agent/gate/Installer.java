@@ -159,7 +159,9 @@ public final class Installer {
      * @param leaseEndMs until when the site may fall back; 0 if it may not
      */
     public void onTable(Table table, long epoch, long ownClockId, ByteString note, long leaseEndMs) {
-        if (tablesAwaited == 0 || --tablesAwaited > 0) {
+        // A table is sent without its contents to whoever has them, which may be this site before it started afresh.
+        boolean unreadable = !table.getSnapshot().hasBudget() && table.getSnapshot().getVersion() > backlog.installed().version();
+        if (unreadable || tablesAwaited == 0 || --tablesAwaited > 0) {
             return;
         }
         savedNote = table.getNote();

@@ -73,27 +73,35 @@ public final class AgentSite implements Standing {
     private int attaches;
     private String lastError = "";
 
-    /** The phase, from 0 to 1, is where in each period its digests fall, so that the sites of a lane take turns. */
-    public AgentSite(int id, double phase, LaneServices lane) {
+    AgentSite(int id, double phase, LaneServices lane, SiteFailure failure) {
         this.id = id;
         this.lane = lane;
         ownership = new SiteOwnership(lane.platform()::randomLong);
-        ownerDetector = new OwnerFailureDetector(id, ownership, lane);
+        ownerDetector = new OwnerFailureDetector(id, ownership, lane, failure);
         keyring = new Keyring(id, lane.platform()::wallMs);
         backlog = new InstallBacklog(id);
         gate = new InstallGate(backlog);
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
         audience = new Audience(id, keyring, lane.viewers(), this);
         fallback = new SiteFallback(
-                ownerDetector, backlog, installer, audience, lane.viewers().ladders(), lane.fallbacks());
+                ownerDetector, backlog, installer, audience, lane.viewers().ladders(), lane.fallbacks(), lane.platform()::survive);
         briefings = new Briefings(id, audience.briefs(), backlog, lane.forwarder());
-        claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane);
+        claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane, failure.count() == 0);
         concerns = new SiteConcerns(id, audience, lane.log());
         digests = new Digests(audience, backlog);
         leaderClient = new LeaderClient(id, ownership, backlog, gate, audience, digests, fallback);
         offer = new LedgerOffer(ownership, ownerDetector, installer);
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         surveyAtMs = lane.clock().nowMs() / Digests.PERIOD_MS * Digests.PERIOD_MS + Digests.offsetMs(phase);
+    }
+
+    public int id() {
+        return id;
+    }
+
+    /** Tells the site's other agents that this one neither owns it nor can take it for now. */
+    void stepBack() {
+        ownerDetector.stepBack(lane.clock().nowMs());
     }
 
     /** What viewers hold. */
@@ -233,7 +241,7 @@ public final class AgentSite implements Standing {
             } else if (caughtUp && !keyring.isEmpty() && !forwarderDown && !shard.cutOff(nowMs)) {
                 audience.run(Digests.PERIOD_MS, nowMs);
                 Attendance standby = ownerDetector.readyStandby();
-                digests.setVitals(standby, concerns.review(standby != null, nowMs));
+                digests.setVitals(standby, concerns.review(standby != null, ownerDetector.failures(), nowMs));
             }
         }
 

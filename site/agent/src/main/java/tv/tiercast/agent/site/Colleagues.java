@@ -84,8 +84,8 @@ record Colleagues(List<Attendance> alive, @Nullable Attendance owner, boolean ow
     /** Of the other agents that are alive; 0 if there is none. */
     long fingerprintWithout(long laneId) {
         return alive.stream()
-                .mapToLong(Attendance::getLaneId)
-                .filter(other -> other != laneId)
+                .filter(other -> other.getLaneId() != laneId)
+                .mapToLong(other -> other.getLaneId() + other.getFreshStarts())
                 .sum();
     }
 }

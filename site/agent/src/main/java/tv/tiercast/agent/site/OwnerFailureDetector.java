@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.fallback.SiteDuty;
 import tv.tiercast.agent.link.Hearing;
@@ -39,6 +40,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     private final int site;
     private final SiteOwnership ownership;
     private final LaneServices lane;
+    private final SiteFailure failure;
     private final Hearing hearing = new Hearing();
     // Null while the forwarder is out of reach.
     private @Nullable AgentRoster roster;
@@ -59,10 +61,11 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     private long complaintMs = NEVER;
     private long answeredMs;
 
-    OwnerFailureDetector(int site, SiteOwnership ownership, LaneServices lane) {
+    OwnerFailureDetector(int site, SiteOwnership ownership, LaneServices lane, SiteFailure failure) {
         this.site = site;
         this.ownership = ownership;
         this.lane = lane;
+        this.failure = failure;
     }
 
     /** Null when the link to the forwarder opens or closes. */
@@ -115,23 +118,44 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 && (attendance == null
                         || attendance.getEpoch() != ownership.epoch()
                         || attendance.getInTouch() != hearing.inTouch()
+                        || !attendance.getFailure().equals(failure.shown(nowMs))
                         || !attendance.getFollowed().equals(followed))) {
-            attendance = Attendance.newBuilder()
-                    .setLaneId(lane.id())
-                    .setViewerAddress(lane.viewerAddress())
+            attendance = introduction(nowMs)
                     .setEpoch(ownership.epoch())
                     .setInTouch(hearing.inTouch())
-                    .setVersion(Release.VERSION)
                     .setFollowed(followed)
-                    .setTakesFallbacks(true)
-                    .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
+                    .setFreshStarts(failure.count())
                     .build();
-            lane.forwarder()
-                    .send(ForwarderCall.newBuilder()
-                            .setSite(site)
-                            .setAttend(attendance)
-                            .build());
+            attend(attendance);
         }
+    }
+
+    void stepBack(long nowMs) {
+        attend(introduction(nowMs).build());
+    }
+
+    private Attendance.Builder introduction(long nowMs) {
+        return Attendance.newBuilder()
+                .setLaneId(lane.id())
+                .setViewerAddress(lane.viewerAddress())
+                .setVersion(Release.VERSION)
+                .setTakesFallbacks(true)
+                .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
+                .setFailure(failure.shown(nowMs));
+    }
+
+    private void attend(Attendance entry) {
+        lane.forwarder().send(ForwarderCall.newBuilder().setSite(site).setAttend(entry).build());
+    }
+
+    /** Which of the site's agents have lately had to start it afresh, and why. */
+    List<String> failures() {
+        return roster == null
+                ? List.of()
+                : roster.getEntriesList().stream()
+                        .filter(entry -> !entry.getAttendance().getFailure().isEmpty())
+                        .map(entry -> entry.getName() + " (" + entry.getAttendance().getFailure() + ")")
+                        .toList();
     }
 
     /** In place of {@link #advance}, for a site at rest. Returns whether it may rest on. */

@@ -28,12 +28,12 @@ final class OwnershipClaimer {
     private @Nullable String claimedFor;
 
     OwnershipClaimer(
-            SiteOwnership ownership, OwnerFailureDetector ownerDetector, Briefings briefings, LaneServices lane) {
+            SiteOwnership ownership, OwnerFailureDetector ownerDetector, Briefings briefings, LaneServices lane, boolean firstStart) {
         this.ownership = ownership;
         this.ownerDetector = ownerDetector;
         this.briefings = briefings;
         this.lane = lane;
-        this.seizing = lane.role() == StartingRole.TAKE_OVER;
+        this.seizing = firstStart && lane.role() == StartingRole.TAKE_OVER;
     }
 
     boolean isSeizing() {

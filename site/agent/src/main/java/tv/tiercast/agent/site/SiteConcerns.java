@@ -45,7 +45,7 @@ final class SiteConcerns {
         standbyDueMs = nowMs + (tookOver ? NO_STANDBY_MS : FIRST_STANDBY_MS);
     }
 
-    List<Concern> review(boolean hasStandby, long nowMs) {
+    List<Concern> review(boolean hasStandby, List<String> failures, long nowMs) {
         List<Concern> concerns = new ArrayList<>();
         standbyDueMs = hasStandby ? nowMs + NO_STANDBY_MS : standbyDueMs;
         hadSecondAgent |= hasStandby;
@@ -53,6 +53,9 @@ final class SiteConcerns {
             concerns.add(concern("no_standby", false, "no standby is ready to take over from it").toBuilder()
                     .setAdvice(!hadSecondAgent)
                     .build());
+        }
+        if (!failures.isEmpty()) {
+            concerns.add(concern("site_failed", true, "it had to be started afresh in agent " + Concerns.few(failures)));
         }
         if (isMany(silence.silent(), silence.members())) {
             concerns.add(concern(

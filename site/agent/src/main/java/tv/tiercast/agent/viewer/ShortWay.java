@@ -3,7 +3,6 @@ package tv.tiercast.agent.viewer;
 import static java.util.Objects.requireNonNull;
 import static tv.tiercast.runtime.DatagramBatch.MAX_SIZE;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.runtime.DatagramBatch;
@@ -23,7 +22,6 @@ final class ShortWay {
 
     private final Entrance lane;
     private final DatagramShedder shedder;
-    private final Int2ObjectOpenHashMap<ViewerMessageHandler> bySite = new Int2ObjectOpenHashMap<>();
     private final FlatMessage message = new FlatMessage();
     private final SessionRow.Cursor row = new SessionRow.Cursor();
     private final CheckInAnswer answer = new CheckInAnswer();
@@ -50,7 +48,7 @@ final class ShortWay {
         for (int i = 0; i < batch.size(); i++) {
             byte[] data = batch.data(i);
             ViewerMessageHandler reception = Datagrams.is(Datagrams.FROM_VIEWER, data, batch.length(i))
-                    ? receptionOf(Datagrams.site(data))
+                    ? lane.reception(Datagrams.site(data))
                     : null;
             receptions[i] = reception;
             if (reception != null) {
@@ -116,16 +114,5 @@ final class ShortWay {
             batch.reply(index, answer.datagram, length);
         }
         return Outcome.TAKEN;
-    }
-
-    private @Nullable ViewerMessageHandler receptionOf(int site) {
-        ViewerMessageHandler reception = bySite.get(site);
-        if (reception == null) {
-            reception = lane.reception(site);
-            if (reception != null) {
-                bySite.put(site, reception);
-            }
-        }
-        return reception;
     }
 }

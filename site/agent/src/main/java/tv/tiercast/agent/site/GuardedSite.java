@@ -1,0 +1,88 @@
+package tv.tiercast.agent.site;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one site's bad state from stopping the agent, and with it every other site. A site that throws is dropped, and
+ * begins again from its forwarder's table, as after a restart. Its standby takes over meanwhile.
+ */
+public final class GuardedSite {
+    private static final long FIRST_PAUSE_MS = 1_000;
+    private static final long LONGEST_PAUSE_MS = 8_000;
+    private static final long CALM_MS = 60_000;
+    private static final long RUNNING = Long.MIN_VALUE;
+
+    private final int id;
+    private final double phase;
+    private final LaneServices lane;
+    private AgentSite site;
+    private SiteFailure failure = SiteFailure.NONE;
+    private long pauseMs;
+    private long resumeAtMs = RUNNING;
+    private boolean forwarderUp;
+    /** The forwarder sends it only when it changes. */
+    private @Nullable ForwarderEvent roster;
+
+    /** The phase, from 0 to 1, is where in each period its digests fall, so that the sites of a lane take turns. */
+    public GuardedSite(int id, double phase, LaneServices lane) {
+        this.id = id;
+        this.phase = phase;
+        this.lane = lane;
+        site = new AgentSite(id, phase, lane, failure);
+    }
+
+    /** Do not keep it. */
+    public AgentSite site() {
+        return site;
+    }
+
+    /** Does nothing in the pause after a failure. */
+    public void run(Consumer<AgentSite> event) {
+        try {
+            if (resumeAtMs == RUNNING) {
+                event.accept(site);
+            }
+        } catch (RuntimeException e) {
+            startAfresh(e);
+        }
+    }
+
+    public void advance(long nowMs) {
+        if (resumeAtMs != RUNNING && nowMs >= resumeAtMs) {
+            resumeAtMs = RUNNING;
+            run(this::resume);
+        }
+        run(running -> running.advance(nowMs));
+    }
+
+    public void onForwarderLink(boolean up) {
+        forwarderUp = up;
+        roster = null;
+        run(running -> running.onForwarderLink(up));
+    }
+
+    public void onForwarderEvent(ForwarderEvent event) {
+        roster = event.hasRoster() ? event : roster;
+        run(running -> running.onForwarderEvent(event));
+    }
+
+    private void resume(AgentSite fresh) {
+        fresh.onForwarderLink(forwarderUp);
+        if (roster != null) {
+            fresh.onForwarderEvent(roster);
+        }
+    }
+
+    private void startAfresh(RuntimeException error) {
+        lane.platform().survive("site " + id + " has failed, and starts afresh", error);
+        long nowMs = lane.clock().nowMs();
+        boolean again = failure.count() > 0 && nowMs - failure.atMs() < CALM_MS;
+        pauseMs = again ? Math.min(LONGEST_PAUSE_MS, 2 * pauseMs) : FIRST_PAUSE_MS;
+        resumeAtMs = nowMs + pauseMs;
+        failure = failure.andThen(error, nowMs);
+        site = new AgentSite(id, phase, lane, failure);
+        site.stepBack();
+    }
+}
