@@ -17,7 +17,8 @@ Two more judgements had as little slack, and we widened them by reading. An owne
 - The tester proposed real-time priority for the collector's threads. That needs a privilege that many sites and test machines lack, and does nothing for a throttled container or a stolen virtual core. We did not build it.
 - We first built 1 s of patience. In simulation a request at a silent owner then took 1,028 ms, and the checker allows a takeover 1 s. Two paused agents in a row would also have used up a request's 2 s. 500 ms is nearly twice the longest pause that was seen, and needs no checker changed.
 
-**`StandbyIT`.** It starts its nodes together, so the owner is still rehearsing cuts, with much garbage, while other processes start. EXPERIMENT
+**`StandbyIT`.** It starts its nodes together, so the owner is still rehearsing cuts, with much garbage, while other processes start. We did not make the test itself fail, but played its start: four fresh clusters on two cores, each with 48 busy programs for its first 20 s.
+0.4.0 had one needless takeover with real-time priority and one without, both because the forwarder no longer heard the owner. This build had none in either. With 12 busy programs neither build had any. That is a small sample, and agrees with the cause above.
 
 **Tests.** `StandbyTest.aFirstStallOfSomeTenthsOfASecondCostsNoTakeover`, `norDoesSuchAGapInWhatTheOwnerHearsOfTheControllers` and `anOwnerThatIsAskedToStopIsReplacedAtOnce`.
 

@@ -1,13 +1,10 @@
 package tv.tiercast.controller;
 
-import java.util.function.UnaryOperator;
-import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.core.ledger.Groups;
-import tv.tiercast.core.lineup.BuiltIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,9 +12,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.FallbackPlanner;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;

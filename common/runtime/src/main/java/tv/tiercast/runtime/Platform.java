@@ -1,7 +1,7 @@
 package tv.tiercast.runtime;
 
-import org.slf4j.LoggerFactory;
 import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that a node may touch outside its own memory. Node logic uses no other clock, thread, socket,

@@ -1,9 +1,8 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.agent.site.GuardedSite;
-import com.google.common.collect.Collections2;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Collections2;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.AgentSite;
+import tv.tiercast.agent.site.GuardedSite;
 import tv.tiercast.agent.site.LaneServices;
 import tv.tiercast.agent.viewer.Allowance;
 import tv.tiercast.agent.viewer.Entrance;
@@ -159,7 +159,8 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
                 new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop),
                 this::wake);
         double count = settings.sites().size();
-        settings.sites().stream().forEach(site -> sites.put(site, new GuardedSite(site, sites.size() / count, services)));
+        settings.sites().stream()
+                .forEach(site -> sites.put(site, new GuardedSite(site, sites.size() / count, services)));
         door.open();
         controllers.start(agent.controllers());
         forwarder.start(platform.network(), settings.route(settings.forwarder()), loop);

@@ -59,7 +59,8 @@ class FailedSiteTest {
         rig.setCapacity(1_000);
         rig.run(1_000);
 
-        assertThat(rig.controllers.missedFallbacks.get(FallbackObstacle.OTHER_CATALOG_VALUE)).isEqualTo(1);
+        assertThat(rig.controllers.missedFallbacks.get(FallbackObstacle.OTHER_CATALOG_VALUE))
+                .isEqualTo(1);
         assertThat(rig.controllers.lastDigest.getLinkCapacityKbps()).isEqualTo(1_000);
     }
 

@@ -45,6 +45,8 @@ final class PulsePatience {
     Verdict afterCheck() {
         checksSinceGap = Math.min(REMEMBERED_CHECKS, checksSinceGap + 1);
         silentChecks = Math.min(MOST_CHECKS, silentChecks + 1);
-        return silentChecks >= allowedChecks ? Verdict.SILENT : silentChecks >= LATE_CHECKS ? Verdict.LATE : Verdict.PROMPT;
+        return silentChecks >= allowedChecks
+                ? Verdict.SILENT
+                : silentChecks >= LATE_CHECKS ? Verdict.LATE : Verdict.PROMPT;
     }
 }

@@ -1,12 +1,12 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.forwarder.PulsePatience.Verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import tv.tiercast.forwarder.PulsePatience.Verdict;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 

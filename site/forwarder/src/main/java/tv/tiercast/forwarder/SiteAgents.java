@@ -1,12 +1,12 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.forwarder.PulsePatience.Verdict;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.forwarder.PulsePatience.Verdict;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.ledger.SiteRecord;

@@ -149,7 +149,8 @@ final class Withdrawals {
         }
         int tier = Integer.numberOfTrailingZeros(Integer.highestOneBit(options));
         place.setKbps(ladder.kbps(tier));
-        // Whoever enters a group gives it its address. If an open one's is out of date, the planner tells all its members.
+        // Whoever enters a group gives it its address. If an open one's is out of date, the planner tells all its
+        // members.
         Groups groups = ledger.groups();
         int group = groups.find(place.getChannel(), place.getKbps());
         return group == Ledger.NONE

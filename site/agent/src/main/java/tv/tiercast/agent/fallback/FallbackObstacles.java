@@ -1,10 +1,9 @@
 package tv.tiercast.agent.fallback;
 
-import java.util.Objects;
-import tv.tiercast.core.plan.FallbackPlanner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.ForwarderFitness;
@@ -13,6 +12,7 @@ import tv.tiercast.agent.gate.TableTrust;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
 /** Says what stands in the way of a fallback, and counts each obstacle once for each time that the site is overloaded. */

@@ -1,8 +1,8 @@
 package tv.tiercast.agent.fallback;
 
-import java.util.function.BiConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.InstallBacklog;
 import tv.tiercast.agent.gate.Installer;

@@ -160,7 +160,8 @@ public final class Installer {
      */
     public void onTable(Table table, long epoch, long ownClockId, ByteString note, long leaseEndMs) {
         // A table is sent without its contents to whoever has them, which may be this site before it started afresh.
-        boolean unreadable = !table.getSnapshot().hasBudget() && table.getSnapshot().getVersion() > backlog.installed().version();
+        boolean unreadable = !table.getSnapshot().hasBudget()
+                && table.getSnapshot().getVersion() > backlog.installed().version();
         if (unreadable || tablesAwaited == 0 || --tablesAwaited > 0) {
             return;
         }

@@ -84,7 +84,13 @@ public final class AgentSite implements Standing {
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
         audience = new Audience(id, keyring, lane.viewers(), this);
         fallback = new SiteFallback(
-                ownerDetector, backlog, installer, audience, lane.viewers().ladders(), lane.fallbacks(), lane.platform()::survive);
+                ownerDetector,
+                backlog,
+                installer,
+                audience,
+                lane.viewers().ladders(),
+                lane.fallbacks(),
+                lane.platform()::survive);
         briefings = new Briefings(id, audience.briefs(), backlog, lane.forwarder());
         claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane, failure.count() == 0);
         concerns = new SiteConcerns(id, audience, lane.log());

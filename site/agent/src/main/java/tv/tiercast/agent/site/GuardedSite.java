@@ -1,8 +1,8 @@
 package tv.tiercast.agent.site;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
-import java.util.function.Consumer;
 
 /**
  * Keeps one site's bad state from stopping the agent, and with it every other site. A site that throws is dropped, and

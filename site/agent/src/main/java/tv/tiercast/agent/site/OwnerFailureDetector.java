@@ -145,7 +145,8 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     }
 
     private void attend(Attendance entry) {
-        lane.forwarder().send(ForwarderCall.newBuilder().setSite(site).setAttend(entry).build());
+        lane.forwarder()
+                .send(ForwarderCall.newBuilder().setSite(site).setAttend(entry).build());
     }
 
     /** Which of the site's agents have lately had to start it afresh, and why. */
@@ -154,7 +155,8 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 ? List.of()
                 : roster.getEntriesList().stream()
                         .filter(entry -> !entry.getAttendance().getFailure().isEmpty())
-                        .map(entry -> entry.getName() + " (" + entry.getAttendance().getFailure() + ")")
+                        .map(entry ->
+                                entry.getName() + " (" + entry.getAttendance().getFailure() + ")")
                         .toList();
     }
 

@@ -28,7 +28,11 @@ final class OwnershipClaimer {
     private @Nullable String claimedFor;
 
     OwnershipClaimer(
-            SiteOwnership ownership, OwnerFailureDetector ownerDetector, Briefings briefings, LaneServices lane, boolean firstStart) {
+            SiteOwnership ownership,
+            OwnerFailureDetector ownerDetector,
+            Briefings briefings,
+            LaneServices lane,
+            boolean firstStart) {
         this.ownership = ownership;
         this.ownerDetector = ownerDetector;
         this.briefings = briefings;

@@ -55,7 +55,8 @@ final class SiteConcerns {
                     .build());
         }
         if (!failures.isEmpty()) {
-            concerns.add(concern("site_failed", true, "it had to be started afresh in agent " + Concerns.few(failures)));
+            concerns.add(
+                    concern("site_failed", true, "it had to be started afresh in agent " + Concerns.few(failures)));
         }
         if (isMany(silence.silent(), silence.members())) {
             concerns.add(concern(
