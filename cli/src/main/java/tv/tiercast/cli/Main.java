@@ -1,5 +1,6 @@
 package tv.tiercast.cli;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -63,7 +64,19 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .registerConverter(Address.class, converter(Address::parse))
                 .registerConverter(SiteSet.class, converter(SiteSet::parse))
+                .setExecutionStrategy(Main::runAndFlush)
                 .setExecutionExceptionHandler((error, command, parsed) -> report(error, command));
+    }
+
+    /** Neither a writer nor {@code System.out} throws for a full disk, and each hides the other's failure. */
+    private static int runAndFlush(CommandLine.ParseResult parsed) {
+        int status = new CommandLine.RunLast().execute(parsed);
+        CommandLine command = Iterables.getLast(parsed.asCommandLineList());
+        if (status == 0 && (command.getOut().checkError() || System.out.checkError())) {
+            complain(command, "the command was carried out, but its output could not be written");
+            return 1;
+        }
+        return status;
     }
 
     private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parser) {
@@ -79,22 +92,30 @@ public final class Main {
     private static int report(Exception thrown, CommandLine command) throws Exception {
         Exception error = thrown instanceof UncheckedIOException io && io.getCause() != null ? io.getCause() : thrown;
         if (error instanceof NoSuchFileException missing) {
-            command.getErr().println("tiercast: " + missing.getFile() + ": no such file");
+            complain(command, missing.getFile() + ": no such file");
             return 2;
         }
         if (error instanceof BadInputException || error instanceof OperationFailedException) {
-            command.getErr().println("tiercast: " + error.getMessage());
+            complain(command, String.valueOf(error.getMessage()));
             return error instanceof BadInputException ? 2 : 1;
         }
         if (error instanceof FileSystemException file) {
-            command.getErr().println("tiercast: " + file.getFile() + ": " + causeOf(file));
+            complain(command, file.getFile() + ": " + causeOf(file));
             return 1;
         }
         if (error instanceof IOException) {
-            command.getErr().println("tiercast: " + error);
+            complain(command, error.toString());
             return 1;
         }
         throw error;
+    }
+
+    /** A message may quote a file, whose control characters must not reach the terminal. */
+    private static void complain(CommandLine command, String message) {
+        Screen screen = new Screen();
+        ("tiercast: " + message).lines().forEach(screen::line);
+        command.getErr().print(screen);
+        command.getErr().flush();
     }
 
     private static String causeOf(FileSystemException error) {

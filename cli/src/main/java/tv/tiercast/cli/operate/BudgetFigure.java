@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tv.tiercast.api.model.BudgetEntry;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
 
 /** The sites and the figure that {@code budget} and {@code whatif} both take. */
@@ -49,6 +50,9 @@ final class BudgetFigure {
         if (figure.endsWith("%")) {
             return entry.setShare(Double.parseDouble(figure.replace("%", "")) / 100)
                     .build();
+        }
+        if (Written.isAmbiguous(figure, Double.MAX_VALUE)) {
+            throw new BadInputException("the budget '" + figure + "' " + Written.AMBIGUOUS);
         }
         long kbps = new BigDecimal(figure).movePointRight(3).longValue();
         return (total ? entry.setTotalKbps(kbps) : entry.setKbps(kbps)).build();

@@ -54,12 +54,17 @@ public final class JsonReader {
         expect(JsonToken.START_OBJECT, path, "a JSON object");
         Set<String> names = new HashSet<>();
         GroupAddress written = null;
+        String shown = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
+            boolean isText = PackedAddresses.isTextOfOne(into, in.currentName());
             GroupAddress address = field(into, path, names);
+            shown = isText && in.currentToken() == JsonToken.VALUE_STRING ? in.getText() : shown;
             written = address != null ? address : written;
         }
         if (written != null && into instanceof TierConfig.Builder tier) {
             tier.setAddress(written.packed()).setSource(written.source() == 0 ? tier.getSource() : written.source());
+        } else if (shown != null && into instanceof TierConfig.Builder tier) {
+            PackedAddresses.requireSame(tier.getAddress(), shown, path);
         }
     }
 

@@ -51,6 +51,16 @@ class JsonTest {
     }
 
     @Test
+    void anEditOfTheAddressTextAloneIsRefused() {
+        String json = "{\"address\": %s, \"address_text\": \"239.9.9.9:5004\"}";
+        assertThatThrownBy(() -> JsonReader.read("x", json.formatted(0xE801_0101_138CL), TierConfig.newBuilder()))
+                .hasMessageContaining("the address '232.1.1.1:5004' and the address_text '239.9.9.9:5004'");
+        assertThat(JsonReader.read("x", json.formatted("\"232.1.1.1:5004\""), TierConfig.newBuilder())
+                        .getAddress())
+                .isEqualTo(0xE801_0101_138CL);
+    }
+
+    @Test
     void aFileOrAValueThatIsTooLongIsRefused(@TempDir Path folder) throws IOException {
         Path huge = folder.resolve("backup.json");
         try (RandomAccessFile sparse = new RandomAccessFile(huge.toFile(), "rw")) {

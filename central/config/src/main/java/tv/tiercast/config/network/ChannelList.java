@@ -130,13 +130,16 @@ final class ChannelList {
         String info = "";
         String group = "";
         int line = 0;
+        int infoLine = 0;
         for (String text :
                 TextFile.read(file, MAX_MIB).lines().map(String::strip).toList()) {
             line++;
             if (text.length() > MAX_LINE_CHARS) {
                 throw error(line, "a line may have at most " + MAX_LINE_CHARS + " characters");
             } else if (hasTag(text, "#EXTINF")) {
+                leaveOutUnfinished(infoLine, info);
                 info = text;
+                infoLine = line;
             } else if (hasTag(text, GROUP)) {
                 group = text.substring(GROUP.length());
             } else if (!text.isEmpty() && !text.startsWith("#")) {
@@ -151,7 +154,14 @@ final class ChannelList {
                 group = "";
             }
         }
+        leaveOutUnfinished(infoLine, info);
         return entries;
+    }
+
+    private void leaveOutUnfinished(int line, String info) {
+        if (!info.isEmpty()) {
+            leaveOut(ListEntry.parse(line, info, "", ""), "no address follows it");
+        }
     }
 
     private static boolean hasTag(String line, String tag) {

@@ -6,15 +6,16 @@ import java.util.regex.Pattern;
 
 /** A cut must not miss a site because someone typed its region another way. */
 public final class Regions {
-    private static final Pattern GAPS = Pattern.compile("[\\s_.,\\p{Pd}]+");
+    /** With the accents and modifier letters that are typed for an apostrophe. */
+    private static final Pattern GAPS = Pattern.compile("[\\p{Z}\\s\\p{P}\\p{Cf}`\\u00B4\\u02BC\\u2212]+");
+
+    private static final Pattern GAPS_BUT_BETWEEN_DIGITS = Pattern.compile("(?<!\\d) | (?!\\d)");
 
     private Regions() {}
 
-    /** Equal for names that differ only in letter case, in how accents are encoded, or in what parts their words. */
+    /** Equal for names that differ only in letter case, spaces, punctuation or how accents are encoded. 1-2 is not 12. */
     public static String key(String region) {
-        return GAPS.matcher(Normalizer.normalize(region, Normalizer.Form.NFKC))
-                .replaceAll(" ")
-                .strip()
-                .toLowerCase(Locale.ROOT);
+        String words = Normalizer.normalize(GAPS.matcher(region).replaceAll(" "), Normalizer.Form.NFKC);
+        return GAPS_BUT_BETWEEN_DIGITS.matcher(words).replaceAll("").toLowerCase(Locale.ROOT);
     }
 }

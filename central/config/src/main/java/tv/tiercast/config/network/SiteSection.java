@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tv.tiercast.config.field.Fields;
+import tv.tiercast.config.field.Written;
 import tv.tiercast.config.table.Headings;
 import tv.tiercast.config.table.Row;
 import tv.tiercast.config.table.Table;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
 /** A network file's sites: a list, or the name of a table. */
@@ -31,7 +33,7 @@ final class SiteSection {
         if (sites.isList()) {
             for (YamlValue item : sites.list()) {
                 YamlMap entry = item.map().allow(FIELDS);
-                SiteSet numbers = entry.parse("site", SiteSet::parse);
+                SiteSet numbers = entry.parse("site", SiteSection::numbers);
                 SiteConfig.Builder site = section.site(entry);
                 numbers.stream()
                         .forEach(number -> sink.accept(site.setId(number).build(), entry));
@@ -66,6 +68,14 @@ final class SiteSection {
                     String.valueOf(table.error("tv_share is empty in every row, so TV may use each whole uplink")
                             .getMessage()));
         }
+    }
+
+    private static SiteSet numbers(String text) {
+        if (text.contains(",") && Written.isAmbiguous(text, SiteSet.MAX_SITE)) {
+            throw new BadInputException(
+                    "site '" + text + "' is ambiguous: write one number with no comma, or two with a space after it");
+        }
+        return SiteSet.parse(text);
     }
 
     private SiteConfig.Builder site(Fields fields) {

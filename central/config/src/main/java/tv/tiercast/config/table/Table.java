@@ -1,5 +1,7 @@
 package tv.tiercast.config.table;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -71,6 +73,9 @@ public final class Table {
                 line = record.getStartingLineNumber();
                 List<String> cells =
                         record.getFields().stream().map(Table::trim).toList();
+                if (line > header.line()) {
+                    requireOneRow(record);
+                }
                 if (line > header.line() && !cells.stream().allMatch(String::isEmpty)) {
                     rows.accept(new Row(file, line, header.separator(), columns(), cells));
                 }
@@ -78,6 +83,27 @@ public final class Table {
         } catch (CsvParseException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw BadInputException.at(file, line + 1, "broken quoting in or after this line: " + cause.getMessage());
+        }
+    }
+
+    /** Two ditto marks in a column are also the quotes of one cell, which holds all the rows between them. */
+    private void requireOneRow(CsvRecord record) {
+        CharMatcher separator = CharMatcher.is(header.separator());
+        int full = columns().size() - 1;
+        for (int column = 0; column < record.getFieldCount(); column++) {
+            int[] separators = Splitter.onPattern("\\R")
+                    .splitToStream(record.getField(column))
+                    .mapToInt(separator::countIn)
+                    .toArray();
+            if (separators.length > 1
+                    && separators[0] == full - column
+                    && separators[separators.length - 1] == column) {
+                throw BadInputException.at(
+                        file,
+                        record.getStartingLineNumber(),
+                        "a quotation mark in column " + (column + 1) + " makes one cell of this row and the next "
+                                + (separators.length - 1) + "; remove it, or write it as \"\"\"\"");
+            }
         }
     }
 
@@ -146,6 +172,7 @@ public final class Table {
     private CsvReader<CsvRecord> records(char separator) {
         return CsvReader.builder()
                 .fieldSeparator(separator)
+                .allowUnclosedQuote(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .ofCsvRecord(text);

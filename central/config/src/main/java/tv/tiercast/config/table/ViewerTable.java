@@ -52,7 +52,7 @@ public record ViewerTable(List<String> names, List<Offline.Viewer> viewers) {
                     ladder.number(),
                     device,
                     Priority.valueOf(row.oneOf("priority", PRIORITIES).toUpperCase(Locale.ROOT)),
-                    (int) (row.number("bandwidth_kbps", 0, 1e9) / headroom + 1e-6),
+                    (int) (row.quantity("bandwidth_kbps", 0, 1e9) / headroom + 1e-6),
                     (int) Math.round(row.number("loss_percent", 0, 0, 100) * 1e4)));
         });
         return read;

@@ -95,6 +95,15 @@ class ChannelListTest extends NetworkFolder {
         refused(NETWORK, "the list has no multicast channel");
     }
 
+    @Test
+    void anEntryWithoutAnAddressIsNamed() {
+        list("#EXTINF:-1 tvg-chno=1,First", "#EXTINF:-1 tvg-chno=2,Second", "rtp://239.1.1.1:5000", "#EXTINF:-1,Last");
+        assertThat(warnings)
+                .satisfiesExactly(
+                        first -> assertThat(first).endsWith(":1: left out 'First': no address follows it"),
+                        last -> assertThat(last).endsWith(":4: left out 'Last': no address follows it"));
+    }
+
     private NetworkConfig list(String... lines) {
         write("l.m3u", String.join("\n", lines));
         return read(NETWORK);

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,6 +199,21 @@ class NetworkFileTest extends NetworkFolder {
         assertThat(Regions.key("Süd-Ost "))
                 .isEqualTo(Regions.key("SU\u0308D  ost"))
                 .isNotEqualTo(Regions.key("Süd"));
+    }
+
+    @Test
+    void noPunctuationPartsARegionButTwoNumbersStayTwo() {
+        assertThat(Stream.of("St. John's", "St. John\u2019s", "St Johns", "st/john\u00B4s")
+                        .map(Regions::key))
+                .containsOnly("stjohns");
+        assertThat(Regions.key("Zone 1-2")).isEqualTo(Regions.key("zone1 / 2")).isNotEqualTo(Regions.key("Zone 12"));
+    }
+
+    @Test
+    void aSiteNumberWithAThousandsSeparatorIsNotTakenForTwo() {
+        String network = "catalog: built-in\nsites: [{site: '%s', uplink_mbps: 100}]";
+        refused(network.formatted("1,200"), "site '1,200' is ambiguous");
+        assertThat(read(network.formatted("1, 200")).getSitesCount()).isEqualTo(2);
     }
 
     @Test

@@ -61,6 +61,7 @@ class TableTest {
             v2,ch001,tv,basic,NaN,0      | bandwidth_kbps must be a number from 0
             v2,ch001,tv,basic,1,101      | loss_percent must be a number from 0 to 100, not '101'
             v2,ch001,tv,basic,"3,100",0  | bandwidth_kbps '3,100' is ambiguous
+            v2,ch001,tv,basic,25.000,0   | bandwidth_kbps '25.000' is ambiguous
             v2,ch001,tv,basic,3100,0,05  | the row has 7 cells, but the header has 6
             v2,ch001,tv                  | priority is empty
             """)
@@ -70,6 +71,19 @@ class TableTest {
         assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1, warnings::add))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageStartingWith(file + ":4: " + message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "old box | fine | broken quoting
+            "        | "    | a quotation mark in column 7 makes one cell of this row and the next 2
+            """)
+    void aQuotationMarkSwallowsNoRows(String first, String last, String message) throws IOException {
+        String row = ",ch001,tv,basic,1,0,";
+        Path file = write(HEADER.strip() + ",notes\nv1" + row + first + "\nv2" + row + "\nv3" + row + last + "\n");
+
+        assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1, warnings::add))
+                .hasMessageStartingWith(file + ":2: " + message);
     }
 
     @Test

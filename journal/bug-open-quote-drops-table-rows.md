@@ -1,0 +1,13 @@
+# An open quotation mark dropped the rest of a table
+
+**Found by** the `desk` tester, a model.
+
+**How it showed.** A note in an ignored column began with `"`. `config validate` called the file valid with 2 of its 10 sites. Two ditto marks dropped the rows between them.
+
+**Cause.** The CSV library ends an open quote at the end of the file by default, and the swallowed rows lay in a cell that nobody read.
+
+**Fix.** The library is told to refuse an unclosed quote. Ditto marks make valid CSV, so they need a rule of our own. A cell of several lines is refused if its first line would complete its row, and its last line would reach the same column again.
+
+The tester proposed a warning for any later line with many separators. That would question real notes, such as a postal address in a table of three columns, and a warning would still lose the rows.
+
+**Test.** `TableTest.aQuotationMarkSwallowsNoRows`.

@@ -1,0 +1,13 @@
+# A region's cut missed sites whose region differed in punctuation
+
+**Found by** the `desk` tester, a model.
+
+**How it showed.** With `St. John's`, `St. John’s` and `St Johns` in a site table, a cut of that region exited with 0 and reached one site of three.
+
+**Cause.** A region's key knew five kinds of punctuation, and made each a space.
+
+**Fix.** The key drops all of Unicode's punctuation, spaces and invisible marks, and what people type for an apostrophe. A gap between two digits stays, so that zone 1-2 is not zone 12. Keeping only letters and digits, as the tester proposed, would also have made one region of `A` and `A+`.
+
+**Test.** `NetworkFileTest.noPunctuationPartsARegionButTwoNumbersStayTwo`.
+
+**Cost.** Regions that differ only in spaces or punctuation are now one, in a running configuration too.
