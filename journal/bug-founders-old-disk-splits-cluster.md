@@ -17,6 +17,6 @@ and the founder sets its shards aside and stops, so that its own terms never rea
 
 **A fix that failed.** At first the founder stopped in the same task that renamed its files. In the simulator it then came back and failed again, so the stop is now a task of its own, and no file is written between the two.
 
-**Tests.** `OldDirectoryTest`, with and without `--peer`, cut off and not.
+**Tests.** `OldDirectoryTest`, with and without `--peer`, cut off and not. `tools/model/directory.pml` holds for the rule, and finds both the old behaviour and the weaker rule that one peer's answer is enough.
 
 **Cost.** A cluster of one starts 2 s later. It waits for a `--peer` that does not answer, and for a controller that was added and never started.

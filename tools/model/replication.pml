@@ -355,7 +355,7 @@ inline answer(n, m) {
 #define MAY_DO_WITHOUT(n) true
 #else
 #define MAY_DO_WITHOUT(n) \
-    ((SILENT(n) & r[n].excused) || (n == NEWCOMER && SILENT(n) == BIT(LEAVER) && !r[n].mayHaveVoted))
+    ((SILENT(n) & r[n].excused) || (n == NEWCOMER && !r[n].mayHaveVoted))
 #endif
 
 inline finishStarting(n) {

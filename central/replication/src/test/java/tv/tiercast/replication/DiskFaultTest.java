@@ -162,6 +162,21 @@ class DiskFaultTest {
     }
 
     @Test
+    void aSlowDiskSkipsTheDirectoriesThatItHasNoTimeFor() {
+        ReplicationCluster cluster = ReplicationCluster.started(13, 3, 1);
+        cluster.awaitSettled(0);
+        cluster.machine(2).disk().setSyncTime(Duration.ofMillis(300));
+        for (long version = 1; version < 50; version++) {
+            cluster.await(cluster.node(0).cluster.updateSettings(version, ByteString.copyFromUtf8("next")));
+        }
+        cluster.run(5_000);
+        cluster.machines.forEach(Machine::kill);
+        cluster.machine(2).restart();
+        cluster.run(2_000);
+        assertThat(cluster.node(2).directory.settingsVersion()).isEqualTo(50);
+    }
+
+    @Test
     void theLogIsCutAndALongAbsenceEndsWithASnapshot() {
         ReplicationCluster cluster = ReplicationCluster.started(6, 3, 1);
         cluster.entryBytes = 10_000;

@@ -119,6 +119,24 @@ class MembershipTest {
     }
 
     @Test
+    void aMoveIsFinishedThoughAReplicaThatStaysDiesAsItBegins() {
+        ReplicationCluster cluster = ReplicationCluster.started(6, 3, 3);
+        int newcomer = cluster.grow(0);
+        cluster.world.runUntil(
+                "a shard moves",
+                Duration.ofSeconds(5),
+                () -> cluster.node(0).directory.shards().stream().anyMatch(Placement::moving));
+        List<Placement> shards = cluster.node(0).directory.shards();
+        Placement moving = shards.stream().filter(Placement::moving).findFirst().orElseThrow();
+        cluster.machine(moving.bystanders().get(1)).kill();
+        cluster.run(10_000);
+        Placement after = cluster.node(newcomer).directory.placement(shards.indexOf(moving));
+        assertThat(after.moving()).isFalse();
+        assertThat(after.replicas()).contains(newcomer);
+        cluster.awaitProgress();
+    }
+
+    @Test
     void declaringAMemberGoneUnblocksARestartAndLetsItBeReplaced() {
         ReplicationCluster cluster = ReplicationCluster.started(7, 3, 3);
         assertThatThrownBy(() -> cluster.await(cluster.node(0).cluster.declareGone(2)))

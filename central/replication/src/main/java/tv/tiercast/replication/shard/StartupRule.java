@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.raft.Positions;
 import tv.tiercast.replication.wire.Members;
 import tv.tiercast.replication.wire.PeerMessage;
@@ -132,7 +133,7 @@ final class StartupRule {
                 .toList();
         return groups.stream().allMatch(group -> shard.placement().replicas().containsAll(group.getAllList()))
                 && (answers.keySet().stream().anyMatch(peer -> vouches(peer, absent, groups))
-                        || isTakingThePlaceOf(absent, groups));
+                        || isNewcomerWithout(absent, groups));
     }
 
     /** A holder that is starting too may have its pledge from an old disk, so this disk must bear it out. */
@@ -146,9 +147,10 @@ final class StartupRule {
                 && (answer.getStarted() || absencePledges.bearsOut(holder, answer.getHeld()));
     }
 
-    /** While two of three voters have not seen it promoted, nothing can have been decided on a newcomer's word. */
-    private boolean isTakingThePlaceOf(int absent, List<Members> groups) {
-        return shard.placement().leaving() == absent
+    /** While any two of three voters have not seen it promoted, nothing can have been decided on a newcomer's word. */
+    private boolean isNewcomerWithout(int absent, List<Members> groups) {
+        Placement placement = shard.placement();
+        return (placement.leaving() == absent || (placement.moving() && placement.newcomer() == shard.self()))
                 && shard.host.isAbsent(absent)
                 && answers.size() == 2
                 && answers.values().stream()

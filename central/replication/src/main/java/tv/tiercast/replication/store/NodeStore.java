@@ -1,10 +1,14 @@
 package tv.tiercast.replication.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
@@ -23,6 +27,7 @@ public final class NodeStore {
     private final DiskWatch watch;
     private final Map<Integer, StoredShard> found;
     private final Map<Integer, Long> neededFrom = new TreeMap<>();
+    private final AtomicReference<@Nullable DirectoryFile> unsavedDirectory = new AtomicReference<>();
 
     // The upkeep loop owns this.
     private boolean discarded;
@@ -95,8 +100,11 @@ public final class NodeStore {
         });
     }
 
+    /** One that is still waiting for the disk is replaced, so that a slow disk keeps no queue of them. */
     public void saveDirectory(DirectoryFile file) {
-        later(() -> folder.writeDirectory(file));
+        if (unsavedDirectory.getAndSet(file) == null) {
+            later(() -> folder.writeDirectory(requireNonNull(unsavedDirectory.getAndSet(null))));
+        }
     }
 
     /** Runs the task once every file asked for so far is durable. */
