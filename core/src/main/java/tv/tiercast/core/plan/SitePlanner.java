@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;
@@ -57,13 +59,16 @@ public final class SitePlanner {
     private @Nullable Basis expected;
     private @Nullable SiteHolds holds;
     private @Nullable SiteSurvey survey;
+    /** The viewers that the last record could not follow down without parking someone. Each record tries again. */
+    private final LongSet stuck = new LongLinkedOpenHashSet(0);
+
     private boolean wasFresh;
     private long leaptMs;
 
     /** The last record left too little room for the dearest tier, or someone waiting for uplink. */
     private boolean wasTight;
 
-    /** Some are parked, and the last record may have changed who should be. */
+    /** The last record may have changed who should be parked, or stuck. */
     private boolean mayResume;
 
     public SitePlanner() {
@@ -92,16 +97,16 @@ public final class SitePlanner {
         boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
         holds.discountLeaps(leaptMs);
         holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty(), fresh);
-        LongList listed = measurements.takeChanges();
+        LongList listed = withStuck(measurements.takeChanges());
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
         Occasion now =
-                new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
+                new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs, stuck), work, changed, new OfferBar());
         Decision decision = decide(now, holds);
         while (decision == null) {
-            survey = null;
+            survey = now.bar.hasRejected() ? null : survey;
             decision = decide(now, holds);
         }
         Draft draft = decision.draft();
@@ -131,7 +136,8 @@ public final class SitePlanner {
     /**
      * Drafts the first kind of record that there is cause for. While the budget binds, a record is of one kind only.
      *
-     * @return null if the draft gave a higher priority's room away, and must be made again under the new {@link OfferBar}
+     * @return null if the draft gave a higher priority's room away, or would park someone for a weak link. It must then
+     *     be made again, under the new {@link OfferBar} or with more viewers {@link #stuck}.
      */
     private @Nullable Decision decide(Occasion now, SiteHolds holds) {
         Ledger ledger = now.ledger;
@@ -150,6 +156,9 @@ public final class SitePlanner {
             holds.followWaiting(draft, now.changed);
         }
         Rationing rationing = rationing(now, draft, holds);
+        if (rationing.findStuck(stuck)) {
+            return null;
+        }
         rationing.settle(false);
         if (rationing.changesPictures()) {
             return rationing.finish(0);
@@ -179,6 +188,9 @@ public final class SitePlanner {
             DraftRepairs.followLineup(draft);
         }
         Rationing rationing = rationing(now, draft, holds);
+        if (rationing.findStuck(stuck)) {
+            return null;
+        }
         // Solving afresh after a fallback would move its viewers a second time.
         rationing.settle(cut && (mend == null || !mend.getFallen()));
         if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
@@ -218,11 +230,22 @@ public final class SitePlanner {
                 || !basisOf(ledger, lineup).equals(expected)
                 || ledger.configVersion() != lineup.version()
                 || measurements.hasChanges()
-                || (mayResume && ledger.parked() > 0)
+                || (mayResume && (ledger.parked() > 0 || !stuck.isEmpty()))
                 || (!wasFresh && measurements.hasNews())) {
             return 0;
         }
         return holds.dueAtMs(ledger);
+    }
+
+    private @Nullable LongList withStuck(@Nullable LongList changed) {
+        if (changed == null || stuck.isEmpty()) {
+            stuck.clear();
+            return changed;
+        }
+        stuck.addAll(changed);
+        LongList all = new LongArrayList(stuck);
+        stuck.clear();
+        return all;
     }
 
     private SiteHolds holdsFor(Ledger ledger, boolean asExpected) {

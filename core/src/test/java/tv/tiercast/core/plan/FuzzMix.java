@@ -12,18 +12,20 @@ enum FuzzMix {
     /** Viewers fall silent just as the leader changes, and are then lowered. */
     SILENCE,
     /** Everyone is measured, and the budget keeps dipping, so that many are raised and ride up in one record. */
-    RIDES;
+    RIDES,
+    /** Devices play different tiers, budgets are near the lowest ones and wobble, and viewers change priority. */
+    WOBBLE;
 
     /** Built-in or odd ladders, and at times devices that share no codec. */
     Lineup lineup(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         int channels = this == DEFAULT ? 1 + random.nextInt(5) : 4 + random.nextInt(4);
-        NetworkConfig.Builder network = (random.nextBoolean()
+        NetworkConfig.Builder network = (random.nextBoolean() && this != WOBBLE
                         ? BuiltIn.network(channels)
                         : Crowd.oddLineup(seed, channels).config())
                 .toBuilder();
         network.getPolicyBuilder().setMaxGroups(this == DEFAULT ? 1 + random.nextInt(4) : 3 + random.nextInt(2));
-        if (random.nextInt(4) == 0) {
+        if (random.nextInt(4) == 0 || this == WOBBLE) {
             network.getDevicesBuilder(0).addCodecs("h264");
             network.getDevicesBuilder(1).addCodecs("hevc").setMaxHeight(720);
         }
@@ -35,6 +37,9 @@ enum FuzzMix {
     }
 
     long budgetKbps(SplittableRandom random, int crowd, int channels) {
+        if (this == WOBBLE) {
+            return channels * random.nextLong(400, random.nextBoolean() ? 1_500 : 6_000);
+        }
         if (this != DEFAULT) {
             return channels * random.nextLong(1_000, 6_000);
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.ledger.Priorities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,7 +66,21 @@ final class FuzzedSite {
         for (int step = 0; step < STEPS; step++) {
             step();
         }
-        return records;
+        List<SiteRecord> judged = List.copyOf(records);
+        comeToRest();
+        return judged;
+    }
+
+    /** Everyone reports, and nothing changes for longer than any hold or claim lasts. */
+    private void comeToRest() {
+        for (Watcher viewer : site.state().viewers()) {
+            if (!viewer.isMeasured()) {
+                site.report(viewer.id(), TestSite.FAST);
+            }
+        }
+        site.run(FLAPPING_HOLD_MS + 11_000);
+        tell("at rest, load " + site.ledger.loadKbps() + ": " + site.state().viewers());
+        PriorityOracle.judgeAtRest(site.state().withStuckLinks());
     }
 
     private void step() {
@@ -81,6 +96,10 @@ final class FuzzedSite {
         }
         if (mix == FuzzMix.RIDES && random.nextInt(6) == 0) {
             dipTo(site.ledger.budgetKbps() * random.nextInt(20, 71) / 100);
+            return;
+        }
+        if (mix == FuzzMix.WOBBLE && random.nextInt(4) == 0) {
+            wobbleOrRenew();
             return;
         }
         if (random.nextInt(budgetOdds) == 0) {
@@ -114,6 +133,27 @@ final class FuzzedSite {
         } else {
             takeOver();
         }
+    }
+
+    private void wobbleOrRenew() {
+        if (random.nextInt(4) > 0 || site.ledger.size() == 0) {
+            long kbps = site.ledger.budgetKbps() * random.nextInt(997, 1004) / 1000;
+            noteBudget(kbps);
+            settle(Work.of(Budgets.of(kbps)));
+            return;
+        }
+        int slot = random.nextInt(site.ledger.size());
+        long viewer = site.ledger.viewer(slot);
+        Priority priority = Priority.forNumber(1 + random.nextInt(4));
+        tell("viewer " + viewer + " becomes " + priority);
+        SiteRequest renewal =
+                site.request(viewer, site.ledger.channel(slot), site.ledger.device(slot), priority, LinkState.NONE);
+        site.settle(Work.of(List.of(
+                renewal.toBuilder().setRequestKey(site.ledger.requestKey(slot)).build())));
+        // Claims and kept room have changed their order, so the oracle knows them no better than a new planner's.
+        oracle.newPlanner();
+        oracle.restartHold();
+        oracle.renew(viewer, Priorities.rank(priority));
     }
 
     private void takeOver() {
@@ -232,7 +272,7 @@ final class FuzzedSite {
         flapping |= risen && kbps < site.ledger.budgetKbps();
         risen |= kbps > site.ledger.budgetKbps();
         lastChangeMs = site.wallMs();
-        if (flapping) {
+        if (flapping && (kbps < site.ledger.loadKbps() || kbps < site.ledger.budgetKbps() * 0.91)) {
             oracle.restartHold();
         }
     }

@@ -38,7 +38,7 @@ class PriorityFuzzTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"SILENCE", "RIDES"})
+    @EnumSource(names = {"SILENCE", "RIDES", "WOBBLE"})
     void noRecordOfABusierSiteDoesEither(FuzzMix mix) {
         assertThat(FuzzCampaign.findings(
                         FIRST, (SEEDS + 19) / 20, seed -> new FuzzedSite(mix, seed, false, null).play()))

@@ -128,7 +128,28 @@ final class PriorityOracle {
         return site.passedOverFor(viewer, site.unspentKbps(viewer) + keptKbps + ownKbps) != 0;
     }
 
-    /** While the uplink flaps, its hold runs from its last change. */
+    /** The rule of progress, for a site whose inputs have been steady for the longest hold. It allows for nothing else. */
+    static void judgeAtRest(SiteState site) {
+        boolean spent = site.budgetKbps() - site.loadKbps() <= site.budgetKbps() / 100;
+        for (Watcher viewer : site.viewers()) {
+            require(
+                    site.passedOverFor(viewer, spent ? site.unspentKbps(viewer) : 0) == 0,
+                    "passed over at rest",
+                    viewer);
+        }
+    }
+
+    /** Room that is kept for a viewer's refused request goes with its new priority. */
+    void renew(long id, int rank) {
+        refused.computeIfPresent(id, (key, was) -> {
+            Watcher asker = was.viewer;
+            Watcher renewed = new Watcher(id, asker.channel(), asker.device(), rank, asker.link(), 0);
+            return new Refused(renewed, was.neededKbps, was.lackedKbps, was.atMs);
+        });
+        lostKbps.remove(id);
+    }
+
+    /** While the uplink flaps, its hold runs from its last dip. */
     void restartHold() {
         waits.clear();
     }
@@ -158,7 +179,7 @@ final class PriorityOracle {
                 before = null;
             }
             if (!admitted.contains(viewer.id())) {
-                judgeFreshness(after, viewer, before, committed.find(viewer.id()));
+                judgeFreshness(held, after, viewer, before, committed.find(viewer.id()));
             }
             if (admitted.contains(viewer.id())) {
                 require(viewer.kbps() > 0, "admitted to the slate", viewer);
@@ -181,6 +202,9 @@ final class PriorityOracle {
             judgeTakenRoom(held, after, bestChanged, anyFell, admitted);
             judgeRises(held, after, admitted);
         }
+        if (record.getMendId() == 0 && held.loadKbps() <= after.budgetKbps()) {
+            judgeParking(held, after);
+        }
         for (Refusal refusal : record.getRefusalsList()) {
             if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
                 Watcher asker = asker(after, refusal, requests);
@@ -188,16 +212,37 @@ final class PriorityOracle {
                 refused.put(asker.id(), new Refused(asker, neededKbps, lackKbps(after, asker, neededKbps), nowMs));
             }
         }
-        record.getRefusalsList().forEach(refusal -> judgeRefusal(after, asker(after, refusal, requests), refusal));
+        record.getRefusalsList().forEach(refusal -> judgeRefusal(after.withStuckLinks(), asker(after, refusal, requests), refusal));
     }
 
-    private void judgeFreshness(SiteState after, Watcher viewer, Watcher before, Watcher committed) {
+    /** Without a cut, only a higher priority's resumption parks anyone. */
+    private static void judgeParking(SiteState held, SiteState after) {
+        int bestResumed = Priorities.COUNT;
+        for (Watcher was : held.viewers()) {
+            Watcher now = after.find(was.id());
+            bestResumed = was.kbps() == 0 && now != null && now.kbps() > 0 ? Math.min(bestResumed, was.rank()) : bestResumed;
+        }
+        for (Watcher was : held.viewers()) {
+            Watcher now = after.find(was.id());
+            require(was.kbps() == 0 || now == null || now.kbps() > 0 || bestResumed < was.rank(), "parked without a cut", was);
+        }
+    }
+
+    private void judgeFreshness(SiteState held, SiteState after, Watcher viewer, Watcher before, Watcher committed) {
         Ladder ladder = after.ladder(viewer);
         int limitKbps = viewer.isMeasured()
                 ? LinkState.ceilingKbps(viewer.link())
                 : Math.min(committed.kbps(), before == null ? Integer.MAX_VALUE : before.kbps());
+        // A viewer stays above its link only if following the links would park someone.
+        boolean stuck = viewer.isMeasured()
+                && before != null
+                && viewer.kbps() <= before.kbps()
+                && viewer.kbps() > limitKbps
+                && Math.max(held.lowestTiersKbps(), after.lowestTiersKbps()) > after.budgetKbps();
         require(
-                viewer.kbps() == 0 || (ladder.options(viewer.device(), limitKbps) & ladder.bitOf(viewer.kbps())) != 0,
+                viewer.kbps() == 0
+                        || stuck
+                        || (ladder.options(viewer.device(), limitKbps) & ladder.bitOf(viewer.kbps())) != 0,
                 "above its ceiling",
                 viewer);
     }

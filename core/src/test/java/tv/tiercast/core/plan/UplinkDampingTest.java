@@ -207,6 +207,69 @@ class UplinkDampingTest {
         assertThat(site.kbps(1)).isEqualTo(1500);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {21_050, 40_000})
+    void readingsThatWobbleAboveTheNeedProlongNoHold(int highKbps) {
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        LongStream.rangeClosed(1, 8).forEach(viewer -> site.join(viewer, (int) viewer, Priority.CRITICAL, 2500));
+        flap(site, 17_000);
+
+        for (int reading = 0; reading < 36; reading++) {
+            site.budget(reading % 2 == 0 ? highKbps : 21_000);
+            site.run(1_000);
+        }
+
+        assertThat(site.ledger.loadKbps()).isEqualTo(8 * 2500);
+    }
+
+    @Test
+    void readingsThatWobbleInAShortageDoNotKeepItsHoldLong() {
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        site.join(1, 1, Priority.CRITICAL, 2500);
+        flap(site, 1_000);
+        for (int reading = 0; reading < 22; reading++) {
+            site.budget(reading % 2 == 0 ? 1_000 : 998);
+            site.run(10_000);
+        }
+
+        site.budget(AMPLE_KBPS);
+        site.run(8_000);
+
+        assertThat(site.kbps(1)).isEqualTo(2500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachRiseWaitsOutItsOwnHoldAndNoOther(boolean takenOver) {
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        site.join(1, 1, Priority.CRITICAL, 2500);
+        flap(site, 400);
+        site.budget(500);
+        site.run(5_000);
+        site.budget(3_000);
+
+        for (int second = 1; second <= 29; second++) {
+            site.run(1_000);
+            site.budget(second < 8 ? 3_000 : 3_000 + 100L * second);
+        }
+        if (takenOver) {
+            site.takeOver(false);
+        }
+        assertThat(site.kbps(1)).isEqualTo(400);
+        site.run(3_000);
+
+        assertThat(site.kbps(1)).isEqualTo(2500);
+    }
+
+    /** Cuts a site again after a recovery, which makes its hold 30 s. */
+    private static void flap(TestSite site, long lowKbps) {
+        site.budget(lowKbps);
+        site.budget(AMPLE_KBPS);
+        site.run(10_000);
+        site.budget(lowKbps);
+        site.run(1_000);
+    }
+
     private static void zapFor(TestSite site, int seconds) {
         for (int second = 0; second < seconds; second++) {
             site.join(10 + second % 5, 1, Priority.CRITICAL, 400);

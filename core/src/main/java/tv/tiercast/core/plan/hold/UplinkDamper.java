@@ -3,7 +3,7 @@ package tv.tiercast.core.plan.hold;
 import tv.tiercast.protocol.ledger.UplinkHold;
 
 /**
- * How much of a budget may be spent on moving viewers up. A cut counts at once. A rise counts once it has lasted: first
+ * How much of a budget may be spent on moving viewers up. A cut counts at once. Each rise counts once it has lasted: first
  * for the two highest priorities, then for the rest, and at a different moment for each site. The wait grows each time
  * that a cut undoes a recovery.
  */
@@ -18,8 +18,10 @@ final class UplinkDamper {
 
     /** While the uplink keeps dipping, shallower dips are worth following only if they leave this many times more. */
     private static final double WORTHWHILE_RISE = 1.5;
+    /** A fall by less than one part in this many is a reading's wobble, unless it goes below the load. */
+    private static final long LEAST_CUT_DIVISOR = 10;
 
-    private static final long NEVER = Long.MAX_VALUE;
+    private static final long NEVER = PendingRises.NEVER;
 
     private final long spreadMs;
     private long budgetKbps;
@@ -27,12 +29,13 @@ final class UplinkDamper {
     private boolean recovered;
     private long lastCutMs;
     private long lastRiseMs;
+    /** The highest load that the present spell of cuts has interrupted. A dip that leaves room for it is no cut. */
+    private long uncutLoadKbps;
 
-    // What each wave may spend, and the lowest budget since the wait for the next first wave began.
+    // What each wave may spend.
     private long earlyKbps = NEVER;
     private long lateKbps = NEVER;
-    private long offeredKbps;
-    private long earlyWaveMs = NEVER;
+    private final PendingRises rises = new PendingRises();
     private long lateWaveMs = NEVER;
 
     /** {@code phase}, from 0 to 1, is the site's place among those that recover together. */
@@ -52,12 +55,11 @@ final class UplinkDamper {
         boolean trusting = !scarce && strikes == 0;
         earlyKbps = trusting ? budgetKbps : Math.min(earlyKbps, budgetKbps);
         lateKbps = trusting ? budgetKbps : Math.min(lateKbps, budgetKbps);
-        offeredKbps = Math.min(offeredKbps, budgetKbps);
-
+        rises.follow(budgetKbps, earlyKbps, lastRiseMs + HOLD_MS[strikes] + spreadMs);
         boolean wave = false;
-        if (nowMs >= earlyWaveMs && isWorthwhile()) {
-            earlyKbps = offeredKbps;
-            lateWaveMs = Math.min(lateWaveMs, earlyWaveMs + WAVE_GAP_MS);
+        for (long dueMs = earlyWaveMs(); nowMs >= dueMs; dueMs = earlyWaveMs()) {
+            lateWaveMs = Math.min(lateWaveMs, dueMs + WAVE_GAP_MS);
+            earlyKbps = rises.takeDue(dueMs);
             recovered |= scarce;
             wave = true;
         }
@@ -66,15 +68,6 @@ final class UplinkDamper {
             lateKbps = earlyKbps;
             lateWaveMs = NEVER;
             wave = true;
-        }
-        // On a steady uplink, rises that came while a wave was awaited follow it closely, or more could put them off.
-        long latestMs = nowMs >= earlyWaveMs && strikes == 0 ? earlyWaveMs + HOLD_MS[0] : NEVER;
-        if (nowMs >= earlyWaveMs || budgetKbps == earlyKbps) {
-            earlyWaveMs = NEVER;
-        }
-        if (earlyWaveMs == NEVER && budgetKbps > earlyKbps) {
-            offeredKbps = budgetKbps;
-            earlyWaveMs = Math.max(nowMs + 1, Math.min(latestMs, lastRiseMs + HOLD_MS[strikes] + spreadMs));
         }
         return wave;
     }
@@ -94,17 +87,17 @@ final class UplinkDamper {
     }
 
     UplinkHold save() {
-        return UplinkHold.newBuilder()
+        UplinkHold.Builder hold = UplinkHold.newBuilder()
                 .setStrikes(strikes)
                 .setRecovered(recovered)
                 .setLastCutMs(lastCutMs)
                 .setLastRiseMs(lastRiseMs)
+                .setUncutLoadKbps(uncutLoadKbps)
                 .setEarlyKbps(earlyKbps)
                 .setLateKbps(lateKbps)
-                .setOfferedKbps(offeredKbps)
-                .setEarlyWaveMs(earlyWaveMs)
-                .setLateWaveMs(lateWaveMs)
-                .build();
+                .setLateWaveMs(lateWaveMs);
+        rises.saveIn(hold);
+        return hold.build();
     }
 
     /** Carries on from what a ledger with this budget has saved. */
@@ -114,36 +107,40 @@ final class UplinkDamper {
         recovered = saved.getRecovered();
         lastCutMs = saved.getLastCutMs();
         lastRiseMs = saved.getLastRiseMs();
+        uncutLoadKbps = saved.getUncutLoadKbps();
         earlyKbps = saved.getEarlyKbps();
         lateKbps = saved.getLateKbps();
-        offeredKbps = saved.getOfferedKbps();
-        earlyWaveMs = saved.getEarlyWaveMs();
+        rises.restore(saved);
         lateWaveMs = saved.getLateWaveMs();
     }
 
     long nextWaveMs() {
-        return Math.min(earlyWaveMs, lateWaveMs);
+        return Math.min(earlyWaveMs(), lateWaveMs);
+    }
+
+    /** The little that a flapping uplink's dips have left waits for a whole hold from the end of the last one. */
+    private long earlyWaveMs() {
+        long steadyMs = strikes == 0 ? Long.MIN_VALUE : lastCutMs + HOLD_MS[strikes];
+        return Math.min(rises.dueFromMs(steadyMs), rises.dueMs((long) (earlyKbps * WORTHWHILE_RISE)));
     }
 
     private void countStrikes(long newBudgetKbps, long loadKbps, boolean scarce, long nowMs) {
         if (nowMs - lastCutMs > FORGIVE_MS + HOLD_MS[strikes]) {
             strikes = 0;
+            uncutLoadKbps = 0;
             recovered = false;
         }
         boolean bites = newBudgetKbps < loadKbps;
+        boolean deep = newBudgetKbps < Math.min(uncutLoadKbps, budgetKbps - budgetKbps / LEAST_CUT_DIVISOR);
         if (newBudgetKbps > budgetKbps) {
             lastRiseMs = nowMs;
-        } else if (newBudgetKbps < budgetKbps && (scarce || bites)) {
+        } else if (newBudgetKbps < budgetKbps && (bites || (scarce && deep))) {
             lastCutMs = nowMs;
+            uncutLoadKbps = Math.max(uncutLoadKbps, loadKbps);
             if (recovered && bites) {
                 strikes = Math.min(strikes + 1, HOLD_MS.length - 1);
                 recovered = false;
             }
         }
-    }
-
-    private boolean isWorthwhile() {
-        boolean steady = strikes == 0 || lastCutMs + HOLD_MS[strikes] <= earlyWaveMs;
-        return offeredKbps > earlyKbps * (steady ? 1 : WORTHWHILE_RISE);
     }
 }

@@ -14,7 +14,7 @@ public final class OfferBar {
         draftRejected = false;
     }
 
-    boolean hasRejected() {
+    public boolean hasRejected() {
         return draftRejected;
     }
 

@@ -1,5 +1,8 @@
 package tv.tiercast.core.plan.ration;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import static java.util.Comparator.comparingInt;
+import java.util.Collections;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -68,6 +71,19 @@ public final class Rationing {
         }
     }
 
+    /**
+     * Adds to {@code kept} the viewers whose links must not be followed, since that would park someone.
+     *
+     * @return whether there were any. The draft must then be made again, with the same survey.
+     */
+    public boolean findStuck(LongSet kept) {
+        if (!WeakLinks.findStuck(site, budgetKbps, kept)) {
+            return false;
+        }
+        site.survey.outdated.addAll(draft.editedChannels());
+        return true;
+    }
+
     /** Fits the budget, and resumes the parked in priority order, parking lower priorities for them if need be. */
     public void settle(boolean cut) {
         this.cut = cut;
@@ -107,12 +123,13 @@ public final class Rationing {
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
             List<ChannelSurvey> wanting = wanting(site.survey.channels, rank);
             if (!wanting.isEmpty()) {
-                holds.setPrice(rank, raise(rank, wanting));
+                holds.setPrice(rank, raise(rank, wanting, false));
             } else if (!holds.isRestless() && !bar.bars(rank)) {
                 holds.setPrice(rank, 0);
             }
         }
         raisePassedOver(fitsBefore);
+        spendAllButMargin();
     }
 
     /** Offers what is free to these viewers alone, whose links have changed. */
@@ -182,7 +199,8 @@ public final class Rationing {
         }
         for (int rank = 0; rank < Priorities.COUNT && holds.isRestless(); rank++) {
             IntList channels = new IntArrayList();
-            passedOver(rank).forEach(channel -> channels.add(channel.ladder.number()));
+            (leavesMoreThanMargin(budgetKbps) ? claims.passedOver(rank, budgetKbps) : passedOver(rank))
+                    .forEach(channel -> channels.add(channel.ladder.number()));
             holds.notePassedOver(rank, channels, offered);
         }
         site.survey.outdated.clear();
@@ -237,7 +255,12 @@ public final class Rationing {
     }
 
     private boolean isHeld(int rank) {
-        return holds.raisingCapKbps(rank) < budgetKbps || bar.bars(rank);
+        return holdsBack(holds.raisingCapKbps(rank)) || bar.bars(rank);
+    }
+
+    /** Readings that wobble keep a cap a little below the budget for good, which must not pass for a hold. */
+    private boolean holdsBack(long capKbps) {
+        return capKbps < budgetKbps - budgetKbps / 100;
     }
 
     /** Those of these channels in which viewers of a rank are below their goal, and may be raised now. */
@@ -266,10 +289,41 @@ public final class Rationing {
             for (int rank = 0; rank < Priorities.COUNT; rank++) {
                 List<ChannelSurvey> wanting = wanting(passedOver(rank), rank);
                 if (!wanting.isEmpty()) {
-                    raise(rank, wanting);
+                    raise(rank, wanting, false);
                 }
             }
         }
+    }
+
+    /**
+     * A rank that is short is offered 1% less than there is. But a step that ends in that margin may be large, and its claim
+     * keeps lower ranks from the room too. So while more than the margin is free, the smallest such step is taken.
+     */
+    private void spendAllButMargin() {
+        for (int rank = 0, rounds = 0; rank < Priorities.COUNT && rounds < MAX_ROUNDS; ) {
+            int fitsBefore = fits;
+            raiseIntoMargin(rank);
+            raisePassedOver(fitsBefore);
+            rounds += fits > fitsBefore ? 1 : 0;
+            rank = fits > fitsBefore ? 0 : rank + 1;
+        }
+    }
+
+    private void raiseIntoMargin(int rank) {
+        long capKbps = holds.raisingCapKbps(rank);
+        List<ChannelSurvey> wanting =
+                leavesMoreThanMargin(capKbps) ? wanting(claims.passedOver(rank, capKbps), rank) : List.of();
+        if (!wanting.isEmpty()) {
+            int fitsBefore = fits;
+            raise(rank, List.of(Collections.min(wanting, comparingInt(channel -> claims.of(channel).leastStepKbps(rank)))), true);
+            if (fits == fitsBefore && wanting.size() > 1) {
+                raise(rank, wanting, true);
+            }
+        }
+    }
+
+    private boolean leavesMoreThanMargin(long capKbps) {
+        return draft.loadKbps() < capKbps - capKbps / 100;
     }
 
     private void refresh(int channel) {
@@ -325,7 +379,7 @@ public final class Rationing {
     }
 
     /** A review's offer to one rank. Returns the gain per kbit/s of the first step that was denied. */
-    private double raise(int rank, List<ChannelSurvey> channels) {
+    private double raise(int rank, List<ChannelSurvey> channels, boolean intoMargin) {
         long capKbps = holds.raisingCapKbps(rank);
         if (capKbps < budgetKbps) {
             denied = true;
@@ -335,15 +389,15 @@ public final class Rationing {
         }
         // Nobody is lowered while the real budget has room, so under a long hold only what is free can be spent within
         // the cap.
-        long freeKbps = holds.placingCapKbps(rank) < budgetKbps ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
+        long freeKbps = holdsBack(holds.placingCapKbps(rank)) ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
         UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank), freeKbps);
         long roomKbps = Math.min(freeKbps, roomKbps(rank, capKbps));
-        long shortRoomKbps = Math.min(freeKbps, shortRoomKbps(rank, channels, capKbps));
+        long shortRoomKbps = Math.min(freeKbps, shortRoomKbps(rank, channels, capKbps) + (intoMargin ? capKbps / 100 : 0));
         offer.choose(
                 holds.isRestless() ? shortRoomKbps : roomKbps,
                 shortRoomKbps,
                 0,
-                !holds.isRestless() && holds.raisingCapKbps(Priorities.COUNT - 1) == budgetKbps);
+                !holds.isRestless() && !holdsBack(holds.raisingCapKbps(Priorities.COUNT - 1)));
         grant(rank, offer, Long.MAX_VALUE);
         return offer.price();
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.solve;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Quality;
@@ -14,6 +15,8 @@ public final class Preference {
     // Penalties are whole numbers, so that sums taken in any order compare equal.
     private static final double UNITS_PER_SQUARED_POINT = 1e9;
     private static final int CONTENT_BITS = 5;
+    /** Above all that {@link #key} uses. */
+    private static final int FLOOR_SHIFT = 56;
 
     /** Equal keys mean equal preferences, on whichever channels of a lineup they are. */
     final long key;
@@ -23,6 +26,7 @@ public final class Preference {
     private final long parkedPenalty;
     private final long[] penalties;
     private final @Nullable Preference[] contentWith;
+    private final @Nullable Preference[] noWorseThan;
 
     Preference(Ladder ladder, int device, int options, int lossPpm, int rank, double minScore) {
         this.key = key(ladder, device, options, lossPpm, rank);
@@ -33,6 +37,7 @@ public final class Preference {
         this.parkedPenalty = squared(goal - Quality.WORST);
         this.penalties = new long[ladder.size()];
         this.contentWith = new Preference[ladder.size()];
+        this.noWorseThan = new Preference[ladder.size()];
         for (int tier = 0; tier < penalties.length; tier++) {
             penalties[tier] = accepts(tier) ? squared(goal - ladder.score(device, tier, loss)) : UNUSABLE;
         }
@@ -45,9 +50,21 @@ public final class Preference {
         this.parkedPenalty = wish.parkedPenalty;
         this.penalties = new long[wish.penalties.length];
         this.contentWith = wish.contentWith;
+        this.noWorseThan = new Preference[penalties.length];
         for (int tier = 0; tier < penalties.length; tier++) {
             penalties[tier] = Math.max(wish.penalties[tier], wish.penalties[contentTier]);
         }
+    }
+
+    private Preference(Preference whole, int floorTier, int options) {
+        this.key = whole.key | (long) (floorTier + 1) << FLOOR_SHIFT;
+        this.rank = whole.rank;
+        this.options = options;
+        this.parkedPenalty = whole.parkedPenalty;
+        this.penalties = new long[whole.penalties.length];
+        this.contentWith = new Preference[penalties.length];
+        this.noWorseThan = new Preference[penalties.length];
+        Arrays.setAll(penalties, tier -> accepts(tier) ? whole.penalties[tier] : UNUSABLE);
     }
 
     static long key(Ladder ladder, int device, int options, int lossPpm, int rank) {
@@ -69,6 +86,20 @@ public final class Preference {
             contentWith[tier] = content;
         }
         return content;
+    }
+
+    /** The same, except that no tier worse than this option is one. */
+    public Preference noWorseThan(int tier) {
+        Preference floored = noWorseThan[tier];
+        if (floored == null) {
+            int left = 0;
+            for (int other = 0; other < penalties.length; other++) {
+                left |= penalties[other] <= penalties[tier] ? 1 << other : 0;
+            }
+            floored = left == options ? this : new Preference(this, tier, left);
+            noWorseThan[tier] = floored;
+        }
+        return floored;
     }
 
     public int options() {
