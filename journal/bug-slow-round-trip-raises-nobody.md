@@ -16,7 +16,8 @@ We thought of learning the exact lateness of each expired record. One pause of a
 
 **Tests.** `SlowPathTest` (round trips of 1.2 and 1.6 s), `LinkFilterTest.aWindowThatASlowPathCutsShortStillLowers`.
 
-**Tried and undone.** A mend without measurements keeps an expired lowering for a viewer's link, and the tester saw one delivered 11 s after its reports. We took it back instead, where the site had surely not delivered it.
-Two of 400 fresh seeds then broke `fresh`, since the checker counts that as a rise above the last committed tier (`FreshTest.aMendMayDeliverALoweringLateButNotTakeItBackUnmeasured`). The two must change together.
+**The mend.** A mend without measurements keeps an expired lowering for a viewer's link, and the tester saw one delivered 11 s after its reports. It is now taken back, where the site has surely not delivered it (`FreshnessTest.aMendWithoutMeasurementsTakesBackALoweringForTheLinkThatWasNotDelivered`).
+Two of 400 fresh seeds then broke `fresh`, since the checker counted that as a rise above the last committed tier, and we undid it for a while. But the promise speaks of the last installed tier, and the late lowering is what rests on old reports.
+So the checker's rule was turned round: it allows the take-back, and now reports the late lowering unless a fault has left the site unsure of what it installed.
 
 **Cost.** While a site surveys ahead, two low reports lower a viewer, so it sits out fewer blips.

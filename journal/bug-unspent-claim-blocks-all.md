@@ -8,6 +8,6 @@ The checker and the fuzzer both read "1% unspent" as a smaller budget, so they s
 **Fix.** A review ends by looking at what is really free. While that is over 1%, the smallest step that ends in the margin is granted, in priority order, and what is left is offered again.
 The tester proposed raising the claimant only when a lower priority is denied. A site with no lower priority would then still leave 61% unspent. Offering the whole budget to everyone would use up the margin that absorbs channel changes.
 
-**Tests.** `NeighboursTest.aClaimThatEndsInTheLastPercentIsMet`. Every seed of the fuzzer now ends with a rule of progress: after 135 s of steady inputs nobody is passed over, and the 1% is allowed only if no more than that is free.
+**Tests.** `NeighboursTest.aClaimThatEndsInTheLastPercentIsMet`. Every seed of the fuzzer now ends with a rule of progress: after 135 s of steady inputs nobody is passed over, and the 1% is allowed only if no more than that is free. The checker reads the 1% in the same way.
 
 **Cost.** A site in shortage is left with less than 1% free, where it had between 1% and one step more.

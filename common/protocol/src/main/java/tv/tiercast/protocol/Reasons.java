@@ -19,7 +19,7 @@ public final class Reasons {
             case BUDGET -> "no room in the site's budget";
             case PRIORITY -> "the room goes to a higher priority";
             case HOLD_DOWN -> "a hold-down after earlier moves";
-            case CONSOLIDATION -> "sharing a group saves uplink";
+            case CONSOLIDATION -> "sharing a group saves uplink, or keeps within max_groups";
             case RECOVERY -> "the budget has room for it again";
             case TRIAL -> "a trial, as it cannot measure spare capacity";
             case CATALOG -> "the configuration changed";

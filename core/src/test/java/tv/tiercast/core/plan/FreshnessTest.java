@@ -343,4 +343,21 @@ class FreshnessTest {
         assertThat(site.kbps(1)).isEqualTo(400);
         assertThat(site.kbps(2)).isEqualTo(mend.getKbps(1));
     }
+
+    @Test
+    void aMendWithoutMeasurementsTakesBackALoweringForTheLinkThatWasNotDelivered() {
+        site.tune(1, 1, "tv", STANDARD);
+        site.report(1, LinkState.of(800, 0));
+        site.run(500);
+        assertThat(site.kbps(1)).isEqualTo(800);
+        site.nowMs += 10_000;
+
+        Mend.Builder mend = Mend.newBuilder().setId(1).addViewer(1).addChannel(1);
+        site.commit(new Work(
+                List.of(),
+                null,
+                mend.addKbps(4500).addDueKbps(4500).addMostKbps(4500).build()));
+
+        assertThat(site.kbps(1)).isEqualTo(4500);
+    }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.ledger.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
@@ -44,14 +45,10 @@ class NeighboursTest {
         assertThat(rates(site, 4)).containsExactly(1800, 4000, 4000, 4000);
     }
 
-    /** The tablet plays only the upper tier, so the TV's fall needs a second group. */
     @ParameterizedTest
     @CsvSource({"4, 1000", "1, 100000"})
     void aWeakLinkParksNobodyAndIsFollowedOnceThereIsRoom(int maxGroups, long budgetKbps) {
-        NetworkConfig.Builder network = lineup(maxGroups, new int[] {600, 900}).config().toBuilder();
-        network.getChannelsBuilder(0).getTiersBuilder(1).setCodec("h264");
-        network.getDevicesBuilder(1).addCodecs("h264");
-        TestSite site = new TestSite(Lineup.of(network.build()), budgetKbps);
+        TestSite site = new TestSite(twoCodecs(maxGroups), budgetKbps);
         site.tune(1, 1, "tablet", STANDARD);
         site.tune(2, 1, "tv", PREMIUM);
 
@@ -62,6 +59,22 @@ class NeighboursTest {
         site.leave(1);
         site.run(6_000);
         assertThat(site.kbps(2)).isEqualTo(600);
+    }
+
+    @Test
+    void aDeviceThatNeedsOneGroupTooManyIsNotCalledUnplayable() {
+        TestSite site = new TestSite(twoCodecs(1), 100_000);
+        site.join(1, 1, STANDARD, 600);
+
+        assertThat(site.tune(2, 1, "tablet", STANDARD).getRefusals(0).getReason()).isEqualTo(Reason.CONSOLIDATION);
+    }
+
+    /** A tablet plays only the upper tier, and a TV both. */
+    private static Lineup twoCodecs(int maxGroups) {
+        NetworkConfig.Builder network = lineup(maxGroups, new int[] {600, 900}).config().toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilder(1).setCodec("h264");
+        network.getDevicesBuilder(1).addCodecs("h264");
+        return Lineup.of(network.build());
     }
 
     private static List<Integer> rates(TestSite site, int viewers) {

@@ -428,7 +428,7 @@ final class PriorityOracle {
         }
         int lowest = Integer.lowestOneBit(after.ladder(asker).playable(asker.device()));
         require(
-                refusal.getReason() == Reason.UNPLAYABLE
+                refusal.getReason() == Reason.CONSOLIDATION
                         || refusal.getNeededKbps() == SiteState.costKbps(after.ladder(asker), lowest),
                 "something else than its lowest tier is kept",
                 refusal);

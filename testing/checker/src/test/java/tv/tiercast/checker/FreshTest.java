@@ -78,10 +78,18 @@ class FreshTest {
     }
 
     @Test
-    void aMendMayDeliverALoweringLateButNotTakeItBackUnmeasured() {
-        assertThat(loweringHeldUp().mends(holds(1, 1, 400, OWN_LINK)).broken()).isEmpty();
-        assertThat(loweringHeldUp().mends(holds(1, 1, 4_500, HOLD_DOWN)).broken())
+    void aMendDeliversAnExpiredLoweringOnlyIfItsSiteMayHaveInstalledIt() {
+        assertThat(loweringHeldUp(Fault.Target.AGENT).mends(holds(1, 1, 400, OWN_LINK)).broken()).isEmpty();
+        assertThat(loweringHeldUp(Fault.Target.CONTROLLER).mends(holds(1, 1, 400, OWN_LINK)).broken())
                 .containsExactly("fresh");
+    }
+
+    @Test
+    void aMendTakesAnExpiredLoweringBackToTheInstalledTierAndNoFurther() {
+        assertThat(loweringHeldUp(Fault.Target.AGENT).mends(holds(1, 1, 4_500, HOLD_DOWN)).broken())
+                .isEmpty();
+        assertThat(loweringHeldUp(Fault.Target.AGENT).mends(holds(1, 1, 9_000, HOLD_DOWN)).broken())
+                .contains("fresh");
     }
 
     @Test
@@ -274,8 +282,8 @@ class FreshTest {
     }
 
     /** A move down for its link is committed at 10 s, and still waits at 20 s, when the viewer is silent. */
-    private static Story loweringHeldUp() {
-        Story story = twoViewers().measures(1, 600).at(10).fault(Fault.Kind.PAUSE, Fault.Target.AGENT, "", 10);
+    private static Story loweringHeldUp(Fault.Target paused) {
+        Story story = twoViewers().measures(1, 600).at(10).fault(Fault.Kind.PAUSE, paused, "", 10);
         return story.commits(holds(1, 1, 400, OWN_LINK))
                 .at(12)
                 .fallsSilent(1)

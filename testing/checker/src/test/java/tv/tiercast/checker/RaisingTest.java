@@ -176,9 +176,9 @@ class RaisingTest {
     }
 
     @Test
-    void theLastPercentExcusesAWaitButNoLowerPrioritysGain() {
+    void theLastPercentExcusesNoLargerWasteAndNoLowerPrioritysGain() {
         assertThat(lowered(AMPLE).budget(1_900).delivers().waitsUntil(60).broken())
-                .isEmpty();
+                .containsOnly("priority");
         assertThat(lowered(AMPLE).budget(1_899).delivers().joins(14, 3, 400).broken())
                 .isEmpty();
         assertThat(lowered(AMPLE).budget(1_900).delivers().joins(14, 3, 400).broken())

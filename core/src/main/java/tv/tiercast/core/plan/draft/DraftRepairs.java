@@ -42,8 +42,11 @@ public final class DraftRepairs {
         int mostKbps = row < mend.getMostKbpsCount() ? mend.getMostKbps(row) : dueKbps;
         Ladder ladder = draft.lineup.ladder(seat.channel);
         boolean tierIsGone = ladder == null || (dueKbps > 0 && ladder.tierOf(dueKbps) < 0);
-        // Only a fresh measurement undoes a lowering that was made for the viewer's own link.
+        // A lowering for the viewer's own link rests on expired reports, so it stands only if it may have been
+        // delivered.
+        boolean undelivered = row < mend.getMostKbpsCount() && mostKbps > committedKbps;
         boolean loweredForLink = committedKbps < dueKbps
+                && !undelivered
                 && (ledger.reason(slot) == Reason.OWN_LINK || ledger.reason(slot) == Reason.LOSS);
         seat.kbps = tierIsGone || (loweredForLink && !seat.isMeasured()) ? committedKbps : dueKbps;
         if (tierIsGone && ladder != null && seat.device >= 0 && !loweredForLink) {

@@ -71,7 +71,7 @@ final class Admission {
         if (!entered.menu.parksNobody(entered.menu.last())) {
             // Its device shares no tier with the others', and the channel may have no more groups.
             obstacle = new Obstacle(
-                    RequestScreening.refusal(request, Reason.UNPLAYABLE).build(), 0);
+                    RequestScreening.refusal(request, Reason.CONSOLIDATION).build(), 0);
         } else if (lackedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
         } else if (ofReservedKbps > 0 || (binds && entered.position.beats(entered.menu.last(), level))) {

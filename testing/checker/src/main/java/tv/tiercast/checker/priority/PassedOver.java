@@ -27,6 +27,11 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
         return new PassedOver(occupancy, budgetKbps, true);
     }
 
+    /** The same, but only if no more than that is free. A large step that ends in the last 1% is owed like any other. */
+    PassedOver holdingBackIfSpent() {
+        return occupancy.costKbps(Squeeze.NOBODY) >= usableKbps() ? holdingBack() : this;
+    }
+
     /** Whether the viewer is parked, or scores below its priority's minimum even without loss. */
     boolean isShort(ReplayedViewer viewer) {
         Place place = occupancy.placeOf(viewer);

@@ -110,7 +110,7 @@ public final class PriorityRule implements PromiseRule {
         commit.refusals().forEach(request -> refusals.remember(request, after, commit));
         commit.refusals()
                 .forEach(request -> refusals.check(request, after, commit.decidedAfterUs(), commit.acceptedUs()));
-        raising.afterCommit(after.holdingBack());
+        raising.afterCommit(after.holdingBackIfSpent());
     }
 
     @Override
@@ -234,7 +234,7 @@ public final class PriorityRule implements PromiseRule {
         }
         if (now != null) {
             refusals.forgetBefore(site.outages().decidedAfterUs(atUs, atUs));
-            raising.checkWaits(now.holdingBack(), committedUs, atUs);
+            raising.checkWaits(now.holdingBackIfSpent(), committedUs, atUs);
         }
     }
 

@@ -24,6 +24,8 @@ import tv.tiercast.protocol.ledger.Reason;
 final class FreshRule implements PromiseRule {
     private static final long OLDEST_US = 5_000_000;
 
+    private static final long UNSURE_US = 60_000_000;
+
     /** No filter moves a viewer off a tier that its link could carry this many times over. */
     private static final int AMPLE_HEADROOM = 2;
 
@@ -52,9 +54,9 @@ final class FreshRule implements PromiseRule {
 
     private @Nullable String flaw(Commit commit, Placement move) {
         Place to = move.to();
-        // A cut that the site never installed may be taken back.
-        boolean takenBack =
-                !move.from().isForLink() && to.kbps() <= Math.max(move.settledKbps(), commit.heldWhenPlannedKbps(move));
+        // A cut that the site never installed may be taken back, and by a mend so may a lowering for the link.
+        boolean takenBack = (!move.from().isForLink() || commit.kind() == Commit.Kind.MEND)
+                && to.kbps() <= Math.max(move.settledKbps(), commit.heldWhenPlannedKbps(move));
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
                 && !commit.makesHiddenGuess(move)
@@ -144,8 +146,9 @@ final class FreshRule implements PromiseRule {
     private boolean needsMeasurement(DeliveryStep.Move move, DeliveryStep step) {
         Place to = move.to();
         if (move.isDown()) {
-            // A mend may deliver late a lowering that was decided on fresh reports.
-            return to.isForLink() && step.acceptedUs() != mendedUs;
+            // A mend keeps an expired lowering only if a fault has left the site unsure whether it installed it.
+            return to.isForLink()
+                    && (step.acceptedUs() != mendedUs || site.outages().locallyCalm(mendedUs - UNSURE_US, mendedUs));
         }
         return move.isUp()
                 && to.reason() != Reason.REQUESTED
