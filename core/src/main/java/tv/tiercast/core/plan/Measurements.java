@@ -113,7 +113,9 @@ public final class Measurements {
         return new LinkSource() {
             @Override
             public int linkOf(long viewer, long number, int heldKbps) {
-                return fresh && (setAside.isEmpty() || !setAside.contains(viewer)) ? asOf(viewer, number, heldKbps) : LinkState.NONE;
+                return fresh && (setAside.isEmpty() || !setAside.contains(viewer))
+                        ? asOf(viewer, number, heldKbps)
+                        : LinkState.NONE;
             }
 
             @Override

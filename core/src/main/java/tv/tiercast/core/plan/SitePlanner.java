@@ -1,9 +1,9 @@
 package tv.tiercast.core.plan;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
@@ -102,8 +102,8 @@ public final class SitePlanner {
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
-        Occasion now =
-                new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs, stuck), work, changed, new OfferBar());
+        Occasion now = new Occasion(
+                ledger, lineup, measurements.asSource(fresh, siteNowMs, stuck), work, changed, new OfferBar());
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = now.bar.hasRejected() ? null : survey;

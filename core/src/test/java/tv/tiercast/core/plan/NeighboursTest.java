@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.ledger.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
@@ -15,12 +14,14 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** What one viewer's link, raise or claim may cost the others. */
 class NeighboursTest {
     @Test
     void aClaimThatEndsInTheLastPercentIsMet() {
-        TestSite site = new TestSite(lineup(4, new int[] {1000, 9000}, new int[] {1000, 16_000}, new int[] {1000, 3000}), 3_000);
+        TestSite site = new TestSite(
+                lineup(4, new int[] {1000, 9000}, new int[] {1000, 16_000}, new int[] {1000, 3000}), 3_000);
         site.tune(1, 1, "tv", PREMIUM);
         site.tune(2, 2, "tv", PREMIUM);
         site.tune(3, 3, "tv", STANDARD);
@@ -66,7 +67,8 @@ class NeighboursTest {
         TestSite site = new TestSite(twoCodecs(1), 100_000);
         site.join(1, 1, STANDARD, 600);
 
-        assertThat(site.tune(2, 1, "tablet", STANDARD).getRefusals(0).getReason()).isEqualTo(Reason.CONSOLIDATION);
+        assertThat(site.tune(2, 1, "tablet", STANDARD).getRefusals(0).getReason())
+                .isEqualTo(Reason.CONSOLIDATION);
     }
 
     /** A tablet plays only the upper tier, and a TV both. */
@@ -87,8 +89,10 @@ class NeighboursTest {
         network.getPolicyBuilder().setMaxGroups(maxGroups);
         for (int[] rates : ladders) {
             int number = network.getChannelsCount() + 1;
-            ChannelConfig.Builder channel =
-                    network.addChannelsBuilder().setNumber(number).setName("ch" + number).setComplexity(1);
+            ChannelConfig.Builder channel = network.addChannelsBuilder()
+                    .setNumber(number)
+                    .setName("ch" + number)
+                    .setComplexity(1);
             for (int tier = 0; tier < rates.length; tier++) {
                 double share = (double) (rates[tier] - rates[0]) / (rates[rates.length - 1] - rates[0]);
                 channel.addTiersBuilder()

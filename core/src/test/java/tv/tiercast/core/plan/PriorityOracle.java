@@ -212,7 +212,8 @@ final class PriorityOracle {
                 refused.put(asker.id(), new Refused(asker, neededKbps, lackKbps(after, asker, neededKbps), nowMs));
             }
         }
-        record.getRefusalsList().forEach(refusal -> judgeRefusal(after.withStuckLinks(), asker(after, refusal, requests), refusal));
+        record.getRefusalsList()
+                .forEach(refusal -> judgeRefusal(after.withStuckLinks(), asker(after, refusal, requests), refusal));
     }
 
     /** Without a cut, only a higher priority's resumption parks anyone. */
@@ -220,11 +221,15 @@ final class PriorityOracle {
         int bestResumed = Priorities.COUNT;
         for (Watcher was : held.viewers()) {
             Watcher now = after.find(was.id());
-            bestResumed = was.kbps() == 0 && now != null && now.kbps() > 0 ? Math.min(bestResumed, was.rank()) : bestResumed;
+            bestResumed =
+                    was.kbps() == 0 && now != null && now.kbps() > 0 ? Math.min(bestResumed, was.rank()) : bestResumed;
         }
         for (Watcher was : held.viewers()) {
             Watcher now = after.find(was.id());
-            require(was.kbps() == 0 || now == null || now.kbps() > 0 || bestResumed < was.rank(), "parked without a cut", was);
+            require(
+                    was.kbps() == 0 || now == null || now.kbps() > 0 || bestResumed < was.rank(),
+                    "parked without a cut",
+                    was);
         }
     }
 

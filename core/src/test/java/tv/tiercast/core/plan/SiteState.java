@@ -69,7 +69,9 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     /** A viewer that has been left above its link counts as having a link for its tier, and no more. */
     SiteState withStuckLinks() {
         List<Watcher> relinked = viewers.stream()
-                .map(v -> v.kbps == 0 || (options(v) & ladder(v).bitOf(v.kbps)) != 0 ? v : v.withLink(LinkState.of(v.kbps, 0)))
+                .map(v -> v.kbps == 0 || (options(v) & ladder(v).bitOf(v.kbps)) != 0
+                        ? v
+                        : v.withLink(LinkState.of(v.kbps, 0)))
                 .toList();
         return new SiteState(lineup, relinked, budgetKbps);
     }

@@ -79,16 +79,25 @@ class FreshTest {
 
     @Test
     void aMendDeliversAnExpiredLoweringOnlyIfItsSiteMayHaveInstalledIt() {
-        assertThat(loweringHeldUp(Fault.Target.AGENT).mends(holds(1, 1, 400, OWN_LINK)).broken()).isEmpty();
-        assertThat(loweringHeldUp(Fault.Target.CONTROLLER).mends(holds(1, 1, 400, OWN_LINK)).broken())
+        assertThat(loweringHeldUp(Fault.Target.AGENT)
+                        .mends(holds(1, 1, 400, OWN_LINK))
+                        .broken())
+                .isEmpty();
+        assertThat(loweringHeldUp(Fault.Target.CONTROLLER)
+                        .mends(holds(1, 1, 400, OWN_LINK))
+                        .broken())
                 .containsExactly("fresh");
     }
 
     @Test
     void aMendTakesAnExpiredLoweringBackToTheInstalledTierAndNoFurther() {
-        assertThat(loweringHeldUp(Fault.Target.AGENT).mends(holds(1, 1, 4_500, HOLD_DOWN)).broken())
+        assertThat(loweringHeldUp(Fault.Target.AGENT)
+                        .mends(holds(1, 1, 4_500, HOLD_DOWN))
+                        .broken())
                 .isEmpty();
-        assertThat(loweringHeldUp(Fault.Target.AGENT).mends(holds(1, 1, 9_000, HOLD_DOWN)).broken())
+        assertThat(loweringHeldUp(Fault.Target.AGENT)
+                        .mends(holds(1, 1, 9_000, HOLD_DOWN))
+                        .broken())
                 .contains("fresh");
     }
 

@@ -1,13 +1,14 @@
 package tv.tiercast.core.plan.ration;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Comparator.comparingInt;
-import java.util.Collections;
+
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -315,7 +316,11 @@ public final class Rationing {
                 leavesMoreThanMargin(capKbps) ? wanting(claims.passedOver(rank, capKbps), rank) : List.of();
         if (!wanting.isEmpty()) {
             int fitsBefore = fits;
-            raise(rank, List.of(Collections.min(wanting, comparingInt(channel -> claims.of(channel).leastStepKbps(rank)))), true);
+            raise(
+                    rank,
+                    List.of(Collections.min(
+                            wanting, comparingInt(channel -> claims.of(channel).leastStepKbps(rank)))),
+                    true);
             if (fits == fitsBefore && wanting.size() > 1) {
                 raise(rank, wanting, true);
             }
@@ -392,7 +397,8 @@ public final class Rationing {
         long freeKbps = holdsBack(holds.placingCapKbps(rank)) ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
         UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank), freeKbps);
         long roomKbps = Math.min(freeKbps, roomKbps(rank, capKbps));
-        long shortRoomKbps = Math.min(freeKbps, shortRoomKbps(rank, channels, capKbps) + (intoMargin ? capKbps / 100 : 0));
+        long shortRoomKbps =
+                Math.min(freeKbps, shortRoomKbps(rank, channels, capKbps) + (intoMargin ? capKbps / 100 : 0));
         offer.choose(
                 holds.isRestless() ? shortRoomKbps : roomKbps,
                 shortRoomKbps,

@@ -38,7 +38,8 @@ final class WeakLinks {
         Set<Group> closed = new HashSet<>();
         for (Seat seat : openers) {
             Menu menu = site.surveyOf(seat.channel).menu;
-            if ((excessKbps > 0 || !menu.parksNobody(menu.last())) && closed.add(new Group(seat.channel, seat.kbps()))) {
+            if ((excessKbps > 0 || !menu.parksNobody(menu.last()))
+                    && closed.add(new Group(seat.channel, seat.kbps()))) {
                 excessKbps -= seat.kbps();
             }
         }
