@@ -159,6 +159,35 @@ class MembershipTest {
     }
 
     @Test
+    void aNewcomerMayHaveTheAddressesOfAMemberThatIsGone() {
+        ReplicationCluster cluster = ReplicationCluster.started(7, 3, 1);
+        Member dead = ReplicationCluster.member(2);
+        cluster.machine(2).kill();
+        cluster.run(100);
+        cluster.await(cluster.node(0).cluster.declareGone(2));
+
+        cluster.await(cluster.node(0).cluster.add(new Member(3, dead.peerAddress(), dead.siteAddress(), dead.apiAddress())));
+        cluster.newMachine();
+        cluster.start(3);
+        cluster.awaitSettled(0);
+
+        assertThat(cluster.await(cluster.node(0).cluster.remove(2)).members()).extracting(Member::id).containsExactly(0, 1, 3);
+    }
+
+    @Test
+    void aDrainedMemberCannotBeRemovedOnceItIsNeededAgain() {
+        ReplicationCluster cluster = ReplicationCluster.started(7, 4, 1);
+        Cluster first = cluster.node(0).cluster;
+        cluster.await(first.drain(3, true));
+        cluster.awaitSettled(0);
+        cluster.machine(1).kill();
+        cluster.run(100);
+        cluster.await(first.declareGone(1));
+
+        assertThatThrownBy(() -> cluster.await(first.remove(3))).hasMessageContaining("would leave 2");
+    }
+
+    @Test
     void aConfirmedGoneOutlivesAPowerLossOfTheRest() {
         ReplicationCluster cluster = ReplicationCluster.started(10, 3, 1);
         cluster.machine(2).kill();

@@ -77,8 +77,10 @@ abstract class MembershipCommand extends ClientCommand {
                 newcomer.keys != null
                         ? newcomer.keys
                         : cluster.file().toAbsolutePath().resolveSibling(""));
-        List<Member> members = members(client.call(Endpoints.STATUS));
-        Member member = members.stream()
+        Status status = client.call(Endpoints.STATUS);
+        List<Member> members = members(status);
+        List<Member> living = members.stream().filter(listed -> !controller(status, listed.id()).getGone()).toList();
+        Member member = living.stream()
                 .filter(listed -> listed.equals(MemberAddresses.parse(listed.id(), newcomer.addresses)))
                 .findFirst()
                 .orElseGet(() -> MemberAddresses.parse(unusedId(members, keys), newcomer.addresses));
@@ -90,7 +92,7 @@ abstract class MembershipCommand extends ClientCommand {
             keys.enrolController(member);
         }
         keys.listInProfiles(members(updateProfile(client)));
-        String peers = members.stream()
+        String peers = living.stream()
                 .filter(other -> !other.equals(member))
                 .map(other -> other.peerAddress().toString())
                 .collect(Collectors.joining(","));

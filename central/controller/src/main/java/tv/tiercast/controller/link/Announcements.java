@@ -65,6 +65,9 @@ final class Announcements {
         Topology.Builder topology =
                 Topology.newBuilder().setVersion(directory.version()).setShardCount(directory.shardCount());
         for (Member member : directory.members()) {
+            if (directory.gone().contains(member.id())) {
+                continue; // its address may be a newcomer's now
+            }
             Topology.Controller.Builder controller = topology.addControllersBuilder()
                     .setId(member.id())
                     .setSiteAddress(member.siteAddress().toString());

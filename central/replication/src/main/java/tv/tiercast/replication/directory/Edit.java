@@ -41,7 +41,7 @@ public interface Edit {
                 if (other.id() == member.id()) {
                     throw new BadInputException("there is already a controller " + member.id());
                 }
-                if (other.peerAddress().equals(member.peerAddress())) {
+                if (other.peerAddress().equals(member.peerAddress()) && !now.gone().contains(other.id())) {
                     throw new BadInputException("controller " + other.id() + " already has " + member.peerAddress());
                 }
             }
@@ -100,6 +100,14 @@ public interface Edit {
             if (heldBy(now, id) > 0) {
                 throw new BadInputException("controller " + id + " still holds " + heldBy(now, id)
                         + " replicas; drain it, or declare it gone, and wait until they have moved");
+            }
+            long others = now.members().stream()
+                    .filter(member -> member.id() != id && !now.gone().contains(member.id()))
+                    .count();
+            boolean spare = now.draining().contains(id) && !now.gone().contains(id);
+            if (spare && !now.gone().isEmpty() && others < Balancer.REPLICAS) {
+                throw new BadInputException("removing controller " + id + " would leave " + others
+                        + " for shards that need " + Balancer.REPLICAS + "; undo its drain, or add a controller first");
             }
             next.removeMembers(now.members().indexOf(now.member(id).orElseThrow()));
             next.clearDraining().addAllDraining(without(now.draining(), id));
