@@ -1,5 +1,12 @@
 package tv.tiercast.api.service;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.Collection;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.groupingBy;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,7 +81,7 @@ final class AuditEntries {
                         (known, next) -> next.getSites() > known.getSites() ? next : known));
         Map<Topic, Integer> counts = new EnumMap<>(Topic.class);
         List<AuditEntry> newest = new ArrayList<>();
-        for (AuditEntry entry : Lists.reverse(List.copyOf(all.values()))) {
+        for (AuditEntry entry : Lists.reverse(withPrioritiesShared(all.values()))) {
             if (counts.merge(Topic.of(entry), 1, Integer::sum) <= KEPT) {
                 newest.add(entry);
             }
@@ -82,6 +89,18 @@ final class AuditEntries {
         Collections.reverse(newest);
         newest.sort(Comparator.comparingLong(AuditEntry::getWallMs));
         return newest;
+    }
+
+    /** While there are too many priorities, the token that has most loses its oldest, so a flood pushes out only its own. */
+    private static List<AuditEntry> withPrioritiesShared(Collection<AuditEntry> oldestFirst) {
+        Set<AuditEntry> kept = new LinkedHashSet<>(oldestFirst);
+        Map<String, Queue<AuditEntry>> byToken = oldestFirst.stream()
+                .filter(entry -> Topic.of(entry) == Topic.PRIORITIES)
+                .collect(groupingBy(AuditEntry::getWho, LinkedHashMap::new, toCollection(ArrayDeque::new)));
+        for (int count = byToken.values().stream().mapToInt(Queue::size).sum(); count > KEPT; count--) {
+            kept.remove(Collections.max(byToken.values(), Comparator.comparingInt(Queue::size)).remove());
+        }
+        return List.copyOf(kept);
     }
 
     static void log(AuditEntry entry) {

@@ -41,6 +41,16 @@ class AuditLogTest {
     }
 
     @Test
+    void oneTokensFloodOfPrioritiesPushesOutOnlyItsOwn() {
+        AuditEntry ruling = AuditEntries.of("noc", AuditEntries.PRIORITY, "viewer 1 at site 0: revoked");
+        List<AuditEntry> flood = IntStream.range(0, 700)
+                .mapToObj(viewer -> AuditEntries.of("crm", AuditEntries.PRIORITY, "viewer " + viewer))
+                .toList();
+
+        assertThat(AuditEntries.merged(List.of(ruling), flood)).hasSize(500).contains(ruling).containsAll(flood.subList(201, 700));
+    }
+
+    @Test
     void aControllerThatWasGivenUpWithoutAnEntryGetsOneOnce() {
         Access.Builder access = Access.newBuilder().addAudit(AuditEntries.of("noc", AuditLog.GONE, "1"));
         AuditCollector.accountFor(List.of(1, 2), access);
