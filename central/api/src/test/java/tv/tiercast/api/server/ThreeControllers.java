@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -72,9 +73,20 @@ final class ThreeControllers implements AutoCloseable {
         for (ServerSocket socket : held) {
             socket.close();
         }
+        http = HttpClient.newBuilder()
+                .sslContext(Credentials.trusting(keys.controllerKeys(0).resolve(Credentials.AUTHORITY)))
+                .build();
+        start(folder, (id, data) -> ClusterInit.init(keys.controllerKeys(id), data, 3, network));
+    }
+
+    /** Stops any that run, and starts all three on their data folders under {@code folder}, once those are prepared. */
+    void start(Path folder, BiConsumer<Integer, Path> prepare) throws InterruptedException {
+        close();
+        servers.clear();
+        platforms.clear();
         for (Member member : members) {
             Path data = folder.resolve("data-" + member.id());
-            ClusterInit.init(keys.controllerKeys(member.id()), data, 3, network);
+            prepare.accept(member.id(), data);
             Credentials credentials = Credentials.load(keys.controllerKeys(member.id()));
             RealPlatform platform = RealPlatform.start(credentials);
             platforms.add(platform);
@@ -82,9 +94,6 @@ final class ThreeControllers implements AutoCloseable {
                     platform, new ControllerSettings(ClusterSettings.of(member.id(), data), null, new Queries()));
             servers.add(ApiServer.start(node, credentials, member.apiAddress()));
         }
-        http = HttpClient.newBuilder()
-                .sslContext(Credentials.trusting(keys.controllerKeys(0).resolve(Credentials.AUTHORITY)))
-                .build();
         try (OperatorClient client = new OperatorClient(profile())) {
             await(client::ready);
         }
