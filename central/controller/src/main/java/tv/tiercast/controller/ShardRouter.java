@@ -104,6 +104,9 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         // Before anything can be sent under the new settings.
         guard.revoke(next.settings().getRevocationsList());
         fleet = next;
+        if (previous != null && !next.hasSameKeysAs(previous)) {
+            shards.values().forEach(ShardStateMachine::onKeysChanged);
+        }
         if (previous == null) {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
             cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);

@@ -1,5 +1,9 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.query.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -160,5 +164,35 @@ class StatusDataTest {
     private LoadSample newestSample() {
         List<LoadSample> series = cluster.read(0, 0, SiteView::series);
         return series.get(series.size() - 1);
+    }
+
+    @Test
+    void aSitesBudgetsStayInTheAuditTrailOnceItIsRemoved() throws Exception {
+        cluster.declare(0, 3, TestCluster.declaration(1, 5_000).setCall(77));
+        cluster.configure(config -> config.removeSites(3));
+        cluster.run(500);
+
+        assertThat(cluster.reply(0, 1, Query.newBuilder().setDeclared(Page.getDefaultInstance())).getDeclaredList())
+                .singleElement()
+                .matches(call -> call.getFirst().getCall() == 77 && call.getSitesList().equals(List.of(3)));
+    }
+
+    @Test
+    void anOverrideGoesToTheSiteAtOnceAndCountsOnlyWhenItsAgentReportsIt() throws Exception {
+        TestAgent agent = cluster.audience(1, 1);
+        for (int viewer = 1; viewer <= 5; viewer++) {
+            Settings next = SettingsEdits.withOverrides(
+                    cluster.operator(0).settings(), 1, PriorityOverrides.NONE.with(viewer, PriorityOverrides.REVOKED));
+            long version = SettingsEdits.keysVersion(next, 1);
+            cluster.await(cluster.operator(0).updateSettings(next));
+            cluster.run(20);
+            assertThat(agent.received).anyMatch(message -> message.getKeys().getVersion() == version);
+            assertThat(cluster.state(0, 1).getKeysVersion()).isLessThan(version);
+
+            agent.keysVersion = version;
+            agent.beat();
+            cluster.run(20);
+            assertThat(cluster.state(0, 1).getKeysVersion()).isEqualTo(version);
+        }
     }
 }

@@ -45,6 +45,7 @@ final class TestAgent implements LinkHandler {
     boolean installs = true;
     long installedVersion;
     long lateMs;
+    long keysVersion;
     int topologiesHeard;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean datesFrames = true;
@@ -148,6 +149,7 @@ final class TestAgent implements LinkHandler {
                 .setHaveVersion(ledger.version())
                 .setStamp(ledger.stamp())
                 .setInstalledVersion(installedVersion)
+                .setKeysVersion(keysVersion)
                 .setRelay(relays);
     }
 

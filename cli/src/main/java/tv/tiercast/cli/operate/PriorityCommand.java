@@ -65,7 +65,8 @@ public final class PriorityCommand extends ClientCommand {
                                     .setSite(site)
                                     .setViewer(viewer)
                                     .build()),
-                    (none, screen) -> screen.line("Cleared: the viewer's tickets count again, old ones too."));
+                    (outcome, screen) -> screen.line("Cleared: the viewer's tickets count again, old ones too"
+                            + (outcome.getState() == PriorityOutcome.State.PENDING ? ", once the site has applied it." : ".")));
         }
         PriorityOverride request = PriorityOverride.newBuilder()
                 .setSite(site)

@@ -135,6 +135,14 @@ class PriorityChangeTest {
     }
 
     @Test
+    void theAgentSaysAtOnceWhichRulingsItHas() {
+        for (int ruling = 0; ruling < 5; ruling++) {
+            rule(STANDARD);
+            assertThat(rig.controllers.keysVersionHeard).isEqualTo(version - 1);
+        }
+    }
+
+    @Test
     void anEarlierRulingThatComesLateUndoesNoOverride() {
         rule(BASIC);
         version = 5;

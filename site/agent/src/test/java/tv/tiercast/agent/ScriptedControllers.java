@@ -67,6 +67,7 @@ final class ScriptedControllers {
     int replicas = 3;
     boolean snapshotsOnly;
     ViewerOverrides overrides = ViewerOverrides.getDefaultInstance();
+    long keysVersionHeard;
     boolean withholding;
     boolean deafToStrangers;
     String replaced = "";
@@ -161,6 +162,7 @@ final class ScriptedControllers {
             adopted = message.getAdopt();
         }
         boolean owner = message.getClockId() == ledger.owner().getClockId();
+        keysVersionHeard = owner ? message.getKeysVersion() : keysVersionHeard;
         if (owner && message.hasDigest()) {
             lastDigest = message.getDigest();
             missedFallbacks = message.getMissedFallbacksList();

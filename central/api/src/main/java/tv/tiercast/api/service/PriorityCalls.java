@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.api.model.PriorityOutcome.State;
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,8 @@ import tv.tiercast.runtime.OperationFailedException;
 /** Overrides of single viewers' tickets. They are settings; each site's agent brings its ledger into line with them. */
 public final class PriorityCalls {
     private static final int MAX_OVERRIDES = 100_000;
-    private static final int LOOKS = 40;
-    private static final long LOOK_EVERY_MS = 50;
+    private static final long PATIENCE_MS = 2_000;
+    private static final long LOOK_EVERY_MS = 20;
 
     private final Backend backend;
     private final ShardQueries shards;
@@ -60,26 +62,24 @@ public final class PriorityCalls {
             throw new BadInputException("give a 'priority' (critical, premium, standard or basic), or else 'revoked'");
         }
         int site = backend.index().site(request.getSite()).getId();
-        commit(who, site, request.getViewer(), revoked ? PriorityOverrides.REVOKED : priority);
-        return PriorityOutcome.newBuilder()
-                .setState(awaitEffect(site, request.getViewer(), priority))
-                .build();
+        Settings committed = commit(who, site, request.getViewer(), revoked ? PriorityOverrides.REVOKED : priority);
+        return awaitEffect(site, request.getViewer(), priority, committed);
     }
 
-    public Empty clear(ViewerRequest request, String who) {
-        commit(who, backend.index().site(request.getSite()).getId(), request.getViewer(), null);
-        return Empty.getDefaultInstance();
+    public PriorityOutcome clear(ViewerRequest request, String who) {
+        int site = backend.index().site(request.getSite()).getId();
+        return awaitEffect(site, request.getViewer(), null, commit(who, site, request.getViewer(), null));
     }
 
     /** One at a time, or they would only make each other start again. */
-    private synchronized void commit(String who, int site, long viewer, @Nullable Priority ruling) {
+    private synchronized Settings commit(String who, int site, long viewer, @Nullable Priority ruling) {
         if (viewer < 1 || viewer > Ticket.MAX_VIEWER) {
             throw new BadInputException("a viewer is a number from 1 to " + Ticket.MAX_VIEWER);
         }
         String subject = "viewer " + viewer + " at site " + site;
         String words =
                 ruling == null ? "cleared" : ruling == PriorityOverrides.REVOKED ? "revoked" : JsonWriter.label(ruling);
-        audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
+        return audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
             PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
             if (overrides.get(viewer) == null) {
                 if (ruling == null) {
@@ -101,29 +101,39 @@ public final class PriorityCalls {
         }
     }
 
-    private PriorityOutcome.State awaitEffect(int site, long viewer, Priority wanted) {
-        Query.Builder query = Query.newBuilder()
-                .setViewer(FindViewer.newBuilder().setViewer(viewer).setSite(site));
-        try {
-            for (int look = 0; look < LOOKS; look++) {
-                ShardQueries.Answer answer = shards.about(site, query);
-                if (answer.stale()) {
-                    break;
-                }
-                ViewerTrace trace = answer.reply().getViewersCount() == 0
-                        ? ViewerTrace.getDefaultInstance()
-                        : answer.reply().getViewers(0);
-                if (!trace.hasPlace()) {
-                    return PriorityOutcome.State.NOT_WATCHING;
-                }
-                if (trace.getPlace().getPriority() == wanted && trace.getSite().getConnected()) {
-                    return PriorityOutcome.State.IN_FORCE;
-                }
-                Uninterruptibles.sleepUninterruptibly(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
-            }
-            return PriorityOutcome.State.PENDING;
-        } catch (OperationFailedException | ApiException e) {
-            return PriorityOutcome.State.PENDING; // it is committed all the same
+    /** {@code wanted} is null for an override that was cleared, since only the site knows the viewer's ticket. */
+    private PriorityOutcome awaitEffect(int site, long viewer, @Nullable Priority wanted, Settings committed) {
+        long keysVersion = SettingsEdits.keysVersion(committed, site);
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MS);
+        State state = look(site, viewer, wanted, keysVersion);
+        while (state == State.PENDING && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+            state = look(site, viewer, wanted, keysVersion);
         }
+        return PriorityOutcome.newBuilder().setState(state).build();
+    }
+
+    /** The keys come first: a viewer that is absent after the site has them can join only under them. */
+    private State look(int site, long viewer, @Nullable Priority wanted, long keysVersion) {
+        try {
+            ShardQueries.Answer keys = shards.about(site, Query.newBuilder().setState(site));
+            if (keys.stale() || keys.reply().getStatesList().stream().noneMatch(state -> state.getKeysVersion() >= keysVersion)) {
+                return State.PENDING;
+            }
+            ShardQueries.Answer found = shards.about(
+                    site, Query.newBuilder().setViewer(FindViewer.newBuilder().setViewer(viewer).setSite(site)));
+            return found.stale() ? State.PENDING : stateOf(Iterables.getFirst(found.reply().getViewersList(), ViewerTrace.getDefaultInstance()), wanted);
+        } catch (OperationFailedException | ApiException e) {
+            return State.PENDING; // it is committed all the same
+        }
+    }
+
+    /** For a site that has the override. */
+    static State stateOf(ViewerTrace trace, @Nullable Priority wanted) {
+        if (!trace.hasPlace()) {
+            return State.NOT_WATCHING;
+        }
+        boolean ranked = wanted == null || trace.getPlace().getPriority() == wanted;
+        return ranked && trace.getSite().getInstalledVersion() >= trace.getNumber() ? State.IN_FORCE : State.PENDING;
     }
 }

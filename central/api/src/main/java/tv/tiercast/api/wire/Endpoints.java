@@ -196,12 +196,12 @@ public final class Endpoints {
             PriorityOverride.getDefaultInstance(),
             PriorityOutcome.getDefaultInstance(),
             "Overrides the priority in a viewer's tickets, or revokes them");
-    public static final Endpoint<ViewerRequest, Empty> PRIORITY_CLEAR = new Endpoint<>(
+    public static final Endpoint<ViewerRequest, PriorityOutcome> PRIORITY_CLEAR = new Endpoint<>(
             "DELETE",
             "/v1/sites/{site}/priorities/{viewer}",
             Kind.PRIORITY,
             ViewerRequest.getDefaultInstance(),
-            Empty.getDefaultInstance(),
+            PriorityOutcome.getDefaultInstance(),
             "Lets a viewer's tickets count again");
     public static final Endpoint<Empty, TicketKeyList> TICKET_KEYS = new Endpoint<>(
             "GET",

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.node;
 
+import tv.tiercast.controller.operator.SettingsEdits;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -138,7 +139,12 @@ public final class ClusterView {
     }
 
     public long keysVersion(int site) {
-        return settings.getTicketKeysVersion() + overridesOf(site).getVersion();
+        return SettingsEdits.keysVersion(settings, overridesOf(site));
+    }
+
+    public boolean hasSameKeysAs(ClusterView other) {
+        return settings.getTicketKeysVersion() == other.settings.getTicketKeysVersion()
+                && settings.getOverridesList().equals(other.settings.getOverridesList());
     }
 
     /** With the overrides, so that an agent can never check a ticket without them. */

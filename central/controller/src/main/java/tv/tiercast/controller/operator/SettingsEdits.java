@@ -79,6 +79,16 @@ public final class SettingsEdits {
                 : new PriorityOverrides(settings.getOverrides(row).getOverrides());
     }
 
+    /** The version under which a site is sent its ticket keys and these overrides. */
+    public static long keysVersion(Settings settings, SiteOverrides ofSite) {
+        return settings.getTicketKeysVersion() + ofSite.getVersion();
+    }
+
+    public static long keysVersion(Settings settings, int site) {
+        int row = overridesRow(settings, site);
+        return keysVersion(settings, row < 0 ? SiteOverrides.getDefaultInstance() : settings.getOverrides(row));
+    }
+
     /** A site keeps its row when it has no override left, so that its version never falls. */
     public static Settings withOverrides(Settings settings, int site, PriorityOverrides overrides) {
         int row = overridesRow(settings, site);

@@ -13,6 +13,11 @@ public interface ShardView {
     /** Its sites that are in the configuration, by rising number. */
     Collection<? extends SiteView> sites();
 
+    /** The same, with those that have left the configuration. */
+    default Collection<? extends SiteView> sitesEver() {
+        return sites();
+    }
+
     @Nullable
     SiteView site(int site);
 }

@@ -23,6 +23,11 @@ public interface SiteView {
         return false;
     }
 
+    /** The version of the keys and overrides by which its next request will be judged; 0 if unknown. */
+    default long keysVersion() {
+        return 0;
+    }
+
     /** The fallback that stood when the site was last heard. Viewers then hold less than any ledger shows. */
     default @Nullable StandingFallback fallback() {
         return null;

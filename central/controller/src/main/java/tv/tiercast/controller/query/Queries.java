@@ -1,5 +1,6 @@
 package tv.tiercast.controller.query;
 
+import java.util.Collection;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -64,19 +65,19 @@ public final class Queries implements QueryHandler {
     }
 
     private static void page(ShardView shard, Page page, int size, Reply.Builder reply, Consumer<SiteView> visit) {
-        page(shard, page, size, site -> 1, reply, visit);
+        page(shard.sites(), page, size, site -> 1, reply, visit);
     }
 
     /** Visits sites until their weights add up to {@code size}. */
     private static void page(
-            ShardView shard,
+            Collection<? extends SiteView> sites,
             Page page,
             int size,
             ToIntFunction<SiteView> weight,
             Reply.Builder reply,
             Consumer<SiteView> visit) {
         int visited = 0;
-        for (SiteView site : shard.sites()) {
+        for (SiteView site : sites) {
             if (site.ledger().site() < page.getFromSite()) {
                 continue;
             }
@@ -92,7 +93,7 @@ public final class Queries implements QueryHandler {
     private void overview(ShardView shard, Page page, Reply.Builder reply) {
         ToIntFunction<SiteView> weight = site -> JUDGED_VIEWERS_PER_PAGE / SITES_PER_PAGE
                 + (shortages.known(shard, site) == null ? site.ledger().size() : 0);
-        page(shard, page, JUDGED_VIEWERS_PER_PAGE, weight, reply, site -> {
+        page(shard.sites(), page, JUDGED_VIEWERS_PER_PAGE, weight, reply, site -> {
             Shortage known = shortages.known(shard, site);
             reply.addStates(known == null ? state(shard, site) : state(site, known));
         });
@@ -100,7 +101,7 @@ public final class Queries implements QueryHandler {
 
     private static void declared(ShardView shard, Page page, Reply.Builder reply) {
         Map<Long, DeclaredAt.Builder> byCall = new LinkedHashMap<>();
-        page(shard, page, DECLARATIONS_PER_PAGE, site -> 1 + site.declared().size(), reply, site -> {
+        page(shard.sitesEver(), page, DECLARATIONS_PER_PAGE, site -> 1 + site.declared().size(), reply, site -> {
             for (Declaration declaration : site.declared()) {
                 DeclaredAt.Builder call = byCall.computeIfAbsent(
                         declaration.getCall(),
@@ -224,6 +225,7 @@ public final class Queries implements QueryHandler {
         return state.setSite(ledger.site())
                 .setOwner(ledger.owner())
                 .setVersion(ledger.version())
+                .setKeysVersion(site.keysVersion())
                 .setViewers(ledger.size())
                 .setGroups(ledger.groups().carried())
                 .setBudgetKbps(ledger.budgetKbps())

@@ -100,10 +100,12 @@ final class ShardSites implements ShardView {
     @Override
     public List<ReplicatedSite> sites() {
         ClusterView fleet = host.node().fleet();
-        return all().stream()
-                .filter(site -> fleet.hasSite(site.id()))
-                .sorted(Comparator.comparingInt(ReplicatedSite::id))
-                .toList();
+        return sitesEver().stream().filter(site -> fleet.hasSite(site.id())).toList();
+    }
+
+    @Override
+    public List<ReplicatedSite> sitesEver() {
+        return all().stream().sorted(Comparator.comparingInt(ReplicatedSite::id)).toList();
     }
 
     @Override

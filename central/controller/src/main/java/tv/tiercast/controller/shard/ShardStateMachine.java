@@ -92,6 +92,17 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         replica.loop().execute(() -> receiver.accept(sites.withViewers(number).map(Specimen::of)));
     }
 
+    /** Passes new ticket keys and overrides on, without waiting for the next tick. Any thread may call it. */
+    public void onKeysChanged() {
+        replica.loop().execute(() -> {
+            if (!removed) {
+                post.beginTurn();
+                sites.all().forEach(ReplicatedSite::push);
+                endTurn();
+            }
+        });
+    }
+
     @Override
     public void apply(long index, ByteString entry) {
         if (leadership != null && isCurrent(leadership)) {

@@ -139,13 +139,18 @@ public final class ReplicatedSite implements SiteView {
     public void tick() {
         unapplied.onInstalled(session.contact.installedVersion());
         declarations.settle(log, session.contact, host);
-        if (session.feed.isSource()) {
-            session.feed.push();
-        }
+        push();
         if (host.nowMs() >= nextSampleMs) {
             nextSampleMs += ((host.nowMs() - nextSampleMs) / LoadSeries.PERIOD_MS + 1) * LoadSeries.PERIOD_MS;
             sample();
             log.declared.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
+        }
+    }
+
+    /** Sends the owner what it lacks, if it looks to this replica for that. */
+    public void push() {
+        if (session.feed.isSource()) {
+            session.feed.push();
         }
     }
 
@@ -211,6 +216,13 @@ public final class ReplicatedSite implements SiteView {
     @Override
     public boolean isUntold(long viewer) {
         return isConnected() && reports.isUntold(viewer);
+    }
+
+    /** A first owner is sent the keys with its grant. A version above ours is a lost cluster's. */
+    @Override
+    public long keysVersion() {
+        long newest = host.node().fleet().keysVersion(id());
+        return !log.isOwned() ? newest : reports.keysVersion() > newest ? 0 : reports.keysVersion();
     }
 
     @Override

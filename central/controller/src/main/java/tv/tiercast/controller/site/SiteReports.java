@@ -27,6 +27,7 @@ final class SiteReports {
     private List<Long> untold = List.of();
     private long clockId;
     private Optional<Boolean> steersVideo = Optional.empty();
+    private long keysVersion;
 
     /** Takes a message from the site's owner. */
     void onMessage(FromSite message, long wallMs) {
@@ -35,6 +36,7 @@ final class SiteReports {
             clockId = message.getClockId();
             vitals = List.of();
         }
+        keysVersion = message.getKeysVersion();
         if (message.hasDigest()) {
             untold = digest.getUntoldList();
         }
@@ -51,6 +53,10 @@ final class SiteReports {
 
     Optional<Boolean> steersVideo() {
         return steersVideo;
+    }
+
+    long keysVersion() {
+        return keysVersion;
     }
 
     boolean isUntold(long viewer) {

@@ -137,6 +137,7 @@ public final class AgentSite implements Standing {
         }
         if (message.hasKeys()) {
             keyring.onKeys(message.getKeys(), shard().isLedThrough(from), shard().lastOpenedMs(), nowMs);
+            leaderClient.noteKeys(keyring.version());
         }
         if (message.hasSnapshot()) {
             gate.receive(message.getSnapshot());

@@ -42,6 +42,7 @@ final class LeaderClient {
     private long answeredMs;
     private long hedgedMs;
     private int hedges;
+    private long keysVersion;
     private boolean catchUpDue;
     private boolean installedDue;
     private boolean wasFallingBack;
@@ -74,6 +75,12 @@ final class LeaderClient {
         installedDue = true;
     }
 
+    /** An operator may be waiting to hear that an override holds. */
+    void noteKeys(long version) {
+        installedDue |= version != keysVersion;
+        keysVersion = version;
+    }
+
     /** Takes what a forwarder's event says of its disk. */
     void noteSaved(ForwarderEvent event) {
         savedVersion = event.hasSavedVersion() ? event.getSavedVersion() : ALL_SAVED;
@@ -87,6 +94,7 @@ final class LeaderClient {
     FromSite.Builder header(long nowMs) {
         FromSite.Builder header = FromSite.newBuilder()
                 .setSite(site)
+                .setKeysVersion(keysVersion)
                 .setClockId(ownership.clockId())
                 .setNowMs(nowMs)
                 .setHaveVersion(backlog.version())

@@ -54,6 +54,10 @@ public final class Keyring {
         return keys.isEmpty();
     }
 
+    public long version() {
+        return version;
+    }
+
     /** Whether the controllers may have keys that we lack. */
     public boolean doubted() {
         return doubted;
