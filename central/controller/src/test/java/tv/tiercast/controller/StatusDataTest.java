@@ -1,9 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.protocol.ticket.PriorityOverrides;
-import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.query.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,9 +7,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.operator.HealthCheck;
 import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.FindViewer;
+import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
@@ -21,6 +20,7 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Release;
@@ -172,9 +172,11 @@ class StatusDataTest {
         cluster.configure(config -> config.removeSites(3));
         cluster.run(500);
 
-        assertThat(cluster.reply(0, 1, Query.newBuilder().setDeclared(Page.getDefaultInstance())).getDeclaredList())
+        assertThat(cluster.reply(0, 1, Query.newBuilder().setDeclared(Page.getDefaultInstance()))
+                        .getDeclaredList())
                 .singleElement()
-                .matches(call -> call.getFirst().getCall() == 77 && call.getSitesList().equals(List.of(3)));
+                .matches(call ->
+                        call.getFirst().getCall() == 77 && call.getSitesList().equals(List.of(3)));
     }
 
     @Test

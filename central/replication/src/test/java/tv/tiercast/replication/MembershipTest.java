@@ -166,12 +166,15 @@ class MembershipTest {
         cluster.run(100);
         cluster.await(cluster.node(0).cluster.declareGone(2));
 
-        cluster.await(cluster.node(0).cluster.add(new Member(3, dead.peerAddress(), dead.siteAddress(), dead.apiAddress())));
+        cluster.await(
+                cluster.node(0).cluster.add(new Member(3, dead.peerAddress(), dead.siteAddress(), dead.apiAddress())));
         cluster.newMachine();
         cluster.start(3);
         cluster.awaitSettled(0);
 
-        assertThat(cluster.await(cluster.node(0).cluster.remove(2)).members()).extracting(Member::id).containsExactly(0, 1, 3);
+        assertThat(cluster.await(cluster.node(0).cluster.remove(2)).members())
+                .extracting(Member::id)
+                .containsExactly(0, 1, 3);
     }
 
     @Test

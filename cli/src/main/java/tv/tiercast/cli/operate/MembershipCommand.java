@@ -79,7 +79,9 @@ abstract class MembershipCommand extends ClientCommand {
                         : cluster.file().toAbsolutePath().resolveSibling(""));
         Status status = client.call(Endpoints.STATUS);
         List<Member> members = members(status);
-        List<Member> living = members.stream().filter(listed -> !controller(status, listed.id()).getGone()).toList();
+        List<Member> living = members.stream()
+                .filter(listed -> !controller(status, listed.id()).getGone())
+                .toList();
         Member member = living.stream()
                 .filter(listed -> listed.equals(MemberAddresses.parse(listed.id(), newcomer.addresses)))
                 .findFirst()

@@ -66,7 +66,9 @@ public final class PriorityCommand extends ClientCommand {
                                     .setViewer(viewer)
                                     .build()),
                     (outcome, screen) -> screen.line("Cleared: the viewer's tickets count again, old ones too"
-                            + (outcome.getState() == PriorityOutcome.State.PENDING ? ", once the site has applied it." : ".")));
+                            + (outcome.getState() == PriorityOutcome.State.PENDING
+                                    ? ", once the site has applied it."
+                                    : ".")));
         }
         PriorityOverride request = PriorityOverride.newBuilder()
                 .setSite(site)

@@ -23,8 +23,6 @@ import tv.tiercast.runtime.OperationFailedException;
         })
 final class SafeToRestartCommand extends ClientCommand {
     private static final Duration POLL = Duration.ofMillis(500);
-    /** What a site says of its nodes may be this old, and so from before the last restart. */
-    private static final Duration SITE_NEWS = Duration.ofSeconds(3);
 
     @Parameters(index = "0", paramLabel = "ROLE", description = "controller, agent or forwarder.")
     private String role;
@@ -47,10 +45,6 @@ final class SafeToRestartCommand extends ClientCommand {
             boolean last = !Instant.now().isBefore(deadline);
             try {
                 RestartVerdict verdict = client.call(Endpoints.SAFE_TO_RESTART, request);
-                if (verdict.getSafe() && !role.equals("controller")) {
-                    Uninterruptibles.sleepUninterruptibly(SITE_NEWS);
-                    verdict = client.call(Endpoints.SAFE_TO_RESTART, request);
-                }
                 if (verdict.getSafe() || last) {
                     show(verdict, SafeToRestartCommand::print);
                     return verdict.getSafe() ? 0 : 1;

@@ -1,20 +1,21 @@
 package tv.tiercast.api.service;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Collection;
-import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +99,8 @@ final class AuditEntries {
                 .filter(entry -> Topic.of(entry) == Topic.PRIORITIES)
                 .collect(groupingBy(AuditEntry::getWho, LinkedHashMap::new, toCollection(ArrayDeque::new)));
         for (int count = byToken.values().stream().mapToInt(Queue::size).sum(); count > KEPT; count--) {
-            kept.remove(Collections.max(byToken.values(), Comparator.comparingInt(Queue::size)).remove());
+            kept.remove(Collections.max(byToken.values(), Comparator.comparingInt(Queue::size))
+                    .remove());
         }
         return List.copyOf(kept);
     }

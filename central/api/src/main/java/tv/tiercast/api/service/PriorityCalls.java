@@ -1,12 +1,10 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.api.model.PriorityOutcome.State;
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.model.PriorityOutcome;
+import tv.tiercast.api.model.PriorityOutcome.State;
 import tv.tiercast.api.model.PriorityOverride;
 import tv.tiercast.api.model.PriorityOverrideList;
 import tv.tiercast.api.model.SiteRequest;
@@ -117,12 +115,22 @@ public final class PriorityCalls {
     private State look(int site, long viewer, @Nullable Priority wanted, long keysVersion) {
         try {
             ShardQueries.Answer keys = shards.about(site, Query.newBuilder().setState(site));
-            if (keys.stale() || keys.reply().getStatesList().stream().noneMatch(state -> state.getKeysVersion() >= keysVersion)) {
+            if (keys.stale()
+                    || keys.reply().getStatesList().stream()
+                            .noneMatch(state -> state.getKeysVersion() >= keysVersion)) {
                 return State.PENDING;
             }
             ShardQueries.Answer found = shards.about(
-                    site, Query.newBuilder().setViewer(FindViewer.newBuilder().setViewer(viewer).setSite(site)));
-            return found.stale() ? State.PENDING : stateOf(Iterables.getFirst(found.reply().getViewersList(), ViewerTrace.getDefaultInstance()), wanted);
+                    site,
+                    Query.newBuilder()
+                            .setViewer(FindViewer.newBuilder().setViewer(viewer).setSite(site)));
+            return found.stale()
+                    ? State.PENDING
+                    : stateOf(
+                            found.reply().getViewersList().stream()
+                                    .findFirst()
+                                    .orElse(ViewerTrace.getDefaultInstance()),
+                            wanted);
         } catch (OperationFailedException | ApiException e) {
             return State.PENDING; // it is committed all the same
         }

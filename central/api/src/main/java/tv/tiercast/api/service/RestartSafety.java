@@ -3,11 +3,14 @@ package tv.tiercast.api.service;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.RestartRequest;
 import tv.tiercast.api.model.RestartVerdict;
@@ -25,6 +28,9 @@ import tv.tiercast.runtime.SiteSet;
 public final class RestartSafety {
     /** By then a standby has been briefed, and viewers have checked in with it. */
     private static final long STANDBY_READY_S = 15;
+
+    /** What a site says of its nodes may be this old, and so from before the last restart. */
+    private static final Duration SITE_NEWS = Duration.ofSeconds(3);
 
     private static final long LEAST_DISK_BYTES = 16L << 20;
 
@@ -47,11 +53,14 @@ public final class RestartSafety {
                         "Its shards fail over to the other controllers.");
             case "agent" ->
                 verdict(
-                        ofSites(request.getWhich(), RestartSafety::ofAgent),
+                        onFreshNews(
+                                () -> ofSites(request.getWhich(), RestartSafety::ofAgent), RestartSafety::awaitNews),
                         "Restart only one agent of these sites. Where it is the owner, its standby takes over.");
             case "forwarder" ->
                 verdict(
-                        ofSites(request.getWhich(), RestartSafety::ofForwarder),
+                        onFreshNews(
+                                () -> ofSites(request.getWhich(), RestartSafety::ofForwarder),
+                                RestartSafety::awaitNews),
                         "Nobody can join or move until it is back. A Linux bridge keeps pictures running for about 250 s;"
                                 + " byte counters deliver nothing meanwhile.");
             default ->
@@ -160,6 +169,20 @@ public final class RestartSafety {
             return "the forwarder is down";
         }
         return site.getBudgetPending() ? "a new budget is not in force yet" : ofNode.apply(site);
+    }
+
+    /** An obstacle is reported at once. That there is none must hold for news from after the call too. */
+    static List<String> onFreshNews(Supplier<List<String>> obstacles, Runnable awaitNews) {
+        List<String> known = obstacles.get();
+        if (!known.isEmpty()) {
+            return known;
+        }
+        awaitNews.run();
+        return obstacles.get();
+    }
+
+    private static void awaitNews() {
+        Uninterruptibles.sleepUninterruptibly(SITE_NEWS);
     }
 
     private int member(String text) {

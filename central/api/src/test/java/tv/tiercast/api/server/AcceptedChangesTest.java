@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.lang.reflect.Field;
-import java.util.regex.Matcher;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,14 +38,26 @@ class AcceptedChangesTest {
 
     /** As they stand in JSON. */
     private static final List<String> ODD_TEXTS = List.of(
-            "\\ud83c", "\\ud83e", "\\udfc0", "\\ud83c\\udfc0", "\\u0000", "\\u001b", "\\uffff", "\\\"", " ", "?", "é", "%", "x".repeat(99));
+            "\\ud83c",
+            "\\ud83e",
+            "\\udfc0",
+            "\\ud83c\\udfc0",
+            "\\u0000",
+            "\\u001b",
+            "\\uffff",
+            "\\\"",
+            " ",
+            "?",
+            "é",
+            "%",
+            "x".repeat(99));
 
-    private static final List<String> ODD_NUMBERS =
-            List.of("0", "1", "2", "-1", "0.5", "1e-320", "1e308", "65536", "2147483647", "4294967296", "9223372036854775807");
+    private static final List<String> ODD_NUMBERS = List.of(
+            "0", "1", "2", "-1", "0.5", "1e-320", "1e308", "65536", "2147483647", "4294967296", "9223372036854775807");
 
     /** Those that are taken are dialled, so they all mean loopback. */
-    private static final List<String> HOSTS =
-            List.of("127.0.0.1", "[127.0.0.1]", " 127.0.0.1 ", "[[]]", "[ ]", "[]", "[[127.0.0.1]]", "\\ud83c", "\\u0000");
+    private static final List<String> HOSTS = List.of(
+            "127.0.0.1", "[127.0.0.1]", " 127.0.0.1 ", "[[]]", "[ ]", "[]", "[[127.0.0.1]]", "\\ud83c", "\\u0000");
 
     private static final Pattern VALUE = Pattern.compile("(?<=\":)(\"[^\"\\\\]*\"|[\\d.]+)");
 
@@ -70,17 +82,22 @@ class AcceptedChangesTest {
             cluster.start(folder, (id, data) -> {});
             assertThat(state()).isEqualTo(before);
 
-            Path file = Files.writeString(folder.resolve("backup.json"), read("/v1/backup").toString());
+            Path file = Files.writeString(
+                    folder.resolve("backup.json"), read("/v1/backup").toString());
             Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
             cluster.start(
                     folder.resolve("restored"),
-                    (id, data) -> ClusterInit.restore(cluster.keys.controllerKeys(id), data, backup, List.of(), List.of()));
+                    (id, data) ->
+                            ClusterInit.restore(cluster.keys.controllerKeys(id), data, backup, List.of(), List.of()));
             ThreeControllers.await(() -> state().equals(before));
         }
     }
 
     private void changeSettings(int round) {
-        send(Endpoints.CONFIG_APPLY, "{\"comment\": \"" + text("c") + "\", \"config\": " + spoilt(read("/v1/config").toString()) + "}");
+        send(
+                Endpoints.CONFIG_APPLY,
+                "{\"comment\": \"" + text("c") + "\", \"config\": "
+                        + spoilt(read("/v1/config").toString()) + "}");
         ObjectNode config = (ObjectNode) read("/v1/config");
         config.withArray("channels").forEach(channel -> ((ObjectNode) channel).put("name", "NAME"));
         send(Endpoints.CONFIG_APPLY, "{\"config\": " + withEach(config.toString(), "NAME", () -> text("Sport ")) + "}");
@@ -95,7 +112,9 @@ class AcceptedChangesTest {
                 Endpoints.BUDGETS,
                 "{'source': '" + text("s") + "', 'sequence': " + number() + ", 'budgets': [{'site': 1, '"
                         + any(List.of("kbps", "share", "total_kbps")) + "': " + number() + "}]}");
-        send(Endpoints.READINGS, "{'source': '" + text("r") + "', 'readings': [{'site': 2, 'uplink_kbps': " + number() + "}]}");
+        send(
+                Endpoints.READINGS,
+                "{'source': '" + text("r") + "', 'readings': [{'site': 2, 'uplink_kbps': " + number() + "}]}");
     }
 
     private void changeMembers(int port) {
@@ -112,7 +131,9 @@ class AcceptedChangesTest {
     private void send(Endpoint<?, ?> endpoint, String body, String... parameters) {
         String path = endpoint.path().replaceAll("\\{\\w+}", "%s").formatted((Object[]) parameters);
         Response response = untilAnswered(() -> cluster.call(endpoint.method(), path, body));
-        assertThat(response.status()).as("%s %s: %s", path, body, response.body()).isIn(200, 400, 404, 409);
+        assertThat(response.status())
+                .as("%s %s: %s", path, body, response.body())
+                .isIn(200, 400, 404, 409);
         made.add(name(endpoint));
         if (response.status() == 200) {
             accepted.add(name(endpoint));
@@ -144,7 +165,9 @@ class AcceptedChangesTest {
         try {
             ThreeControllers.await(() -> {
                 last.add(0, call.get());
-                return last.get(0).status() != 429 && last.get(0).status() != 503 && !last.get(0).body().contains("\"state\":\"unknown\"");
+                return last.get(0).status() != 429
+                        && last.get(0).status() != 503
+                        && !last.get(0).body().contains("\"state\":\"unknown\"");
             });
         } catch (InterruptedException e) {
             throw new AssertionError(e);
@@ -186,7 +209,9 @@ class AcceptedChangesTest {
         List<String> names = new ArrayList<>();
         for (Field constant : Endpoints.class.getFields()) {
             Endpoint<?, ?> endpoint = (Endpoint<?, ?>) constant.get(null);
-            if (!endpoint.method().equals("GET") && endpoint.kind() != Endpoint.Kind.STUDY && endpoint.kind() != Endpoint.Kind.TICKET) {
+            if (!endpoint.method().equals("GET")
+                    && endpoint.kind() != Endpoint.Kind.STUDY
+                    && endpoint.kind() != Endpoint.Kind.TICKET) {
                 names.add(name(endpoint));
             }
         }

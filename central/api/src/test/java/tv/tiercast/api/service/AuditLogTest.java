@@ -47,7 +47,10 @@ class AuditLogTest {
                 .mapToObj(viewer -> AuditEntries.of("crm", AuditEntries.PRIORITY, "viewer " + viewer))
                 .toList();
 
-        assertThat(AuditEntries.merged(List.of(ruling), flood)).hasSize(500).contains(ruling).containsAll(flood.subList(201, 700));
+        assertThat(AuditEntries.merged(List.of(ruling), flood))
+                .hasSize(500)
+                .contains(ruling)
+                .containsAll(flood.subList(201, 700));
     }
 
     @Test

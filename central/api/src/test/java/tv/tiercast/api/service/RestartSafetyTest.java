@@ -3,6 +3,7 @@ package tv.tiercast.api.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,16 @@ class RestartSafetyTest {
                 .containsExactly("a move is under way (shards 1)");
         assertThat(obstacles(0, new Placement(List.of(0), Replica.NOBODY), thirdDown))
                 .containsExactly("there is no majority without it (shards 1)");
+    }
+
+    @Test
+    void aYesWaitsForNewsFromAfterTheCall() {
+        List<String> obstacles = new ArrayList<>();
+
+        assertThat(RestartSafety.onFreshNews(() -> List.copyOf(obstacles), () -> obstacles.add("no standby is ready")))
+                .containsExactly("no standby is ready");
+        assertThat(RestartSafety.onFreshNews(() -> List.copyOf(obstacles), obstacles::clear))
+                .isNotEmpty();
     }
 
     @Test

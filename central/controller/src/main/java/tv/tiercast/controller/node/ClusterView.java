@@ -1,6 +1,5 @@
 package tv.tiercast.controller.node;
 
-import tv.tiercast.controller.operator.SettingsEdits;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;

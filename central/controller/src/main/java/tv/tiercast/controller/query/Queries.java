@@ -1,7 +1,7 @@
 package tv.tiercast.controller.query;
 
-import java.util.Collection;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,16 +101,24 @@ public final class Queries implements QueryHandler {
 
     private static void declared(ShardView shard, Page page, Reply.Builder reply) {
         Map<Long, DeclaredAt.Builder> byCall = new LinkedHashMap<>();
-        page(shard.sitesEver(), page, DECLARATIONS_PER_PAGE, site -> 1 + site.declared().size(), reply, site -> {
-            for (Declaration declaration : site.declared()) {
-                DeclaredAt.Builder call = byCall.computeIfAbsent(
-                        declaration.getCall(),
-                        unused -> DeclaredAt.newBuilder().setFirst(declaration).setLeastKbps(declaration.getKbps()));
-                call.setLeastKbps(Math.min(call.getLeastKbps(), declaration.getKbps()))
-                        .setMostKbps(Math.max(call.getMostKbps(), declaration.getKbps()))
-                        .addSites(site.ledger().site());
-            }
-        });
+        page(
+                shard.sitesEver(),
+                page,
+                DECLARATIONS_PER_PAGE,
+                site -> 1 + site.declared().size(),
+                reply,
+                site -> {
+                    for (Declaration declaration : site.declared()) {
+                        DeclaredAt.Builder call = byCall.computeIfAbsent(
+                                declaration.getCall(),
+                                unused -> DeclaredAt.newBuilder()
+                                        .setFirst(declaration)
+                                        .setLeastKbps(declaration.getKbps()));
+                        call.setLeastKbps(Math.min(call.getLeastKbps(), declaration.getKbps()))
+                                .setMostKbps(Math.max(call.getMostKbps(), declaration.getKbps()))
+                                .addSites(site.ledger().site());
+                    }
+                });
         byCall.values().forEach(reply::addDeclared);
     }
 

@@ -105,7 +105,9 @@ final class ShardSites implements ShardView {
 
     @Override
     public List<ReplicatedSite> sitesEver() {
-        return all().stream().sorted(Comparator.comparingInt(ReplicatedSite::id)).toList();
+        return all().stream()
+                .sorted(Comparator.comparingInt(ReplicatedSite::id))
+                .toList();
     }
 
     @Override

@@ -41,7 +41,8 @@ public interface Edit {
                 if (other.id() == member.id()) {
                     throw new BadInputException("there is already a controller " + member.id());
                 }
-                if (other.peerAddress().equals(member.peerAddress()) && !now.gone().contains(other.id())) {
+                if (other.peerAddress().equals(member.peerAddress())
+                        && !now.gone().contains(other.id())) {
                     throw new BadInputException("controller " + other.id() + " already has " + member.peerAddress());
                 }
             }
