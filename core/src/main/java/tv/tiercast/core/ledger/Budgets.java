@@ -90,7 +90,8 @@ public final class Budgets {
         }
         boolean otherToken = next.getLinkReading()
                 && !next.getWho().isEmpty()
-                && !next.getWho().equals(known.getWho());
+                && (!next.getWho().equals(known.getWho())
+                        || (next.getToken() != 0 && next.getToken() != known.getToken()));
         if (otherToken) {
             return next.getMadeWallMs() > known.getMadeWallMs();
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Set;
@@ -91,6 +92,17 @@ public final class Backend {
 
     public Access access() {
         return parsed().access();
+    }
+
+    /** Unlike the name, it is never given to another token. It tells nothing of the token or its mark. */
+    long tokenId(String name) {
+        return access().getTokensList().stream()
+                .filter(token -> token.getName().equals(name))
+                .mapToLong(token -> Hashing.sha256()
+                        .hashBytes(token.getSha256().toByteArray())
+                        .asLong())
+                .findFirst()
+                .orElseThrow(ApiException::revokedToken);
     }
 
     int shardOf(int site) {

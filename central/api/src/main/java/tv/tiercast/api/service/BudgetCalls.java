@@ -96,6 +96,7 @@ public final class BudgetCalls {
         long validS = request.getValidS() == 0 ? READING_VALID_S : request.getValidS();
         Declaration common = common(request.getSource(), "monitoring", request.getSequence(), validS);
         Declaration.Builder template = common.toBuilder()
+                .setToken(backend.tokenId(who))
                 .setSource(Budgets.readingOf(common.getSource()))
                 .setLinkReading(true)
                 .setWho(who);

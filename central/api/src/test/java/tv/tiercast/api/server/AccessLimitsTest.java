@@ -91,6 +91,22 @@ class AccessLimitsTest {
     }
 
     @Test
+    void aTokenThatIsMadeAgainUnderItsNameStartsItsOwnSequence() {
+        String reading = "{'source': 'remade', 'sequence': %d, 'readings': [{'site': 3, 'uplink_kbps': 90000}]}";
+        for (int sequence : List.of(5000, 1)) {
+            String token = cluster.call("POST", "/v1/tokens", "{'name': 'remade', 'role': 'poller'}")
+                    .json()
+                    .get("token")
+                    .asText();
+            assertThat(cluster.call(token, "POST", "/v1/link-readings", reading.formatted(sequence))
+                            .json()
+                            .findValuesAsText("state"))
+                    .containsExactly("pending");
+            assertThat(cluster.call("DELETE", "/v1/tokens/remade", "").status()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void anOverrideStandsAboveNewTicketsUntilItIsCleared() {
         String path = "/v1/sites/0/priorities/7";
         assertThat(cluster.call("PUT", path, "{}").status()).isEqualTo(400);
