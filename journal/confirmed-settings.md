@@ -23,6 +23,8 @@ The asker then waits until it has that version. One question is open at a time, 
 A cut therefore waits for nothing new. If it is refused, the gate confirms and runs it again, which is safe because a refusal changed nothing.
 A call that was taken at some sites and refused at others is not run again, since that would declare the taken ones twice. Its refusals become `unknown` unless the configuration that they rest on is confirmed.
 
+The strict default had a price. `whoami` got it, and the console signs in with that call, so for half an hour the console could not be opened without a quorum, just when it is wanted. No test showed that; reading the console's calls did.
+
 ## Options that were not built
 
 | Option | Why not |

@@ -12,6 +12,7 @@ import tv.tiercast.api.model.BudgetEntry;
 import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetOutcome.State;
 import tv.tiercast.api.model.BudgetRequest;
+import tv.tiercast.api.wire.Staleness;
 import tv.tiercast.runtime.BadInputException;
 
 /**
@@ -76,7 +77,7 @@ record TurnTaking(
             all.addSites(
                     lacksTurn(site) ? site.toBuilder().setState(State.UNKNOWN).build() : site);
         }
-        return all.build();
+        return Staleness.isMarked(turns) ? Staleness.marked(all.build()) : all.build();
     }
 
     private static boolean hasTurn(BudgetOutcome site) {

@@ -99,6 +99,9 @@ class SettingsGateTest {
             assertThat(response.status()).as(call).isEqualTo(503);
             assertThat(response.json().path("no_effect").asBoolean()).as(call).isTrue();
         }
+        assertThat(cluster.get("/v1/whoami").status())
+                .as("the console signs in with it")
+                .isEqualTo(200);
         assertThat(cluster.call("tct_new", "GET", "/v1/status", "").status()).isEqualTo(503);
         assertThat(cluster.get("/v1/status").json().path("settings_stale").asBoolean())
                 .isTrue();
