@@ -34,7 +34,7 @@ final class ShardScheduler {
     /** The same once the log has stalled for this long, so that requests can still be refused. */
     static final long STALLED_MS = 2_500;
 
-    /** Requests that have waited this long for their turn are refused. */
+    /** Once a request has waited this long to be planned, it is refused with those behind it. */
     static final long OVERLOAD_WAIT_MS = 1000;
 
     private record Proposal(List<LogStep> steps, List<Slot> slots, List<Runnable> thenRun, int bytes, long atMs) {}
@@ -90,7 +90,7 @@ final class ShardScheduler {
             slot = new Slot(site, new SiteLead(site));
             slots.put(site.id(), slot);
         }
-        queue.add(slot, slot.lead.urgency(wallMs, commitMs()), post.nowMs());
+        queue.add(slot, slot.lead.urgency(wallMs, commitMs()));
     }
 
     /** How long an entry proposed now may take to commit, going by the slowest of late. */
@@ -259,7 +259,7 @@ final class ShardScheduler {
             }
             sites++;
             int stepsBefore = steps.size();
-            if (urgency == WorkUrgency.REQUESTS && post.nowMs() - slot.queuedAtMs >= OVERLOAD_WAIT_MS) {
+            if (urgency == WorkUrgency.REQUESTS && slot.lead.requestWaitedMs() >= OVERLOAD_WAIT_MS) {
                 slot.lead.refuseRequests(step -> add(step, slot, urgency));
             }
             if (steps.size() == stepsBefore) {

@@ -9,7 +9,6 @@ final class Slot {
     final ReplicatedSite site;
     final SiteLead lead;
     WorkUrgency queuedAs = WorkUrgency.NONE;
-    long queuedAtMs;
 
     Slot(ReplicatedSite site, SiteLead lead) {
         this.site = site;

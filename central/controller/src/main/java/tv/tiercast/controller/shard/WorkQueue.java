@@ -20,12 +20,11 @@ final class WorkQueue {
     }
 
     /** A site that waits already can only move to a more urgent line. */
-    void add(Slot slot, WorkUrgency urgency, long nowMs) {
+    void add(Slot slot, WorkUrgency urgency) {
         if (urgency.compareTo(slot.queuedAs) < 0) {
             line(slot.queuedAs).remove(slot);
             line(urgency).add(slot);
             slot.queuedAs = urgency;
-            slot.queuedAtMs = nowMs;
         }
     }
 

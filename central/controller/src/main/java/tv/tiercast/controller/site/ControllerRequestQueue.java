@@ -12,17 +12,20 @@ import tv.tiercast.protocol.site.SiteRequest;
 final class ControllerRequestQueue {
     static final int MAX_REQUESTS = 8192;
 
-    private final Long2ObjectOpenHashMap<SiteRequest> bySeq = new Long2ObjectOpenHashMap<>(4);
+    /** {@code sinceMs} is when its first copy came. */
+    private record Waiting(SiteRequest request, long sinceMs) {}
+
+    private final Long2ObjectOpenHashMap<Waiting> bySeq = new Long2ObjectOpenHashMap<>(4);
     private long throughSeq;
 
     ControllerRequestQueue(long throughSeq) {
         this.throughSeq = throughSeq;
     }
 
-    void addAll(List<SiteRequest> requests) {
+    void addAll(List<SiteRequest> requests, long nowMs) {
         for (SiteRequest request : requests) {
             if (request.getSeq() > throughSeq && request.getSeq() <= throughSeq + MAX_REQUESTS) {
-                bySeq.put(request.getSeq(), request);
+                bySeq.put(request.getSeq(), new Waiting(request, Math.min(nowMs, sinceMs(request.getSeq()))));
             }
         }
     }
@@ -38,6 +41,12 @@ final class ControllerRequestQueue {
         return bySeq.containsKey(seq + 1);
     }
 
+    /** When the request with this number first came; {@link Long#MAX_VALUE} if it does not wait here. */
+    long sinceMs(long seq) {
+        Waiting waiting = bySeq.get(seq);
+        return waiting == null ? Long.MAX_VALUE : waiting.sinceMs;
+    }
+
     int size() {
         return bySeq.size();
     }
@@ -46,11 +55,11 @@ final class ControllerRequestQueue {
     List<SiteRequest> after(long seq, int most) {
         List<SiteRequest> next = new ArrayList<>(Math.min(most, bySeq.size()));
         while (next.size() < most) {
-            SiteRequest request = bySeq.get(seq + 1 + next.size());
-            if (request == null) {
+            Waiting waiting = bySeq.get(seq + 1 + next.size());
+            if (waiting == null) {
                 break;
             }
-            next.add(request);
+            next.add(waiting.request);
         }
         return next;
     }

@@ -45,7 +45,7 @@ final class OwnerSession {
             feed.onRelayedBy(origin.passedOnBy());
         }
         boolean newCapacity = message.hasDigest() && takeDigest(message, withStates, link != null);
-        requests.addAll(message.getRequestsList());
+        requests.addAll(message.getRequestsList(), host.nowMs());
         countMissedFallbacks(message);
         if (message.hasMend() && (mend == null || message.getMend().getId() > mend.getId())) {
             mend = message.getMend();

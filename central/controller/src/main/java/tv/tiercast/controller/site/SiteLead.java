@@ -49,6 +49,7 @@ public final class SiteLead {
     private final ReplicatedSite site;
     private final RecordsInFlight inFlight;
     private final SiteHost host;
+    private final long leadsSinceMs;
     /** On all its records; see {@link Lineage}. */
     private final long stamp;
 
@@ -62,6 +63,7 @@ public final class SiteLead {
     public SiteLead(ReplicatedSite site) {
         this.site = site;
         this.host = site.host;
+        this.leadsSinceMs = host.nowMs();
         this.stamp = host.node().wallMs().getAsLong();
         this.inFlight = new RecordsInFlight(site.log);
     }
@@ -163,6 +165,12 @@ public final class SiteLead {
             startAfresh();
             return null;
         }
+    }
+
+    /** For how long the next request has waited for this leader to plan it; 0 if there is none. */
+    public long requestWaitedMs() {
+        long sinceMs = Math.max(leadsSinceMs, site.session.requests.sinceMs(inFlight.throughSeq() + 1));
+        return sinceMs == Long.MAX_VALUE ? 0 : host.nowMs() - sinceMs;
     }
 
     /** Refuses the waiting joins and channel changes, unplanned. No step if a departure is first in line. */

@@ -14,6 +14,7 @@ import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.replication.Replica;
 
 class ShardOverloadTest {
@@ -50,5 +51,21 @@ class ShardOverloadTest {
         leader.hear(fromSite(2).addRequests(request(1, 1)));
         assertThat(leader.proposed).extracting(SiteRecord::getSite).containsExactly(2);
         assertThat(leader.counters.get(Counter.PLANNER_FAILURES)).isEqualTo(1);
+    }
+
+    @Test
+    void aSiteThatGetsItsTurnsButFallsBehindHasItsBacklogRefused() {
+        leader.hear(fromSite(0).setDigest(Digest.newBuilder().setSeq(1).setLinkCapacityKbps(5_000)));
+        leader.commitAll();
+        leader.clockReadNanos = 5_000_000;
+        FromSite.Builder crowd = fromSite(0);
+        IntStream.rangeClosed(1, 400).forEach(seq -> crowd.addRequests(request(seq, 1)));
+
+        leader.hear(crowd);
+        leader.commitAll();
+
+        assertThat(leader.proposed.get(leader.proposed.size() - 1).getThroughSeq())
+                .isEqualTo(400);
+        assertThat(leader.counters.get(Counter.OVERLOAD_REFUSALS)).isBetween(200L, 399L);
     }
 }

@@ -17,5 +17,7 @@ public enum Mix {
     /** A site is cut off just after it falls back, and a deeper cut begins and ends before it returns. */
     UNHEARD,
     /** Budgets are ample, and what agents and controllers send each other stalls again and again. */
-    STALLS
+    STALLS,
+    /** Reports and the way to the controllers are steadily slow, and links' readings wobble. Nothing fails. */
+    SLOW
 }

@@ -27,6 +27,9 @@ public final class Plotter {
     /** Of the stalls mix. It leaves time for hold-downs to end. */
     private static final int STALLS_RUN_S = 45;
 
+    /** Of the slow mix. It leaves time for delays to tell, and for a hold of 30 s. */
+    private static final int SLOW_RUN_S = 100;
+
     private final Mix mix;
     private final Script script;
     private final SplittableRandom random;
@@ -44,18 +47,22 @@ public final class Plotter {
     }
 
     private Plot plot(long seed) {
-        // Other faults would excuse what the last two mixes look for.
+        // Other faults would excuse what these three mixes look for.
         List<Twist> twists = switch (mix) {
             case UNHEARD -> {
                 FallbackTraps.addUnheardCuts(script);
                 yield List.of();
             }
             case STALLS -> List.of(Traps.addArrivalsUnderStalls(script, STALLS_RUN_S));
+            case SLOW -> {
+                Traps.addSteadyDelaysAndWobbles(script, SLOW_RUN_S);
+                yield List.of();
+            }
             default -> addFaults();
         };
         String fleet = fleet(seed);
         int shards = random.nextInt(1, 4);
-        while (mix != Mix.STALLS && random.nextInt(5) == 0) {
+        while (mix != Mix.STALLS && mix != Mix.SLOW && random.nextInt(5) == 0) {
             script.add(script.moment(), script.length(), clockFault());
         }
         return new Plot(seed, fleet + script.toYaml(), shards, ladders(), twists);
@@ -151,7 +158,7 @@ public final class Plotter {
     }
 
     private String fleet(long seed) {
-        boolean lengthy = longOutage || mix == Mix.LONG;
+        boolean lengthy = longOutage || mix == Mix.LONG || mix == Mix.SLOW;
         boolean stalls = mix == Mix.STALLS;
         boolean large = !lengthy && !stalls && random.nextInt(40) == 0;
         int viewers = large ? random.nextInt(200, 700) : stalls ? random.nextInt(20, 60) : random.nextInt(6, 30);
@@ -194,7 +201,7 @@ public final class Plotter {
                 durationS(),
                 script.controllers,
                 script.agentsPerSite,
-                script.one(0, 10, 10, 60),
+                mix == Mix.SLOW ? script.one(10, 600, 1_200, 1_600) : script.one(0, 10, 10, 60),
                 script.one(0, 0, 0, 8, 20),
                 script.sites,
                 viewers,
@@ -216,6 +223,7 @@ public final class Plotter {
         return switch (mix) {
             case LONG -> LONG_RUN_S;
             case STALLS -> STALLS_RUN_S;
+            case SLOW -> SLOW_RUN_S;
             default -> DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0);
         };
     }

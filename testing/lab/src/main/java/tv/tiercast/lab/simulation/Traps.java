@@ -95,6 +95,21 @@ final class Traps {
         return new Twist(Twist.Kind.STALLS, 0, durationS, 0);
     }
 
+    /** One or two cuts, after which the readings wobble for good, at a level that may still bind. */
+    static void addSteadyDelaysAndWobbles(Script script, int durationS) {
+        script.add(
+                script.moment(),
+                "delay_reports, devices: " + script.one("all", "tv", "phone") + ", by_s: "
+                        + script.one(0.01, 1.2, 2.0, 3.0));
+        String cut = "budget, by: link, to_share_of_need: ";
+        script.add(20, cut + script.one(0.3, 0.6) + ", for_s: 4, every_s: 16, times: " + script.one(1, 2));
+        double share = script.one(0.5, 0.8, 1.1, 2.0);
+        for (int atS = 41; atS < durationS; atS += script.random.nextInt(1, 10)) {
+            script.add(atS, cut + Script.round(share * script.random.nextDouble(0.997, 1.003)));
+        }
+        script.add(script.random.nextInt(45, 80), "last_mile, devices: tv, scale: " + script.one(0.003, 0.02, 1.0));
+    }
+
     /** Viewers have been lowered for their links, and then both of a site's nodes forget it. */
     private void siteForgetsWhileUnmeasured(double atS) {
         int site = script.site();

@@ -22,7 +22,6 @@ class SlowSyncTest {
             round_trip_ms: 10
             sites: {count: 4, viewers: 100}
             zaps_per_hour: 200
-            messages_lost: 0 # a lost refusal waits for the viewer's retry, however fast the disks are
             events:
               - {at_s: 1, do: degrade, node: %s, fsync_ms: %d}
               - {at_s: 5, do: budget, sites: 0-1, to_share_of_need: 0.3, for_s: 3}
@@ -54,9 +53,11 @@ class SlowSyncTest {
         assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + 50);
 
         List<Wait> waits = waits(run.history(), site -> true);
+        // A lost refusal waits for the viewer's retry, however fast the disks are.
+        SimulatedRun lossless = SimulatedRun.of(seed, "messages_lost: 0\n" + BUSY_SITES.formatted(node, syncMs));
         // The answer to a fallback may just miss the sync of a request that is on its way, which then waits for a
         // third.
-        assertThat(waits)
+        assertThat(waits(lossless.history(), site -> true))
                 .allSatisfy(wait ->
                         assertThat(wait.ms(wait.sentUs)).isLessThan((wait.isOvertaken() ? 1.5 : 1) * twoSyncsMs + 50));
         assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.dueUs))))
