@@ -17,6 +17,8 @@ final class SnmpGauge implements CapacityGauge {
     /** Rows come, go and are renumbered, and an old one may linger. A walk is too dear for every poll. */
     private static final long WALK_EVERY_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long QUICK_WALK_MS = 300;
+
     private final SnmpFile settings;
     private final Map<String, Long> lastKbps = new HashMap<>();
     private @Nullable SnmpTable table;
@@ -56,10 +58,17 @@ final class SnmpGauge implements CapacityGauge {
         table = null;
         try {
             Map<String, List<Row>> rows = open.read();
-            if (!rows.equals(lastRows) || System.nanoTime() - walkedNs > WALK_EVERY_NS) {
-                open.walk();
+            if (!rows.equals(lastRows) || rows.isEmpty()) {
+                // An old row may say "down" while its name has moved to another, but a cut cannot wait for a long walk.
+                boolean settled = rows.keySet().equals(lastRows.keySet()) && !rows.isEmpty() && !open.mayBeRenumbered();
+                open.startWalk();
+                rows = open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE) ? open.read() : rows;
                 walkedNs = System.nanoTime();
-                rows = open.read();
+            } else if (open.isWalking()) {
+                walkedNs = System.nanoTime();
+            } else if (System.nanoTime() - walkedNs > WALK_EVERY_NS) {
+                open.startWalk();
+                walkedNs = System.nanoTime();
             }
             lastRows = rows;
             Reading reading = sum(rows);

@@ -147,7 +147,10 @@ final class Demuxer {
         if (framesByPid.containsKey(pid) || TsPackets.startsFrame(data, at) || track.isVideo() || track.isSound()) {
             if (framesByPid.containsKey(pid) || framesByPid.size() < MAX_FRAMED_TRACKS) {
                 framesByPid
-                        .computeIfAbsent(pid, unused -> new FrameAssembler((bytes, marked) -> give(pid, bytes, marked)))
+                        .computeIfAbsent(
+                                pid,
+                                unused -> new FrameAssembler(
+                                        track.isVideo(), (bytes, marked) -> give(pid, bytes, marked)))
                         .onPacket(data, at);
             }
         } else if (track.type() == ProgramTrack.CUES) {

@@ -13,13 +13,15 @@ final class FrameAssembler {
         void onFrame(byte[] bytes, boolean marked);
     }
 
+    private final boolean video;
     private final Listener listener;
     private byte @Nullable [] bytes;
     private int length;
     private boolean marked;
     private boolean stuffed;
 
-    FrameAssembler(Listener listener) {
+    FrameAssembler(boolean video, Listener listener) {
+        this.video = video;
         this.listener = listener;
     }
 
@@ -45,8 +47,8 @@ final class FrameAssembler {
         System.arraycopy(data, from, bytes, length, added);
         length += added;
         stuffed = TsPackets.isStuffed(data, at);
-        int stated = length < MediaFrame.PREFIX_BYTES ? 0 : (bytes[4] & 0xFF) << 8 | (bytes[5] & 0xFF);
-        if (stated > 0 && length >= MediaFrame.PREFIX_BYTES + stated) {
+        // Some multiplexers let a large picture's length wrap, so a picture ends early only if its packet does too.
+        if (video ? stuffed && length == statedLength() : length >= statedLength()) {
             finish();
         } else if (length > MAX_FRAME_BYTES) {
             bytes = null;
@@ -55,9 +57,14 @@ final class FrameAssembler {
 
     /** A picture often states no length, and ends when the next begins. If none will, stuffing shows that it is whole. */
     void flush() {
-        if (stuffed) {
+        if (stuffed || length == statedLength()) {
             finish();
         }
+    }
+
+    private int statedLength() {
+        int stated = bytes == null || length < MediaFrame.PREFIX_BYTES ? 0 : (bytes[4] & 0xFF) << 8 | (bytes[5] & 0xFF);
+        return stated == 0 ? Integer.MAX_VALUE : MediaFrame.PREFIX_BYTES + stated;
     }
 
     /** The next frame begins, so the one that is open is whole. */

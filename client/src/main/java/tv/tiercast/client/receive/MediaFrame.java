@@ -30,7 +30,7 @@ final class MediaFrame implements StreamPiece {
         this.bytes = bytes;
         this.arrivedMs = arrivedMs;
         VideoSyntax syntax = track.syntax();
-        boolean isPicture = (bytes[3] & 0xF0) == 0xE0;
+        boolean isPicture = track.isVideo() || (bytes[3] & 0xF0) == 0xE0;
         this.key = syntax == null ? marked || !isPicture : syntax.isKeyFrame(bytes, 0, bytes.length, marked);
     }
 

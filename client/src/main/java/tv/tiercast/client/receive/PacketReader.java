@@ -35,6 +35,7 @@ final class PacketReader {
     private final byte[] straddling = new byte[BYTES];
     private int straddled;
     private int sequence = -1;
+    private int sender;
     private int counted;
     private int missing;
 
@@ -66,11 +67,14 @@ final class PacketReader {
     }
 
     private void onRtp(byte[] data, int length, int first) {
-        int gap = sequence < 0 ? 0 : (short) (TsDatagrams.rtpSequence(data) - sequence - 1);
+        int gap = sequence < 0 || TsDatagrams.rtpSender(data) != sender
+                ? 0
+                : (short) (TsDatagrams.rtpSequence(data) - sequence - 1);
         if (gap < 0 && gap >= -MOST_LATE) {
             return; // repeated or overtaken
         }
         sequence = TsDatagrams.rtpSequence(data);
+        sender = TsDatagrams.rtpSender(data);
         straddled = 0;
         int unused = readPackets(data, length, first);
         int lostDatagrams = gap < 0 || gap > MOST_LOST ? 0 : gap;

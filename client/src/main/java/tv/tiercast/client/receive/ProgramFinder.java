@@ -22,6 +22,9 @@ final class ProgramFinder {
     /** Maps come at least twice a second. They are waited for only while frames come that no map accounts for. */
     private static final long PATIENCE_MS = 1_000;
 
+    /** A listed picture that has not begun after this long is not being sent, and the sound leads until it is. */
+    private static final long PICTURE_MS = 3_000;
+
     private record Listing(int number, int mapPid) {}
 
     private final NavigableMap<Integer, List<Listing>> listingsBySection = new TreeMap<>();
@@ -34,11 +37,13 @@ final class ProgramFinder {
     private @Nullable Listing chosen;
     private int streamId;
     private long firstHeardMs;
+    private long heardMs;
     private long listedMs;
 
     void onPacket(byte[] data, int at, long nowMs) {
         int pid = TsPackets.pid(data, at);
         firstHeardMs = sentPids.isEmpty() ? nowMs : firstHeardMs;
+        heardMs = nowMs;
         sentPids.set(pid);
         if (TsPackets.startsFrame(data, at)) {
             framedPids.set(pid);
@@ -60,7 +65,19 @@ final class ProgramFinder {
 
     @Nullable
     TsProgram program() {
-        return chosen == null ? null : programs.get(chosen);
+        return chosen == null ? null : asSent(chosen);
+    }
+
+    private @Nullable TsProgram asSent(Listing listing) {
+        TsProgram listed = programs.get(listing);
+        if (listed == null || framedPids.get(listed.lead().pid()) || heardMs - firstHeardMs < PICTURE_MS) {
+            return listed;
+        }
+        return listed.tracks().stream()
+                .filter(track -> track.isSound() && framedPids.get(track.pid()))
+                .findFirst()
+                .map(listed::ledBy)
+                .orElse(listed);
     }
 
     /** Whether the association table or a map is on this PID. */
@@ -105,7 +122,7 @@ final class ProgramFinder {
 
     private void choose(long nowMs) {
         for (Listing listing : listings) {
-            TsProgram program = programs.get(listing);
+            TsProgram program = asSent(listing);
             if (program != null && sentPids.get(program.lead().pid())) {
                 chosen = listing;
                 return;

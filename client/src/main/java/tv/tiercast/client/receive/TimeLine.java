@@ -7,6 +7,7 @@ import static tv.tiercast.protocol.ts.TsPackets.NO_TIME;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.receive.StreamPiece.ClockReading;
 
 /**
@@ -21,6 +22,7 @@ final class TimeLine {
     private static final long LEAST_GAP_MS = 120;
 
     private final Map<Integer, Long> newestPtsByPid = new HashMap<>();
+    private final Map<Integer, Long> strayedMsByPid = new HashMap<>();
     private long shift;
     private long shownMs;
     private long enteredMs;
@@ -50,18 +52,35 @@ final class TimeLine {
 
     /** Whether the sender's own time has jumped at this frame of the lead, as when an encoder restarts. */
     boolean jumpsAt(MediaFrame frame) {
-        long step = since(leadPts, frame.pts() + shift);
+        return isFarFrom(leadPts, frame);
+    }
+
+    private boolean isFarFrom(long pts, MediaFrame frame) {
+        long step = since(pts, frame.pts() + shift);
         return step < -SLACK_TICKS || step > mostStepTo(frame);
     }
 
+    /** Sound may jump a little before or after its picture. If it stays away for longer, that is where it belongs. */
+    private boolean hasStrayed(MediaFrame frame, int pid, @Nullable Long newest) {
+        if (frame.leads() || !frame.track.isSound() || newest == null || !isFarFrom(newest, frame) || !jumpsAt(frame)) {
+            strayedMsByPid.remove(pid);
+            return false;
+        }
+        long sinceMs = strayedMsByPid.computeIfAbsent(pid, first -> frame.arrivedMs());
+        return (frame.arrivedMs() - sinceMs) * TICKS_PER_MS < SLACK_TICKS;
+    }
+
     /**
-     * Restamps a frame that goes out on {@code pid}. Returns false for sound that the last group gave already, and for a
-     * picture that refers to one before the entry.
+     * Restamps a frame that goes out on {@code pid}. Returns false for sound that the last group gave already or that
+     * is on another clock than its picture, and for a picture that refers to one before the entry.
      */
     boolean place(MediaFrame frame, int pid) {
         long pts = wrapped(frame.pts() + shift);
         boolean nearEntry = (frame.arrivedMs() - enteredMs) * TICKS_PER_MS < SLACK_TICKS;
         Long newest = newestPtsByPid.get(pid);
+        if (hasStrayed(frame, pid, newest)) {
+            return false;
+        }
         if (nearEntry && (frame.leads() ? since(entryPts, pts) < 0 : newest != null && since(newest, pts) <= 0)) {
             return false;
         }
@@ -70,7 +89,13 @@ final class TimeLine {
         if (frame.leads()) {
             leadPts = since(leadPts, pts) > 0 ? pts : leadPts;
             // A tier with B-frames decodes further ahead than one without.
-            dts = dts == NO_TIME || since(dts, wantedDts) > 0 ? wantedDts : wrapped(dts + 1);
+            // A time after the picture is shown is damage, and every later picture would have to follow it.
+            boolean possible = since(wantedDts, pts) >= 0;
+            if (dts == NO_TIME) {
+                dts = possible ? wantedDts : pts;
+            } else {
+                dts = possible && since(dts, wantedDts) > 0 ? wantedDts : wrapped(dts + 1);
+            }
             shownMs = frame.arrivedMs();
         }
         frame.restamp(pts, frame.leads() ? dts : wantedDts);

@@ -47,6 +47,10 @@ record TsProgram(
         return new TsProgram(streamId, Sections.subjectOf(map), clockPid, descriptors, List.copyOf(tracks), lead);
     }
 
+    TsProgram ledBy(ProgramTrack other) {
+        return new TsProgram(streamId, number, clockPid, descriptors, tracks, other);
+    }
+
     /** The body of a map that has these tracks on other PIDs, and the clock on the lead's. */
     byte[] mapBody(IntUnaryOperator pids) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();

@@ -55,6 +55,12 @@ class PacketReaderTest {
     }
 
     @Test
+    void aNewSendersNumbersAreNeitherLateNorLoss() {
+        assertThat(List.of(rtp(1, 500), rtp(2, 450), rtp(3, 900))).containsOnly(true);
+        assertThat(meter.take(1000).lossPpm()).isZero();
+    }
+
+    @Test
     void aPacketThatIsSentTwiceIsReadOnce() {
         byte[] stream = noise(6);
         byte[] doubled = Bytes.concat(Arrays.copyOf(stream, 3 * 188), Arrays.copyOfRange(stream, 2 * 188, 6 * 188));
@@ -114,8 +120,12 @@ class PacketReaderTest {
     }
 
     private boolean rtp(int sequence) {
+        return rtp(0, sequence);
+    }
+
+    private boolean rtp(int sender, int sequence) {
         ByteBuffer datagram = ByteBuffer.allocate(12 + 1316).putShort((short) 0x8021);
-        datagram.putShort((short) sequence).putLong(0).put(sent.get(0).bytes());
+        datagram.putShort((short) sequence).putLong(sender).put(sent.get(0).bytes());
         read.reset();
         reader.onDatagram(datagram.array(), datagram.position());
         return read.size() > 0;

@@ -5,6 +5,9 @@ package tv.tiercast.protocol.ts;
  * gainsay it. It keeps no state, so it may be shown any datagram of any group.
  */
 public final class KeyFrames {
+    private static final int PRIVATE_ID = 0xBD;
+    private static final int EXTENDED_ID = 0xFD;
+
     private KeyFrames() {}
 
     /** Whether a key frame starts in this datagram's first {@code length} bytes. False for anything but MPEG-TS. */
@@ -21,7 +24,18 @@ public final class KeyFrames {
 
     /** Whether a frame of video, key or not, starts in this packet. Sound has the indicator on every frame. */
     public static boolean startsPicture(byte[] data, int at) {
-        return TsPackets.startsFrame(data, at) && (data[TsPackets.payloadAt(data, at) + 3] & 0xF0) == 0xE0;
+        if (!TsPackets.startsFrame(data, at)) {
+            return false;
+        }
+        int from = TsPackets.payloadAt(data, at);
+        int until = at + TsPackets.BYTES;
+        int id = data[from + 3] & 0xFF;
+        if (id == PRIVATE_ID || id == EXTENDED_ID) {
+            // AV1 and VC-1 share these ids with sound and subtitles, which begin with no start code.
+            int first = VideoSyntax.firstByteOfVideo(data, from, until);
+            return first + 3 <= until && data[first] == 0 && data[first + 1] == 0 && data[first + 2] == 1;
+        }
+        return (id & 0xF0) == 0xE0;
     }
 
     private static boolean mayBeKey(byte[] data, int at) {

@@ -29,6 +29,11 @@ public final class TsDatagrams {
         return unsignedShort(data, 2);
     }
 
+    /** The SSRC, which a sender draws anew when it starts. Its numbers count only beside it. */
+    public static int rtpSender(byte[] data) {
+        return unsignedShort(data, 8) << 16 | unsignedShort(data, 10);
+    }
+
     private static int unsignedShort(byte[] data, int at) {
         return (data[at] & 0xFF) << 8 | (data[at + 1] & 0xFF);
     }

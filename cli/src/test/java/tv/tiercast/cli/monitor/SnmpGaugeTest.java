@@ -1,0 +1,149 @@
+package tv.tiercast.cli.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.snmp4j.CommandResponder;
+import org.snmp4j.CommandResponderEvent;
+import org.snmp4j.MessageException;
+import org.snmp4j.PDU;
+import org.snmp4j.Snmp;
+import org.snmp4j.mp.StatusInformation;
+import org.snmp4j.smi.Address;
+import org.snmp4j.smi.Integer32;
+import org.snmp4j.smi.Null;
+import org.snmp4j.smi.OID;
+import org.snmp4j.smi.OctetString;
+import org.snmp4j.smi.UdpAddress;
+import org.snmp4j.smi.Variable;
+import org.snmp4j.smi.VariableBinding;
+import org.snmp4j.transport.DefaultUdpTransportMapping;
+
+/** The gauge against a made-up switch on loopback, whose ports are of 100 Mbit/s. */
+class SnmpGaugeTest implements CommandResponder {
+    private static final int UP = 1;
+    private static final int DOWN = 2;
+
+    private final NavigableMap<OID, Variable> values = new ConcurrentSkipListMap<>();
+    private volatile boolean walksEnd = true;
+    private volatile int mostValues = Integer.MAX_VALUE;
+    private DefaultUdpTransportMapping port;
+    private Snmp device;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void listen() throws IOException {
+        port = new DefaultUdpTransportMapping(new UdpAddress("127.0.0.1/0"));
+        device = new Snmp(port);
+        device.addCommandResponder(this);
+        device.listen();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        device.close();
+    }
+
+    @Test
+    void aCutCountsThoughAWalkDoesNotEnd() throws Exception {
+        row(1, "a", UP);
+        row(2, "b", UP);
+        SnmpGauge gauge = gauge("a, b");
+        assertThat(gauge.first().kbps()).isEqualTo(200_000);
+
+        walksEnd = false;
+        row(2, "b", DOWN);
+        assertThat(gauge.next().kbps()).isEqualTo(100_000);
+    }
+
+    @Test
+    void aRowThatLingersAfterARenumberingIsNoCut() throws Exception {
+        row(1, "a", UP);
+        SnmpGauge gauge = gauge("a");
+        assertThat(gauge.first().kbps()).isEqualTo(100_000);
+
+        row(1, "a", DOWN);
+        row(2, "a", UP);
+        assertThat(gauge.next().kbps()).isEqualTo(100_000);
+    }
+
+    @Test
+    void aNameMayEndInNulOrHaveAnAccent() throws IOException {
+        row(1, "eth0\0", UP);
+        row(2, "liaison-\u00e9t\u00e9", UP);
+        assertThat(gauge("eth0, liaison-\u00e9t\u00e9").first().kbps()).isEqualTo(200_000);
+    }
+
+    @Test
+    void aRequestThatIsTooBigIsSplit() throws IOException {
+        mostValues = 3;
+        row(1, "a", UP);
+        row(2, "b", UP);
+        assertThat(gauge("a, b").first().kbps()).isEqualTo(200_000);
+    }
+
+    @Override
+    public <A extends Address> void processPdu(CommandResponderEvent<A> event) {
+        PDU request = event.getPDU();
+        PDU answer = new PDU();
+        answer.setType(PDU.RESPONSE);
+        answer.setRequestID(request.getRequestID());
+        if (request.getType() != PDU.GET && !walksEnd) {
+            return;
+        } else if (request.size() > mostValues) {
+            answer.setErrorStatus(PDU.tooBig);
+        } else {
+            request.getVariableBindings().forEach(asked -> answer.add(valueFor(asked.getOid(), request.getType())));
+        }
+        try {
+            event.getMessageDispatcher()
+                    .returnResponsePdu(
+                            event.getMessageProcessingModel(),
+                            event.getSecurityModel(),
+                            event.getSecurityName(),
+                            event.getSecurityLevel(),
+                            answer,
+                            event.getMaxSizeResponsePDU(),
+                            event.getStateReference(),
+                            new StatusInformation());
+        } catch (MessageException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private VariableBinding valueFor(OID oid, int type) {
+        if (type == PDU.GET) {
+            return new VariableBinding(oid, values.getOrDefault(oid, Null.noSuchInstance));
+        }
+        Map.Entry<OID, Variable> next = values.higherEntry(oid);
+        return next == null
+                ? new VariableBinding(oid, Null.endOfMibView)
+                : new VariableBinding(next.getKey(), next.getValue());
+    }
+
+    private void row(int index, String name, int status) {
+        values.merge(new OID("1.3.6.1.2.1.2.1.0"), new Integer32(index), (was, now) -> was.toInt() > index ? was : now);
+        values.put(new OID("1.3.6.1.2.1.31.1.1.1.1." + index), new OctetString(name.getBytes(UTF_8)));
+        values.put(new OID("1.3.6.1.2.1.2.2.1.8." + index), new Integer32(status));
+        values.put(new OID("1.3.6.1.2.1.31.1.1.1.15." + index), new Integer32(100));
+    }
+
+    private SnmpGauge gauge(String names) throws IOException {
+        String settings = "{address: '127.0.0.1:%d', community: c, interfaces: [%s]}";
+        return new SnmpGauge(new SnmpFile(Files.writeString(
+                folder.resolve("device.yaml"),
+                settings.formatted(port.getListenAddress().getPort(), names))));
+    }
+}

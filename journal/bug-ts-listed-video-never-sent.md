@@ -1,0 +1,13 @@
+# A listed picture that was not sent silenced the program
+
+**Found by** the `network` tester, a model.
+
+**How it showed.** A radio service whose map lists a video PID gave no sound, and `watch` said that it had no key frames.
+
+**Cause.** The listed picture led the program whether or not it came, and a group is entered only at the lead's key frame.
+
+**Fix.** If no picture has begun 3 s after the group's first packet, the sound leads until one does. The lead never goes back to the sound, or a slide show would change the output's map at every picture.
+
+**Test.** `OddStreamsTest.soundPlaysThoughTheListedPictureIsNotSent`.
+
+**Cost.** Such a service starts 3 s late.
