@@ -43,8 +43,7 @@ class AuditIT {
         try (LocalCluster cluster = new LocalCluster(home)) {
             cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
             cluster.tiercast.run("budget", 0, 5, "--source", "brief", "--for", "2s");
-            eventually(() -> assertThat(trail(cluster))
-                    .anyMatch(line -> line.matches("budget: brief #\\d+: expired at sites 0")));
+            eventually(() -> assertThat(trail(cluster)).contains("budget: brief: expired at sites 0"));
             killTheControllerThatIsTakingCalls(cluster);
             restoreAnOlderBackup(cluster, home.resolve("backup.json"));
         }

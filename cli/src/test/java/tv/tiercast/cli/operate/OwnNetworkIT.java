@@ -149,7 +149,7 @@ class OwnNetworkIT {
 
         tiercast.run("budget", "--region", "south", "--withdraw").says("site 3: in force; budget 100.0 Mbit/s");
         cluster.awaitStatus(status -> status.getTotals().getLowered() == 0);
-        tiercast.run("audit").says("operator +budget +operator #\\d+: 4 Mbit/s at sites 2,3");
+        tiercast.run("audit").says("operator +budget +operator: 4 Mbit/s at sites 2,3");
     }
 
     @Test

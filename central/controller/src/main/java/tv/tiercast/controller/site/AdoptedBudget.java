@@ -15,8 +15,9 @@ final class AdoptedBudget {
         for (Declaration declaration : ours) {
             Declaration known = Budgets.find(sites, declaration.getSource());
             if (known != null || !isForgotten(declaration, sites)) {
-                Declaration next =
-                        known != null && stepsInAfter(declaration, known) ? after(known, declaration) : declaration;
+                Declaration next = known != null && stepsInAfter(declaration, known)
+                        ? Budgets.after(known, declaration)
+                        : declaration;
                 budget = Budgets.take(
                         budget, next.toBuilder().clearFoundNothing().build());
             }
@@ -34,12 +35,5 @@ final class AdoptedBudget {
     /** A turn that was borrowed from our ledger is meant to follow the source's newest declaration, which ours lacked. */
     private static boolean stepsInAfter(Declaration ours, Declaration known) {
         return ours.getBorrowed() != 0 && ours.getMadeWallMs() > known.getMadeWallMs() && !Budgets.isNewer(ours, known);
-    }
-
-    private static Declaration after(Declaration known, Declaration ours) {
-        return ours.toBuilder()
-                .setSequence(known.getSequence() + (known.getBorrowed() == 0 ? 1 : 0))
-                .setBorrowed(known.getBorrowed() + 1)
-                .build();
     }
 }
