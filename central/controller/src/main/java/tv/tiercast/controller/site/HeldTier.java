@@ -54,13 +54,17 @@ final class HeldTier {
         }
     }
 
-    /** Adds the viewer to the columns that the planner reads. */
-    void listIn(Mend.Builder mend, long viewer, int committedKbps) {
+    /**
+     * Adds the viewer to the columns that the planner reads.
+     *
+     * @param mayHaveFallen if so, only a measurement takes it above its lowest tier
+     */
+    void listIn(Mend.Builder mend, long viewer, int committedKbps, boolean mayHaveFallen) {
         int sureKbps = mostKbps == UNKNOWN ? committedKbps : mostKbps;
         mend.addViewer(viewer)
                 .addChannel(holdsChannel ? channel : 0)
                 .addKbps(holdsChannel ? sureKbps : 0)
-                .addMostKbps(sureKbps)
+                .addMostKbps(mayHaveFallen ? 0 : sureKbps)
                 .addDueKbps(dueKbps == UNKNOWN ? committedKbps : dueKbps);
     }
 
