@@ -285,21 +285,6 @@ class MendTest {
     }
 
     @Test
-    void aLostTableMayHideAFallbackIfTheSiteHasAMonitorSoOnlyAMeasurementRaisesAnyone() {
-        agent.capacityKbps = TestCluster.BASE_KBPS - 1;
-        cluster.await("the reading", () -> agent.ledger.budget().hasLinkKbps());
-        takeOver();
-
-        answerTo(unwitnessed(new Ledger(0)));
-        assertThat(ratesOf(agent.ledger).values()).hasSize(20).containsOnly(400);
-
-        agent.installs = true;
-        agent.measures = true;
-        ratesOf(table).keySet().forEach(viewer -> agent.setCeiling(viewer, 50_000));
-        cluster.await("the rise", () -> ratesOf(agent.ledger).equals(ratesOf(table)));
-    }
-
-    @Test
     void aCutThatASiteWithALostTableIsNotKnownToHaveInstalledLeavesNoHold() {
         cutAndRestore();
         takeOver();

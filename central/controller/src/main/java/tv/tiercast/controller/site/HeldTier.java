@@ -54,17 +54,13 @@ final class HeldTier {
         }
     }
 
-    /**
-     * Adds the viewer to the columns that the planner reads.
-     *
-     * @param mayHaveFallen if so, only a measurement takes it above its lowest tier
-     */
-    void listIn(Mend.Builder mend, long viewer, int committedKbps, boolean mayHaveFallen) {
+    /** Adds the viewer to the columns that the planner reads. */
+    void listIn(Mend.Builder mend, long viewer, int committedKbps) {
         int sureKbps = mostKbps == UNKNOWN ? committedKbps : mostKbps;
         mend.addViewer(viewer)
                 .addChannel(holdsChannel ? channel : 0)
                 .addKbps(holdsChannel ? sureKbps : 0)
-                .addMostKbps(mayHaveFallen ? 0 : sureKbps)
+                .addMostKbps(sureKbps)
                 .addDueKbps(dueKbps == UNKNOWN ? committedKbps : dueKbps);
     }
 

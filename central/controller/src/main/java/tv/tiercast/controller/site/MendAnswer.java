@@ -30,9 +30,6 @@ final class MendAnswer {
     /** False if installs have overtaken the table, and the history no longer says whom they moved. */
     private final boolean tableCounts;
 
-    /** A fallback that viewers have heard may have gone with the site's table, and nothing says how deep it was. */
-    private final boolean mayHideFallback;
-
     MendAnswer(Mend question, ReplicatedSite site, RecordsInFlight inFlight, Lineup lineup, Budget wanted) {
         this.question = question;
         moves = site.log.history().movesAfter(question.getTableVersion());
@@ -46,9 +43,6 @@ final class MendAnswer {
                 site.host.node().clock().likeliestMs());
         table = question.hasTable() ? Ledger.fromSnapshot(site.id(), question.getTable()) : null;
         tableCounts = !isOutdated() || site.log.history().reachesBackTo(question.getTableVersion());
-        boolean tableWasLost = table != null && !question.getWitnessed() && !question.getFollowed()
-                && (isOutdated() || question.getTableVersion() == 0);
-        mayHideFallback = tableWasLost && newest.budget().hasLinkKbps();
         budget = withReading(wanted);
         boolean surelyUndelivered = question.getWitnessed() && question.getUnconfirmedVersion() == 0;
         withdrawals = table != null && question.getFallen() && surelyUndelivered
@@ -89,7 +83,7 @@ final class MendAnswer {
             if (ledger.number(slot) > question.getTableVersion()) {
                 tier.take(lastMove(slot)); // the history lacks it if it is old
             }
-            tier.listIn(mend, viewer, ledger.kbps(slot), mayHideFallback);
+            tier.listIn(mend, viewer, ledger.kbps(slot));
         });
         return mend.build();
     }
@@ -143,8 +137,7 @@ final class MendAnswer {
             int held = delivered.slotOf(ledger.viewer(slot));
             int channel = held == Ledger.NONE ? 0 : delivered.channel(held);
             int kbps = held == Ledger.NONE ? 0 : delivered.kbps(held);
-            if (mayHideFallback
-                    || channel != ledger.channel(slot)
+            if (channel != ledger.channel(slot)
                     || kbps != ledger.kbps(slot)
                     || delivered.number(held) > tableVersion
                     || (span.most() > tableVersion && ledger.number(slot) > tableVersion)) {

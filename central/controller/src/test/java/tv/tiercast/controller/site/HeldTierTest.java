@@ -19,7 +19,7 @@ class HeldTierTest {
         tier.take(new ViewerHistory.Move(1, 21, 0, CHANNEL, lastKbps, false, false, false));
 
         Mend.Builder mend = Mend.newBuilder();
-        tier.listIn(mend, 1, lastKbps, false);
+        tier.listIn(mend, 1, lastKbps);
 
         assertThat(mend.getDueKbpsList()).containsExactly(2_500);
         assertThat(mend.getMostKbpsList()).containsExactly(2_500);
