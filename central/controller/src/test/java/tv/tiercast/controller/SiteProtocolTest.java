@@ -190,6 +190,23 @@ class SiteProtocolTest {
     }
 
     @Test
+    void anOwnerThatItsRivalHasNeverMetKeepsTheSiteWhileItHasAForwarder() {
+        cluster.run(500);
+        long epoch = cluster.ledger(0, 0).owner().getEpoch();
+        FromSite.Builder claim = agent.claim().setClockId(77);
+        claim.getAttachBuilder().setStandby(true).setFailedEpoch(epoch).setNeverMet(true);
+        agent.send(claim);
+        cluster.run(500);
+        assertThat(cluster.ledger(0, 0).owner().getEpoch()).isEqualTo(epoch);
+
+        agent.aboutLink = Digest.newBuilder().setForwarderDown(true).build();
+        cluster.run(1_000);
+        agent.send(claim);
+        cluster.run(100);
+        assertThat(cluster.ledger(0, 0).owner().getClockId()).isEqualTo(77);
+    }
+
+    @Test
     void anAgentThatMayBeOfTheFirstReleaseTakesNoSiteFromAHealthyLaterOne() {
         cluster.run(500);
         long epoch = cluster.ledger(0, 0).owner().getEpoch();

@@ -48,7 +48,7 @@ import tv.tiercast.simulator.World;
 final class AgentRig {
     static final Address AGENT = Address.loopback(7500);
     static final SiteSet SITES = SiteSet.parse("" + SITE);
-    private static final Address FORWARDER = Address.loopback(7400);
+    static final Address FORWARDER = Address.loopback(7400);
 
     final World world;
     final TicketKey master;

@@ -3,7 +3,9 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -11,8 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
 
 /** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
 class FallbackSafeguardsTest {
@@ -101,6 +105,62 @@ class FallbackSafeguardsTest {
         rig.run(500);
 
         assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+    }
+
+    @Test
+    void theStandbysCopyLeavesTheForwarderBeforeTheOwnerMayTellAnyone() {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        List<Machine> told = new ArrayList<>();
+        rig.world.network().tapFrames((from, to, frame) -> {
+            if (from.equals(rig.forwarder) && bearsFallback(frame)) {
+                told.add(to);
+            }
+            return frame;
+        });
+
+        rig.setCapacity(1_000);
+        rig.run(100);
+
+        assertThat(told).containsExactly(standby, rig.agent);
+    }
+
+    private static boolean bearsFallback(byte[] frame) {
+        try {
+            return FromForwarder.parseFrom(frame).getEventsList().stream()
+                    .anyMatch(event -> event.getApplied().hasFallback()
+                            || event.getInstalled().getFallbackNumber() != 0);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Test
+    void anAgentDoesNotTakeItsOwnPauseForASlowDisk() {
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(50));
+        controllers.move(1, 4_500, 0);
+        rig.run(20);
+        rig.agent.pause();
+        rig.run(600);
+        rig.agent.resume();
+        rig.run(500);
+
+        rig.setCapacity(3_000);
+
+        rig.await("the fallback", 200, () -> viewer.assignment.getKbps() == JOIN_KBPS);
+    }
+
+    @Test
+    void oneSlowSyncIsHeldAgainstTheDiskForSomeSecondsOnly() {
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(600));
+        controllers.move(1, 4_500, 0);
+        rig.run(1_000);
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(1));
+        rig.setCapacity(3_000);
+        rig.run(1_000);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(4_500);
+
+        rig.await("the fallback", 4_000, () -> viewer.assignment.getKbps() == JOIN_KBPS);
     }
 
     @Test

@@ -74,6 +74,9 @@ final class ScriptedControllers {
     boolean mendsAreStale;
     long staleAgeMs = 6_000;
     boolean takesFallbacks;
+    /** The last time that they heard of the agent's; 0 while they hear it. */
+    long echoedMs;
+
     boolean served = true;
     boolean answersMends = true;
     boolean settlesRequests = true;
@@ -199,11 +202,13 @@ final class ScriptedControllers {
         firstBidMs = firstBidMs <= ownerHeardMs || loop.nowMs() - bidMs > 2_500 ? loop.nowMs() : firstBidMs;
         bidMs = loop.nowMs();
         boolean bidBefore = bidMs - firstBidMs >= 1_000;
+        boolean isWellElsewhere =
+                attach.getNeverMet() && !lastDigest.getForwarderDown() && loop.nowMs() - ownerHeardMs <= 1_500;
         boolean spent = log.stream().anyMatch(record -> record.getOwner().getClockId() == message.getClockId());
         if (!owner
                 && (spent
                         || (attach.getStandby()
-                                && attach.getFailedEpoch() < ledger.owner().getEpoch()
+                                && (attach.getFailedEpoch() < ledger.owner().getEpoch() || isWellElsewhere)
                                 && !(loop.nowMs() - ownerHeardMs >= 3_000 && bidBefore)))) {
             send(link, ToSite.newBuilder().setFencedBy(ledger.owner()));
             return;
@@ -320,7 +325,7 @@ final class ScriptedControllers {
                                 .setLeader(leader)
                                 .setServed(served)));
         if (takesFallbacks) {
-            frame.getEchoBuilder().setAgentMs(siteNowMs());
+            frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? siteNowMs() : echoedMs);
         }
         link.send(frame.build().toByteArray());
     }

@@ -3,6 +3,7 @@ package tv.tiercast.agent;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -285,6 +286,40 @@ class StandbyTest {
         cut.heal();
         rig.run(4_000);
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void itDoesSoTooIfTheForwarderFailedFirst() {
+        rig.run(3_000);
+        cutOffBoth();
+        rig.run(3_000);
+        rig.forwarder.kill();
+        rig.run(50);
+        rig.agent.kill();
+        rig.run(3_000);
+
+        viewer.ask(6);
+        rig.await(
+                "an answer",
+                2_000,
+                () -> viewer.answers.get(viewer.answers.size() - 1).getOutcome() == PENDING);
+        Player newcomer = rig.player(2);
+        newcomer.others = List.of(STANDBY.resolve());
+        assertThat(newcomer.tune(5).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    @Test
+    void aStandbyThatAloneHearsNobodyKeepsNoViewerFromAHealthyOwner() {
+        Player bystander = rig.watching(2, 5);
+        rig.world.network().partition(List.of(standby), List.of(rig.cluster, rig.forwarder));
+        rig.run(5_000);
+        SimNetwork.Partition loss = rig.world.network().partition(rig.homes, rig.agent);
+        viewer.ask(6);
+        rig.run(300);
+        loss.heal();
+
+        assertThat(viewer.outcome(4_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(List.of(viewer.agent, bystander.agent)).containsOnly(AgentRig.AGENT.resolve());
     }
 
     @Test

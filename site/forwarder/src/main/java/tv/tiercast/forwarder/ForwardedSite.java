@@ -103,10 +103,11 @@ final class ForwardedSite {
                         .setInstalled(Installed.newBuilder()
                                 .setVersion(version)
                                 .setFallbackNumber(delivered.fallbackNumber())));
+        colleagues.onSaved(from, sent, version, delivered.fallback());
         if (sent.hasFallback()) {
+            colleagues.sendNowToOthers(from); // so that a second copy is on its way before any viewer hears of it
             outbox.sendNow(from); // viewers are waiting to be told
         }
-        colleagues.onSaved(from, sent, version, delivered.fallback());
         if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {
             announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
         }

@@ -93,6 +93,14 @@ final class SiteAgents {
         }
     }
 
+    void sendNowToOthers(Link from) {
+        for (Link follower : followers.keySet()) {
+            if (!follower.equals(from)) {
+                outbox.sendNow(follower);
+            }
+        }
+    }
+
     void brief(Link from, Briefing briefing) {
         tellOthers(from, event().setBriefing(briefing), false);
     }

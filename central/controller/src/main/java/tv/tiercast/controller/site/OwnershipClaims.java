@@ -46,7 +46,7 @@ final class OwnershipClaims {
     }
 
     /** Takes a message from an agent that does not own the site. */
-    void onStranger(ReplicatedSite.Origin origin, FromSite sent, long ownerSilentMs) {
+    void onStranger(ReplicatedSite.Origin origin, FromSite sent, long ownerSilentMs, boolean ownerHasForwarder) {
         FromSite message = mayDisplaceOwner(origin.link()) ? sent : asStandby(sent);
         boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
         Attach attach = message.getAttach();
@@ -57,8 +57,10 @@ final class OwnershipClaims {
             reply(origin, ToSite.newBuilder().setError("the viewer address or the forwarder's epoch is out of range"));
             return;
         }
+        // Agents behind two forwarders would otherwise take the site from each other for ever.
+        boolean isWellElsewhere = attach.getNeverMet() && ownerHasForwarder && ownerSilentMs <= SiteContact.SILENCE_MS;
         boolean vacant = !attach.getStandby()
-                || log.ledger().owner().getEpoch() <= attach.getFailedEpoch()
+                || (log.ledger().owner().getEpoch() <= attach.getFailedEpoch() && !isWellElsewhere)
                 || (wantsIt && isWitnessed(ownerSilentMs));
         if (wantsIt) {
             noteStandby(origin.link());

@@ -78,7 +78,8 @@ public final class ReplicatedSite implements SiteView {
             }
             declarations.settle(log, session.contact, host);
         } else {
-            claims.onStranger(origin, message, session.silentMs());
+            claims.onStranger(
+                    origin, message, session.silentMs(), session.contact.isHeard() && !session.contact.forwarderDown());
         }
     }
 

@@ -9,6 +9,12 @@ public final class ForwarderFitness {
     /** Behind a slower disk a fallback is no sooner than the controllers' cut, and its extra syncs hold requests up. */
     private static final long SLOW_DISK_MS = 400;
 
+    /** Only its own installs tell an agent that the disk is well again, and a standby or a site without a quorum has none. */
+    private static final long SLOW_DISK_LASTS_MS = 5_000;
+
+    /** A site that awaits an install advances every few milliseconds, so a longer step is the agent's own stall. */
+    private static final long LONGEST_STEP_MS = 250;
+
     private static final long REFUSAL_LASTS_MS = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -17,7 +23,8 @@ public final class ForwarderFitness {
     private boolean readsCohorts;
     private long awaitedVersion;
     private long awaitedSinceMs = NEVER;
-    private boolean slowDisk;
+    private long lookedMs;
+    private long slowUntilMs = Long.MIN_VALUE;
     private long refusedUntilMs = Long.MIN_VALUE;
 
     ForwarderFitness() {}
@@ -26,7 +33,7 @@ public final class ForwarderFitness {
         if (!known) {
             return FallbackObstacle.FORWARDER_AWAY;
         }
-        if (slowDisk) {
+        if (nowMs < slowUntilMs) {
             return FallbackObstacle.SLOW_DISK;
         }
         return nowMs < refusedUntilMs ? FallbackObstacle.FORWARDER_REFUSED : FallbackObstacle.NO_OBSTACLE;
@@ -61,8 +68,10 @@ public final class ForwarderFitness {
     }
 
     void advance(long installedVersion, long nowMs) {
+        awaitedSinceMs = nowMs - lookedMs > LONGEST_STEP_MS ? NEVER : awaitedSinceMs;
+        lookedMs = nowMs;
         if (awaitedSinceMs != NEVER && installedVersion >= awaitedVersion) {
-            slowDisk = nowMs - awaitedSinceMs > SLOW_DISK_MS;
+            slowUntilMs = nowMs - awaitedSinceMs > SLOW_DISK_MS ? nowMs + SLOW_DISK_LASTS_MS : Long.MIN_VALUE;
             awaitedSinceMs = NEVER;
         }
     }

@@ -69,6 +69,7 @@ public final class Installer {
     private final ForwarderFitness fitness = new ForwarderFitness();
     private ByteString savedNote = ByteString.EMPTY;
     private boolean linked;
+    private boolean shutOut;
     private int tablesAwaited;
     private long retryAtMs = NEVER;
     private long sentVersion;
@@ -89,6 +90,11 @@ public final class Installer {
     /** Whether we know what the forwarder holds. */
     public boolean inStep() {
         return linked && tablesAwaited == 0 && retryAtMs == NEVER;
+    }
+
+    /** Whether the forwarder has last said that it does not host this site, or not for this agent. */
+    public boolean isShutOut() {
+        return shutOut;
     }
 
     public ForwarderFitness fitness() {
@@ -165,6 +171,7 @@ public final class Installer {
         if (unreadable || tablesAwaited == 0 || --tablesAwaited > 0) {
             return;
         }
+        shutOut = false;
         savedNote = table.getNote();
         SiteSnapshot held = table.getSnapshot();
         Ledger installed = backlog.installed();
@@ -268,6 +275,7 @@ public final class Installer {
         Rejected.Cause cause = rejected.getCause();
         if (cause == Rejected.Cause.NOT_ALLOWED) {
             tablesAwaited = 0; // an Open was refused too
+            shutOut = true;
         }
         if (!inStep()) {
             return;

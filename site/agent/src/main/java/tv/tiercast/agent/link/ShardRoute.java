@@ -110,10 +110,13 @@ public final class ShardRoute {
      */
     public boolean takesRequests(long nowMs) {
         // After our own pause, frames that waited in the sockets look new. Only an echo shows their age.
+        return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS && !isUnheard(0, nowMs);
+    }
+
+    /** Whether no replica has shown for too long that it hears us, counting from no earlier than {@code sinceMs}. */
+    public boolean isUnheard(long sinceMs, long nowMs) {
         long provedMs = leaseRenewedMs();
-        return route != null
-                && nowMs - servedMs <= UNHEARD_AFTER_MS
-                && (provedMs == 0 || nowMs - provedMs <= LONGEST_UNPROVED_MS);
+        return provedMs != 0 && nowMs - Math.max(provedMs, sinceMs) > LONGEST_UNPROVED_MS;
     }
 
     /** When a replica is last proved to have spoken; long ago if none has, or if one is of a release that knows no fallbacks. */

@@ -61,6 +61,11 @@ public final class SiteClock {
         return sleptUntilMs() >= siteMs;
     }
 
+    /** When the lane last came out of a pause, or now if it has not yet noticed one that has ended. */
+    public long runningSinceMs(long nowMs) {
+        return nowMs - tickedMs > STALL_MS ? nowMs : wokeMs;
+    }
+
     /** After a pause, the others' silence says nothing until we have read what waits in our sockets. */
     public boolean catchingUp(long nowMs) {
         return nowMs - tickedMs > STALL_MS || nowMs - wokeMs < CATCH_UP_MS;

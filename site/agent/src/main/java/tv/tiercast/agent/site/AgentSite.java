@@ -146,6 +146,7 @@ public final class AgentSite implements Standing {
         observe(backlog.owner());
         if (message.hasFencedBy()) {
             ownerDetector.onAnswer(nowMs);
+            ownerDetector.onRefused(message.getFencedBy().getEpoch(), nowMs);
             observe(message.getFencedBy());
         }
         message.getPassedOnList().forEach(cut -> fallback.onPassedOn(cut, shard(), lane.clock(), this::wake));
@@ -212,7 +213,7 @@ public final class AgentSite implements Standing {
         if (!awake && nowMs < restsUntilMs && ownerDetector.listen(shard, nowMs)) {
             return;
         }
-        boolean forwarderDown = lane.forwarder().down(nowMs);
+        boolean forwarderDown = lacksForwarder(nowMs);
         if (!lane.clock().catchingUp(nowMs)) {
             wasCutOff = shard.cutOff(nowMs);
             forwarderWasDown = forwarderDown;
@@ -307,10 +308,11 @@ public final class AgentSite implements Standing {
         // The silence of our own stall is no obstacle, but one that was there before the stall stands until it is
         // disproved.
         boolean catchingUp = lane.clock().catchingUp(nowMs);
-        if (shard().cutOff(nowMs) && (!catchingUp || wasCutOff)) {
+        if ((shard().cutOff(nowMs) && (!catchingUp || wasCutOff))
+                || shard().isUnheard(lane.clock().runningSinceMs(nowMs), nowMs)) {
             return Reason.CUT_OFF;
         }
-        return lane.forwarder().down(nowMs) && (!catchingUp || forwarderWasDown) ? Reason.FORWARDER_DOWN : null;
+        return lacksForwarder(nowMs) && (!catchingUp || forwarderWasDown) ? Reason.FORWARDER_DOWN : null;
     }
 
     @Override
@@ -470,6 +472,10 @@ public final class AgentSite implements Standing {
             return 0;
         }
         return keyring.doubted() ? KEYS_IF_DOUBTED_MS : KEYS_EVERY_MS + id % 1_000 * 10L;
+    }
+
+    private boolean lacksForwarder(long nowMs) {
+        return lane.forwarder().down(nowMs) || installer.isShutOut();
     }
 
     private ShardRoute shard() {

@@ -2,6 +2,7 @@ package tv.tiercast.agent.site;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Attendance;
@@ -35,7 +36,7 @@ record Colleagues(List<Attendance> alive, @Nullable Attendance owner, boolean ow
                 .sorted(Comparator.comparing(agent -> !agent.getInTouch()))
                 .toList();
         boolean late = roster.getEntriesList().stream()
-                .anyMatch(entry -> entry.getLate() && entry.getAttendance().equals(owner));
+                .anyMatch(entry -> entry.getLate() && Objects.equals(entry.getAttendance(), owner));
         return new Colleagues(alive, owner, late, line);
     }
 

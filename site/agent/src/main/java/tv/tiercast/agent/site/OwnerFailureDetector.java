@@ -53,6 +53,8 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     private long epoch;
     private long epochSinceMs;
     private boolean ownerSeen;
+    /** We have never met the owner, but the controllers say that it is well. It must have another forwarder. */
+    private boolean ownerElsewhere;
     // What the last roster showed. They outlast it, so that the forwarder's failure changes nobody's part.
     private boolean ownerGone;
     private boolean passedOver;
@@ -86,10 +88,12 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
             epochSinceMs = nowMs;
             ownerSeen = false;
             ownerGone = false;
+            ownerElsewhere = false;
         }
         colleagues = roster == null ? null : Colleagues.of(roster, lane.id(), epoch);
         Attendance owner = colleagues == null ? null : colleagues.owner();
         ownerSeen |= owner != null;
+        ownerElsewhere &= !ownerSeen;
         passedOverMs = passedOver ? nowMs : passedOverMs;
         if (colleagues != null) {
             ownerGone = owner == null;
@@ -102,7 +106,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
         Owner known = ownership.other();
         toOwner = owner != null
                 ? redirect(owner.getViewerAddress(), owner.getEpoch())
-                : colleagues == null && !ownerGone && known.getEpoch() != 0
+                : (ownerElsewhere || (colleagues == null && !ownerGone)) && known.getEpoch() != 0
                         ? redirect(known.getViewerAddress(), known.getEpoch())
                         : null;
         if (ownership.owned() || (toOwner != null && toOwner.getAddress().equals(lane.viewerAddress()))) {
@@ -200,9 +204,26 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 : null;
     }
 
+    /** Whether the owner is at another address, and has not been on the roster since we could read it. */
+    boolean hasNeverMetOwner() {
+        return !ownerSeen && !ownership.other().getViewerAddress().equals(lane.viewerAddress());
+    }
+
     /** A controller has answered this agent. */
     void onAnswer(long nowMs) {
         answeredMs = nowMs;
+    }
+
+    /** A controller has refused our claim to the site of this epoch's owner. */
+    void onRefused(long ownersEpoch, long nowMs) {
+        if (!ownerElsewhere && ownersEpoch == epoch && hasNeverMetOwner() && cause(nowMs) != null) {
+            ownerElsewhere = true;
+            lane.log()
+                    .warn(
+                            site,
+                            "its owner is well, but not at this agent's forwarder. Give a site's agents the same one");
+            review(nowMs);
+        }
     }
 
     /** Whether the owner cannot hear the controllers, though we have all along. An answer to us then settles it. */
@@ -304,6 +325,11 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 && toOwner == null
                 && !passedOver
                 && ((colleagues == null && ownerGone) || cause(nowMs) != null);
+    }
+
+    @Override
+    public boolean isBlind() {
+        return !ownership.owned() && hearing.isCutOff() && (colleagues == null || ownerElsewhere) && !passedOver;
     }
 
     @Override

@@ -90,6 +90,7 @@ final class OwnershipClaimer {
                 .setTableUnread(!tableRead || leavesVacant())
                 .setStandby(!turnCame)
                 .addAllRevokedTokens(revokedTokens)
+                .setNeverMet(cause != null && ownerDetector.hasNeverMetOwner())
                 .setFailedEpoch(cause == null ? 0 : ownership.highestEpoch())
                 .build();
     }

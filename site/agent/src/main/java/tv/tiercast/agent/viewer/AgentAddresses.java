@@ -24,6 +24,9 @@ public interface AgentAddresses {
     /** Whether the owner has failed and the site cannot be granted to us, so that only we can answer its viewers. */
     boolean standsIn(long nowMs);
 
+    /** Whether we are next in line, but have neither a controller nor a forwarder to tell us if the owner has failed. */
+    boolean isBlind();
+
     /** When another agent was last ahead of us in line; 0 if none ever was. */
     long passedOverMs();
 

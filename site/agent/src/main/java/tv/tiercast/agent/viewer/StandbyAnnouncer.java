@@ -118,10 +118,19 @@ final class StandbyAnnouncer {
         if (toUs != null) {
             return ToViewer.newBuilder().setRedirect(toUs).build();
         }
+        boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);
         ToViewer.Builder answer = ToViewer.newBuilder()
-                .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(agents.standsIn(nowMs)));
-        Redirect onwards = redirectFrom(clockId);
+                .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(guest || agents.standsIn(nowMs)));
+        Redirect onwards = guest ? null : redirectFrom(clockId);
         return (onwards == null ? answer : answer.setRedirect(onwards)).build();
+    }
+
+    /**
+     * Whether we stand in for this viewer alone. It has just said that its agent does not answer, and we cannot tell why.
+     * The owner may be well, so nobody else is called, and this one is soon sent back.
+     */
+    boolean isGuest(@Nullable Session session, long nowMs) {
+        return agents.isBlind() && waiting.containsKey(session) && nowMs - waiting.getLong(session) <= WAITING_MS;
     }
 
     /** Whether {@link #answer} would only name this agent. */
@@ -149,7 +158,7 @@ final class StandbyAnnouncer {
             Session session = all.get(next);
             ViewerEndpoint to = session.endpoint();
             boolean stranded = session.isMember() && session.lastAgent != null && agents.toUs() != null;
-            if (to != null && needsNotice(session) && (round < ROUNDS || stranded)) {
+            if (to != null && needsNotice(session, nowMs) && (round < ROUNDS || stranded)) {
                 if (to.isCongested() || !notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
                     return;
                 }
@@ -169,7 +178,8 @@ final class StandbyAnnouncer {
         }
         callWaitingMs = nowMs + WAITING_CALL_MS;
         waiting.object2LongEntrySet()
-                .removeIf(since -> !since.getKey().away || nowMs - since.getLongValue() > WAITING_MS);
+                .removeIf(since ->
+                        (!since.getKey().away && !agents.isBlind()) || nowMs - since.getLongValue() > WAITING_MS);
         Redirect toUs = agents.toUs();
         for (Session session : waiting.keySet()) {
             ViewerEndpoint to = session.endpoint();
@@ -204,10 +214,11 @@ final class StandbyAnnouncer {
         next = 0;
     }
 
-    private boolean needsNotice(Session session) {
+    private boolean needsNotice(Session session, long nowMs) {
         return session.away
                 ? agents.toUs() != null || standingIn
-                : owner != null || (standby != null && session.standbyNotices < STANDBY_NOTICES);
+                : (owner != null && !isGuest(session, nowMs))
+                        || (standby != null && session.standbyNotices < STANDBY_NOTICES);
     }
 
     private void notify(Session session, ViewerEndpoint to, long nowMs) {

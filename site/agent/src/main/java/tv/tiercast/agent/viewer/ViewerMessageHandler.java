@@ -73,7 +73,7 @@ public final class ViewerMessageHandler {
     public void onHello(long viewer, Credential ticket, long nonce, ViewerEndpoint from, long nowMs) {
         Session session = sessions.open(viewer);
         session.offer(ticket, from);
-        if (redirected(from)) {
+        if (redirected(session, from, nowMs)) {
             session.away = true;
             return;
         }
@@ -153,7 +153,7 @@ public final class ViewerMessageHandler {
         if (message.hasReport()) {
             return onReport(session, ticket, scratch.set(message, message.getReport()), from, nowMs);
         }
-        if (redirected(from)) {
+        if (redirected(session, from, nowMs)) {
             return true;
         }
         Request request = message.getRequest();
@@ -176,7 +176,7 @@ public final class ViewerMessageHandler {
     boolean onReport(Session session, Credential ticket, FlatMessage report, ViewerEndpoint from, long nowMs) {
         if (site.whereabouts().toOwner() != null) {
             if (standbyAnnouncer.mayNotify(nowMs)) {
-                redirected(from);
+                redirected(session, from, nowMs);
             }
             return true;
         }
@@ -345,8 +345,10 @@ public final class ViewerMessageHandler {
         return true;
     }
 
-    private boolean redirected(ViewerEndpoint from) {
-        Redirect redirect = site.whereabouts().toOwner();
+    private boolean redirected(Session session, ViewerEndpoint from, long nowMs) {
+        Redirect redirect = standbyAnnouncer.isGuest(session, nowMs)
+                ? null
+                : site.whereabouts().toOwner();
         if (redirect != null) {
             from.send(ToViewer.newBuilder().setRedirect(redirect).build());
         }
