@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.BASE_KBPS;
 import static tv.tiercast.controller.TestCluster.declaration;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
+import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -47,6 +49,10 @@ class DeclarationTest {
         // The caller then hears only the other follower, which never gives up on the site.
         var apart =
                 cluster.world.network().partition(cluster.controllers.get(leader), cluster.controllers.get(follower));
+        cluster.world
+                .network()
+                .tapFrames((from, to, frame) ->
+                        from.equals(cluster.controllers.get(leader)) && answersADeclaration(frame) ? null : frame);
         TestAgent ahead = new TestAgent(cluster.world, 0, SiteSet.ALL);
         own.getOwnerBuilder().setClockId(ahead.clockId);
         ahead.ledger = Ledger.fromSnapshot(own.build());
@@ -55,8 +61,19 @@ class DeclarationTest {
         cluster.run(800);
         assertThat(ahead.ledger.version()).isGreaterThan(500);
         assertThat(outcome).isNotDone();
+        cluster.world.network().tapFrames((from, to, frame) -> frame);
         apart.heal();
         assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.PENDING);
+    }
+
+    private static boolean answersADeclaration(byte[] frame) {
+        try {
+            return PeerMessage.parseFrom(tv.tiercast.replication.wire.PeerMessage.parseFrom(frame)
+                            .getApplication())
+                    .hasDeclareAnswers();
+        } catch (InvalidProtocolBufferException otherKind) {
+            return false;
+        }
     }
 
     @Test
@@ -205,6 +222,37 @@ class DeclarationTest {
         cluster.controllers.get(leader).kill();
         cluster.run(1000);
         assertThat(agent.ledger.budgetKbps()).isEqualTo(BASE_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aControllerThatIsCutOffDoesNotConfirmARepeatOfOneThatWasLifted(boolean led) {
+        int apart = led ? leader : follower;
+        int other = (leader + 2) % 3;
+        cluster.declare(apart, 0, declaration(1, CUT_KBPS).setMadeWallMs(1));
+        cluster.run(500);
+        assertThat(cluster.declare(apart, 0, declaration(1, CUT_KBPS).setMadeWallMs(2))
+                        .getState())
+                .isEqualTo(State.IN_FORCE);
+        Machine machine = cluster.controllers.get(apart);
+        cluster.controllers.stream()
+                .filter(each -> !each.equals(machine))
+                .forEach(each -> cluster.world.network().partition(machine, each));
+        cluster.declare(other, 0, declaration(2, BASE_KBPS));
+        assertThat(cluster.declare(apart, 0, declaration(1, CUT_KBPS).setMadeWallMs(3))
+                        .getState())
+                .isEqualTo(State.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reachesALeaderThatItsControllerCannotReach(boolean siteConfirms) {
+        cluster.world.network().partition(cluster.controllers.get(leader), cluster.controllers.get(follower));
+        cluster.run(500);
+        agent.installs = siteConfirms;
+        assertThat(cluster.declare(follower, 0, declaration(1, CUT_KBPS)).getState())
+                .isEqualTo(siteConfirms ? State.IN_FORCE : State.PENDING);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
     }
 
     @Test

@@ -93,6 +93,9 @@ public interface Cluster {
 
     ClusterStatus status();
 
+    /** Whether the member is among the status's reachable ones. It is quick. */
+    boolean isInTouchWith(int member);
+
     /** Whether the directory has been compared with those of other controllers since the start. Until then it may be old. */
     boolean hasCheckedDirectory();
 

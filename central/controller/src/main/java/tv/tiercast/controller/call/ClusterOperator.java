@@ -80,7 +80,10 @@ public final class ClusterOperator implements Operator {
     /** Called once the first directory is known. */
     public void start(Vitals vitals) {
         NodeContext node = vitals.node();
-        running = new Running(vitals, new DeclareCalls(loop, node), new QueryCalls(loop, node, vitals::isUnserved));
+        running = new Running(
+                vitals,
+                new DeclareCalls(loop, node, cluster::isInTouchWith),
+                new QueryCalls(loop, node, vitals::isUnserved));
     }
 
     /** An operator has let shards go on from their last copies. Any thread may call it. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
@@ -19,6 +20,7 @@ import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.replication.Cluster;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -42,12 +44,14 @@ public final class DeclareCalls {
 
     private final Loop loop;
     private final NodeContext node;
+    private final IntPredicate inTouch;
     private final Map<Long, Call> calls = new HashMap<>();
     private int openDeclarations;
 
-    public DeclareCalls(Loop loop, NodeContext node) {
+    public DeclareCalls(Loop loop, NodeContext node, IntPredicate inTouch) {
         this.loop = loop;
         this.node = node;
+        this.inTouch = inTouch;
     }
 
     public void start(long id, List<SiteDeclaration> declarations, CompletableFuture<List<DeclarationOutcome>> result) {
@@ -74,7 +78,14 @@ public final class DeclareCalls {
 
     public void onAnswers(DeclareAnswers answers) {
         Map<Long, List<OpenDeclaration>> renumbered = new TreeMap<>();
+        Map<Integer, DeclareAnswers.Builder> passedBack = new TreeMap<>();
         for (DeclareAnswers.Item answer : answers.getItemsList()) {
+            if (answer.hasOrigin()) {
+                passedBack
+                        .computeIfAbsent(answer.getOrigin(), unused -> DeclareAnswers.newBuilder())
+                        .addItems(answer.toBuilder().clearOrigin());
+                continue;
+            }
             Call call = calls.get(answer.getCall());
             OpenDeclaration part = call == null ? null : call.parts.get(answer.getPosition() % call.parts.size());
             if (call == null || part == null || !part.awaits(answer.getPosition())) {
@@ -90,6 +101,11 @@ public final class DeclareCalls {
             }
         }
         renumbered.forEach(this::send);
+        passedBack.forEach((origin, items) -> node.peers()
+                .send(
+                        origin,
+                        Cluster.NO_SHARD,
+                        PeerMessage.newBuilder().setDeclareAnswers(items).build()));
     }
 
     private void repeat(long id) {
@@ -116,6 +132,9 @@ public final class DeclareCalls {
                     .addItems(part.item());
         }
         byShard.forEach((shard, declare) -> {
+            fleet.replicasOf(shard).stream()
+                    .filter(replica -> !inTouch.test(replica))
+                    .forEach(declare::addUnreached);
             PeerMessage message =
                     PeerMessage.newBuilder().setDeclare(declare.setCall(id)).build();
             fleet.replicasOf(shard).forEach(replica -> node.peers().send(replica, shard, message));

@@ -63,7 +63,7 @@ public final class CutDrill implements ShardStateMachine.Watcher {
                 counters,
                 new PeerFormats());
         this.shard = new ShardStateMachine(replica, node, (view, query) -> query, this);
-        this.calls = new DeclareCalls(replica, node);
+        this.calls = new DeclareCalls(replica, node, controller -> true);
     }
 
     @Override

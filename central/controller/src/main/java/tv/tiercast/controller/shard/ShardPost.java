@@ -1,5 +1,7 @@
 package tv.tiercast.controller.shard;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,7 @@ final class ShardPost implements SiteHost {
     private final AgentOutbox outbox = new AgentOutbox();
     private final Map<Integer, DeclareAnswers.Builder> answers = new TreeMap<>();
     private final SiteLogLines siteLog;
+    private List<Runnable> awaitingProof = new ArrayList<>();
     private long nowMs;
     private boolean leading;
     private long quorumUntilMs = Long.MIN_VALUE;
@@ -96,6 +99,20 @@ final class ShardPost implements SiteHost {
             node.counters().count(Counter.MESSAGES_PASSED_ON);
             tell(leader, message);
         }
+    }
+
+    @Override
+    public void afterProof(Runnable task) {
+        awaitingProof.add(task);
+    }
+
+    List<Runnable> takeAwaitingProof() {
+        if (awaitingProof.isEmpty()) {
+            return List.of();
+        }
+        List<Runnable> taken = awaitingProof;
+        awaitingProof = new ArrayList<>();
+        return taken;
     }
 
     @Override

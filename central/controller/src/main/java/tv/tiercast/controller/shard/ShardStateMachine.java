@@ -235,6 +235,12 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     }
 
     private void onDeclare(int caller, Declare declare) {
+        // This replica tells the site of a cut, so the leader must hear of it too.
+        if (declare.getUnreachedList().contains(replica.leader())) {
+            Declare.Builder passed = declare.toBuilder().clearUnreached();
+            passed.getItemsBuilderList().forEach(item -> item.setOrigin(caller));
+            post.tellLeader(PeerMessage.newBuilder().setDeclare(passed));
+        }
         for (Declare.Item item : declare.getItemsList()) {
             // The caller has checked the site, so if it is unknown here a repeat will find it.
             ReplicatedSite site = sites.find(item.getDeclaration().getSite());
@@ -271,7 +277,15 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
 
     private void endTurn() {
         post.endTurn();
+        List<Runnable> unproven = post.takeAwaitingProof();
         if (leadership != null) {
+            if (!unproven.isEmpty()) {
+                leadership.afterProof(() -> {
+                    post.beginTurn();
+                    unproven.forEach(Runnable::run);
+                    endTurn();
+                });
+            }
             leadership.schedule();
         }
     }

@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
@@ -14,7 +15,8 @@ import tv.tiercast.protocol.ledger.Declaration;
 
 /**
  * A site's declarations that await an answer. Every replica holds them, so a new leader has them from its
- * first turn. Answers rest on the committed ledger and the site's own word, never on who leads.
+ * first turn. Answers rest on the committed ledger and the site's own word. Any replica may confirm the very copy that
+ * it sees committed. A repeat or a refusal may rest on a ledger that is out of date, and takes a leader that has proved itself.
  */
 final class HeldDeclarations {
     /** How long a committed declaration waits for a connected site before it is called pending. */
@@ -25,38 +27,52 @@ final class HeldDeclarations {
     private static final int MAX_HELD = 256;
 
     private static final class Held {
-        final int caller;
         final long call;
         final int position;
         final Declaration declaration;
         final boolean unnumbered;
+        int caller;
+        OptionalInt origin = OptionalInt.empty();
+        boolean awaitsProof;
+        boolean proven;
         long heardAtMs;
         long committedAtMs;
         long version;
 
-        Held(int caller, long call, Declare.Item item, Declaration declaration) {
-            this.caller = caller;
+        Held(long call, Declare.Item item, Declaration declaration) {
             this.call = call;
             this.position = item.getPosition();
             this.declaration = declaration;
             this.unnumbered = item.getUnnumbered();
         }
+
+        /** The answer goes back the way that the newest repeat came. A proof that was asked for may have been lost. */
+        void onHeard(int from, Declare.Item item, long nowMs) {
+            caller = from;
+            origin = item.hasOrigin() ? OptionalInt.of(item.getOrigin()) : OptionalInt.empty();
+            heardAtMs = nowMs;
+            awaitsProof = false;
+        }
     }
 
     private final List<Held> held = new ArrayList<>();
+    private final Runnable settleAgain;
+
+    HeldDeclarations(Runnable settleAgain) {
+        this.settleAgain = settleAgain;
+    }
 
     void hold(int caller, long call, Declare.Item item, SiteHost host) {
         long nowMs = host.nowMs();
         for (Held other : held) {
             if (other.call == call && other.position == item.getPosition()) {
-                other.heardAtMs = nowMs;
+                other.onHeard(caller, item, nowMs);
                 return;
             }
         }
         if (held.size() < MAX_HELD) {
-            Held added =
-                    new Held(caller, call, item, timed(item.getDeclaration().getDeclaration(), host));
-            added.heardAtMs = nowMs;
+            Held added = new Held(call, item, timed(item.getDeclaration().getDeclaration(), host));
+            added.onHeard(caller, item, nowMs);
             held.add(added);
         }
     }
@@ -98,7 +114,7 @@ final class HeldDeclarations {
             if (outcome == null) {
                 // The leader refuses one that has no room, so its successor must not find it here.
                 return host.nowMs() - one.heardAtMs > HOLD_MS
-                        || hasNoRoom(one, log.ledger().budget());
+                        || (!host.isLeading() && hasNoRoom(one, log.ledger().budget()));
             }
             Declaration replaced = log.declared.replacedBy(one.declaration.getSource());
             if (replaced != null && one.version != 0) {
@@ -113,23 +129,21 @@ final class HeldDeclarations {
                     .setVersion(one.version != 0 ? one.version : log.budgetVersion())
                     .setBudgetKbps(ledger.budgetKbps())
                     .setCommittedKbps(ledger.loadKbps());
-            host.answer(
-                    one.caller,
-                    DeclareAnswers.Item.newBuilder()
-                            .setCall(one.call)
-                            .setPosition(one.position)
-                            .setOutcome(outcome)
-                            .build());
+            DeclareAnswers.Item.Builder answer = DeclareAnswers.Item.newBuilder()
+                    .setCall(one.call)
+                    .setPosition(one.position)
+                    .setOutcome(outcome);
+            one.origin.ifPresent(answer::setOrigin);
+            host.answer(one.caller, answer.build());
             return true;
         });
     }
 
-    private static DeclarationOutcome.@Nullable Builder judge(
-            Held one, SiteLog log, SiteContact contact, SiteHost host) {
+    private DeclarationOutcome.@Nullable Builder judge(Held one, SiteLog log, SiteContact contact, SiteHost host) {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (committed == null || Budgets.isNewer(one.declaration, committed)) {
-            return host.isLeading() && hasNoRoom(one, budget)
+            return hasNoRoom(one, budget) && isProven(one, host)
                     ? outcome(State.ERROR).setError(noRoomFor(one.declaration))
                     : null;
         }
@@ -139,6 +153,9 @@ final class HeldDeclarations {
         if (one.version == 0) {
             one.version = log.budgetVersion();
             one.committedAtMs = host.nowMs();
+        }
+        if (!isSameCall(committed, one.declaration) && !isProven(one, host)) {
+            return null;
         }
         if (contact.savedVersion() >= one.version && log.lineage.agreesWith(contact.haveVersion(), contact.stamp())) {
             return outcome(State.IN_FORCE).setNothingToWithdraw(committed.getFoundNothing());
@@ -150,6 +167,18 @@ final class HeldDeclarations {
         return host.isLeading() && hopeless
                 ? outcome(State.PENDING).setNothingToWithdraw(committed.getFoundNothing())
                 : null;
+    }
+
+    /** Whether this ledger has all that was committed before the call came. If not, a leader sets about showing it. */
+    private boolean isProven(Held one, SiteHost host) {
+        if (!one.proven && !one.awaitsProof && host.isLeading()) {
+            one.awaitsProof = true;
+            host.afterProof(() -> {
+                one.proven = true;
+                settleAgain.run();
+            });
+        }
+        return one.proven;
     }
 
     private static boolean hasNoRoom(Held one, Budget budget) {
@@ -177,7 +206,7 @@ final class HeldDeclarations {
                         || asked.getLastsMs() == 0);
     }
 
-    /** A turn that was only guessed may hold the same figure from an earlier call. */
+    /** Whether it is the very copy that was committed, and not an earlier call with the same figure. */
     private static boolean isSameCall(Declaration committed, Declaration asked) {
         return committed.getCall() == asked.getCall()
                 && committed.getMadeWallMs() == asked.getMadeWallMs()

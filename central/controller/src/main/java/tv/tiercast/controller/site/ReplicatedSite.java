@@ -30,7 +30,7 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 public final class ReplicatedSite implements SiteView {
     final SiteLog log;
     final SiteHost host;
-    final HeldDeclarations declarations = new HeldDeclarations();
+    final HeldDeclarations declarations = new HeldDeclarations(this::settleDeclarations);
     final LedgerAdoption adoption;
     final OwnershipClaims claims;
     /** Replaced when the site's own ledger is adopted. */
@@ -76,7 +76,7 @@ public final class ReplicatedSite implements SiteView {
             if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
                 sample();
             }
-            declarations.settle(log, session.contact, host);
+            settleDeclarations();
         } else {
             claims.onStranger(
                     origin, message, session.silentMs(), session.contact.isHeard() && !session.contact.forwarderDown());
@@ -99,7 +99,7 @@ public final class ReplicatedSite implements SiteView {
             session.feed.send(cut.build());
             claims.tellStandbys(cut);
         }
-        declarations.settle(log, session.contact, host);
+        settleDeclarations();
     }
 
     /** Throws what {@link Ledger#apply} throws, with no effect. */
@@ -128,7 +128,7 @@ public final class ReplicatedSite implements SiteView {
             if (!host.isLeading() && !capacity.equals(capacityBefore)) {
                 session.contact.onCapacityCommitted(capacity, record.getVersion());
             }
-            declarations.settle(log, session.contact, host);
+            settleDeclarations();
         }
         // Followers send budgets too, in case the leader is gone or cannot reach the site.
         if (record.hasBudget() || session.feed.isSource()) {
@@ -139,7 +139,7 @@ public final class ReplicatedSite implements SiteView {
     /** Called several times a second, and when this replica starts to lead. */
     public void tick() {
         unapplied.onInstalled(session.contact.installedVersion());
-        declarations.settle(log, session.contact, host);
+        settleDeclarations();
         push();
         if (host.nowMs() >= nextSampleMs) {
             nextSampleMs += ((host.nowMs() - nextSampleMs) / LoadSeries.PERIOD_MS + 1) * LoadSeries.PERIOD_MS;
@@ -267,6 +267,10 @@ public final class ReplicatedSite implements SiteView {
     @Override
     public List<LoadSample> series() {
         return series.samples();
+    }
+
+    private void settleDeclarations() {
+        declarations.settle(log, session.contact, host);
     }
 
     private boolean hasAppliedBudget() {

@@ -30,6 +30,9 @@ public interface SiteHost {
     /** Does nothing if this replica leads, or knows of no leader. */
     void tellLeader(PeerMessage.Builder message);
 
+    /** Only for a leader. Runs the task once it has shown that it still led after this call, or never. */
+    void afterProof(Runnable task);
+
     /** Sent at the end of the turn. */
     void answer(int controller, DeclareAnswers.Item answer);
 }

@@ -209,6 +209,11 @@ public final class ClusterNode implements Cluster {
     }
 
     @Override
+    public boolean isInTouchWith(int member) {
+        return roster.isUp(member);
+    }
+
+    @Override
     public boolean hasCheckedDirectory() {
         return check.isDone();
     }
