@@ -12,6 +12,6 @@ Standing in for the whole site would be wrong. A standby that is alone cut off s
 
 **What is left.** A request that was made under the owner's clock gets `PENDING`, since the owner may have sent it on. Only later ones are refused.
 
-**Tests.** `StandbyTest.itDoesSoTooIfTheForwarderFailedFirst`. `aStandbyThatAloneHearsNobodyKeepsNoViewerFromAHealthyOwner` guards the other side.
+**Tests.** `StandbyTest.aStandbyRefusesThemTooIfTheForwarderFailedFirst`. `aStandbyThatAloneHearsNobodyKeepsNoViewerFromAHealthyOwner` guards the other side.
 
 **Cost.** Beside such an isolated standby, a request whose datagrams are lost for 100 ms takes a detour of up to 3 s, and a new one in that time is refused.

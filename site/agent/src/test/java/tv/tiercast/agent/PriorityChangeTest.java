@@ -9,7 +9,10 @@ import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -18,6 +21,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.viewer.Answer;
 
 /** The scripted controllers' own keys bear no overrides, as those of version 0.1 do not. */
 class PriorityChangeTest {
@@ -140,6 +144,18 @@ class PriorityChangeTest {
             rule(STANDARD);
             assertThat(rig.controllers.keysVersionHeard).isEqualTo(version - 1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 3600, ADMITTED", "-2, -3600, REFUSED"})
+    void ticketsExpireByTheControllersClock(int agentAheadHours, long lastsS, Answer.Outcome outcome) {
+        rig.agent.setWallOffset(Duration.ofHours(agentAheadHours));
+        rig.run(500);
+        long expiresS = rig.controllers.wallMs.getAsLong() / 1_000 + lastsS;
+
+        Player newcomer = new Player(rig, SiteKey.derive(rig.master, SITE).issue(2, CRITICAL, expiresS));
+
+        assertThat(newcomer.tune(5).getOutcome()).isEqualTo(outcome);
     }
 
     @Test

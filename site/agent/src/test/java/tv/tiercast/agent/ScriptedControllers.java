@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -88,6 +89,7 @@ final class ScriptedControllers {
     int attaches;
 
     final Loop loop;
+    final LongSupplier wallMs;
     private final Map<Link, Integer> replicaOf = new LinkedHashMap<>();
     private final Map<Long, Link> linkOfClock = new HashMap<>();
     private long ownerHeardMs;
@@ -97,6 +99,7 @@ final class ScriptedControllers {
 
     ScriptedControllers(Platform platform, TicketKey master, List<Address> listen) {
         masters = List.of(master);
+        wallMs = platform::wallMs;
         loop = platform.newLoop("controllers");
         for (Address address : listen) {
             addresses.add(platform.network()
@@ -319,6 +322,7 @@ final class ScriptedControllers {
         frame.setTopology(topology)
                 .setPresence(Presence.newBuilder()
                         .setController(id)
+                        .setWallMs(wallMs.getAsLong())
                         .setTakesFallbacks(takesFallbacks)
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)

@@ -289,7 +289,47 @@ class StandbyTest {
     }
 
     @Test
-    void itDoesSoTooIfTheForwarderFailedFirst() {
+    void aStandInNamesItsOwnStandby() {
+        rig.run(3_000);
+        cutOffBoth();
+        rig.agent.kill();
+        rig.run(3_000);
+        rig.world.network().partition(rig.startStandby("third", Address.loopback(7502)), rig.cluster);
+        rig.run(5_000);
+        standby.kill();
+        rig.run(3_000);
+
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    @Test
+    void aFormerOwnerGoesToTheEndOfTheLine() {
+        rig.startStandby("third", Address.loopback(7502));
+        rig.run(3_000);
+        stallOwner(1_000);
+        rig.run(3_000);
+        assertThat(epoch()).isEqualTo(2);
+
+        standby.kill();
+        rig.run(500);
+        assertThat(rig.controllers.ledger.owner().getViewerAddress()).endsWith(":7502");
+    }
+
+    @Test
+    void aViewerThatCanReachOnlyTheStandbyExpiresOnlyOnceItStopsCheckingIn() {
+        rig.run(3_000);
+        rig.world.network().partition(rig.homes, rig.agent);
+        rig.run(400_000);
+        assertThat(rig.holdings).containsKey(1L);
+
+        viewer.reporting = false;
+        rig.world.network().partition(rig.homes, standby);
+        rig.run(270_000);
+        assertThat(rig.holdings).isEmpty();
+    }
+
+    @Test
+    void aStandbyRefusesThemTooIfTheForwarderFailedFirst() {
         rig.run(3_000);
         cutOffBoth();
         rig.run(3_000);

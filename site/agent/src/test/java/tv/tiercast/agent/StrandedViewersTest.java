@@ -5,6 +5,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.testing.KnownBug;
 
 /** An agent takes a site before it has read the table or been briefed, and the agent that the viewers know then dies. */
 class StrandedViewersTest {
@@ -29,6 +30,14 @@ class StrandedViewersTest {
         viewer.ask(6);
         assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
         assertThat(viewer.agent).isEqualTo(RIVAL.resolve());
+    }
+
+    @Test
+    @KnownBug("an only agent that no viewer can reach takes them all for silent, and expires them")
+    void aViewerThatCannotReachItsOnlyAgentDoesNotExpire() {
+        rig.world.network().partition(rig.homes, rig.agent);
+        rig.run(300_000);
+        assertThat(rig.holdings).containsKey(1L);
     }
 
     private void takeOverUnbriefed() {

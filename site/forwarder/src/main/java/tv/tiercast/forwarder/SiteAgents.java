@@ -54,6 +54,10 @@ final class SiteAgents {
                 .removeIf(old -> !old.getKey().equals(agent)
                         && old.getValue().getLaneId() == attendance.getLaneId()
                         && old.getKey().peer().name().equals(agent.peer().name()));
+        Attendance before = attending.get(agent);
+        if (before != null && before.getEpoch() != 0 && attendance.getEpoch() == 0) {
+            attending.remove(agent); // a former owner goes to the end of the line
+        }
         attending.put(agent, attendance);
         publish();
     }

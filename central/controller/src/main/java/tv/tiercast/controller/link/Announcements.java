@@ -18,9 +18,11 @@ final class Announcements {
     private @Nullable ClusterView encoded;
     private byte[] withConfig = {};
 
-    static byte[] presence(int controller, Iterable<? extends HostedShard> shards) {
-        Presence.Builder presence =
-                Presence.newBuilder().setController(controller).setTakesFallbacks(true);
+    static byte[] presence(int controller, long wallMs, Iterable<? extends HostedShard> shards) {
+        Presence.Builder presence = Presence.newBuilder()
+                .setController(controller)
+                .setWallMs(wallMs)
+                .setTakesFallbacks(true);
         shards.forEach(shard -> presence.addShards(shard.presence()));
         return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
     }

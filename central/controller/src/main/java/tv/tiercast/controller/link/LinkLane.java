@@ -119,7 +119,7 @@ final class LinkLane implements LinkHandler {
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
-        agent.send(Announcements.presence(node.id(), shards.values()));
+        agent.send(Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values()));
     }
 
     @Override
@@ -223,7 +223,7 @@ final class LinkLane implements LinkHandler {
     private void sendPresence(List<AgentLink> agents) {
         if (!agents.isEmpty()) {
             announceNetwork();
-            byte[] presence = Announcements.presence(node.id(), shards.values());
+            byte[] presence = Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values());
             long nowMs = loop.nowMs();
             // Two encoded frames in a row read as one.
             agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));

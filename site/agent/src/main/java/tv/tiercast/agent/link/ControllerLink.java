@@ -107,6 +107,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             takesFallbacks = frame.getPresence().getTakesFallbacks();
             shards.clear();
             frame.getPresence().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
+            // A controller that serves nothing may be alone with a wrong clock.
+            if (frame.getPresence().getWallMs() != 0 && shards.values().stream().anyMatch(ShardPresence::getServed)) {
+                clock.onWallTime(frame.getPresence().getWallMs());
+            }
         }
         controllers.onFrame(this, frame);
     }

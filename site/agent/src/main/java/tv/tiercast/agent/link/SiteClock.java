@@ -2,6 +2,7 @@ package tv.tiercast.agent.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
@@ -15,14 +16,18 @@ public final class SiteClock {
     private static final long CATCH_UP_MS = 150;
 
     private final Loop loop;
+    private final LongSupplier ownWallMs;
     private final SleepWatch sleepWatch;
     private final long offsetUs;
     private long tickedMs = ORIGIN_MS;
     private long wokeMs;
+    private long toldWallMs;
+    private long toldAtMs;
     private long sleptUntilMs;
 
     public SiteClock(Platform platform, Loop loop) {
         this.sleepWatch = new SleepWatch(platform, loop);
+        this.ownWallMs = platform::wallMs;
         this.loop = loop;
         this.offsetUs = ORIGIN_MS * 1_000 - Math.floorDiv(loop.nowNanos(), 1_000);
     }
@@ -33,6 +38,16 @@ public final class SiteClock {
 
     public long nowMs() {
         return nowUs() / 1_000;
+    }
+
+    /** Unix time by the controllers' clocks, or by this machine's until one of them has been heard. */
+    public long wallMs() {
+        return toldWallMs == 0 ? ownWallMs.getAsLong() : toldWallMs + nowMs() - toldAtMs;
+    }
+
+    void onWallTime(long wallMs) {
+        toldWallMs = wallMs;
+        toldAtMs = nowMs();
     }
 
     public void after(long delayMs, Runnable task) {

@@ -78,7 +78,7 @@ public final class AgentSite implements Standing {
         this.lane = lane;
         ownership = new SiteOwnership(lane.platform()::randomLong);
         ownerDetector = new OwnerFailureDetector(id, ownership, lane, failure);
-        keyring = new Keyring(id, lane.platform()::wallMs);
+        keyring = new Keyring(id, lane.clock()::wallMs);
         backlog = new InstallBacklog(id);
         gate = new InstallGate(backlog);
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
@@ -197,9 +197,8 @@ public final class AgentSite implements Standing {
                 return;
             }
             case BRIEFING -> {
-                if (!ownership.owned()) {
-                    briefings.take(event.getBriefing(), lane.clock().nowMs());
-                }
+                briefings.take(
+                        event.getBriefing(), ownership.owned(), lane.clock().nowMs());
                 return;
             }
             case DELIVERY, BODY_NOT_SET -> {}

@@ -46,6 +46,13 @@ final class Briefings {
             viewers.restart(listeners != 0);
             dueMs = nowMs;
         }
+        List<Long> heard = viewers.takeHeard();
+        if (!heard.isEmpty()) {
+            forwarder.send(ForwarderCall.newBuilder()
+                    .setSite(site)
+                    .setBrief(Briefing.newBuilder().addAllHeard(heard))
+                    .build());
+        }
         List<ViewerBrief> briefs = viewers.next(nowMs);
         if (listeners != 0 && (nowMs >= dueMs || !briefs.isEmpty())) {
             dueMs = (nowMs / PERIOD_MS + 1) * PERIOD_MS; // with the lane's other sites, in one frame
@@ -66,7 +73,15 @@ final class Briefings {
         return listeners == 0 ? Long.MAX_VALUE : dueMs;
     }
 
-    void take(Briefing briefing, long nowMs) {
+    void take(Briefing briefing, boolean owned, long nowMs) {
+        if (owned) {
+            briefing.getHeardList().forEach(viewers::onHeardByStandby);
+        } else if (briefing.getHeardCount() == 0) {
+            takeOwners(briefing, nowMs);
+        }
+    }
+
+    private void takeOwners(Briefing briefing, long nowMs) {
         briefing.getViewersList().forEach(brief -> viewers.take(brief, nowMs));
         roundEndedFor = briefing.getMore() ? 0 : briefing.getListeners();
         roundHeardMs = briefing.getMore() ? nowMs : roundHeardMs;

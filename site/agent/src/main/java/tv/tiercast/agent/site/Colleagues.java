@@ -54,19 +54,21 @@ record Colleagues(List<Attendance> alive, @Nullable Attendance owner, boolean ow
         return !line.isEmpty() && line.get(0).getLaneId() == laneId;
     }
 
-    /** The line as viewers are told it, as far as a datagram has room; null unless another agent heads it. */
+    /** The line as viewers are told it, as far as a datagram has room; null if no other agent is in it. */
     @Nullable
     Standby notice(long ownLaneId) {
-        if (line.isEmpty() || isNextInLine(ownLaneId)) {
+        List<Attendance> others =
+                line.stream().filter(agent -> agent.getLaneId() != ownLaneId).toList();
+        if (others.isEmpty()) {
             return null;
         }
         Standby.Builder notice = Standby.newBuilder()
-                .setAddress(line.get(0).getViewerAddress())
-                .setId(line.get(0).getLaneId());
+                .setAddress(others.get(0).getViewerAddress())
+                .setId(others.get(0).getLaneId());
         int bytes = notice.getAddressBytes().size();
-        for (Attendance agent : line.subList(1, Math.min(MAX_NAMED, line.size()))) {
+        for (Attendance agent : others.subList(1, Math.min(MAX_NAMED, others.size()))) {
             bytes += agent.getViewerAddressBytes().size();
-            if (agent.getLaneId() != ownLaneId && bytes <= MAX_NAMED_BYTES) {
+            if (bytes <= MAX_NAMED_BYTES) {
                 notice.addOthers(agent.getViewerAddress()).setId(31 * notice.getId() + agent.getLaneId());
             }
         }

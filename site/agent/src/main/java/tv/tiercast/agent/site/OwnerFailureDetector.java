@@ -281,7 +281,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     @Nullable
     Attendance readyStandby() {
         Attendance next = colleagues == null ? null : colleagues.nextInLine();
-        return standby != null && next != null && next.getInTouch() ? next : null;
+        return next != null && next.getLaneId() != lane.id() && next.getInTouch() ? next : null;
     }
 
     /** A fingerprint of the agents that we must brief; 0 if there is none. */

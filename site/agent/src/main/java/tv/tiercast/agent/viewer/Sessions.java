@@ -46,6 +46,7 @@ final class Sessions {
 
     private Consumer<Session> onContactChange = session -> {};
     private Consumer<Session> onHeardAgain = session -> {};
+    private Consumer<Session> onHeardHereAlone = session -> {};
     private Runnable onExpiry = () -> {};
     private ObjLongConsumer<Session> onMove = (session, nowMs) -> {};
 
@@ -68,6 +69,11 @@ final class Sessions {
     /** The same, but the listener does not also hear that a silence goes on. */
     void onHeardAgain(Consumer<Session> listener) {
         onHeardAgain = listener;
+    }
+
+    /** As a standby: the listener hears of a member that has checked in, though the owner has called it silent. */
+    void onHeardHereAlone(Consumer<Session> listener) {
+        onHeardHereAlone = listener;
     }
 
     void onMove(ObjLongConsumer<Session> listener) {
@@ -148,6 +154,13 @@ final class Sessions {
             onHeardAgain.accept(session);
             onContactChange.accept(session);
         }
+    }
+
+    void checkedIn(Session session) {
+        if (session.briefedSilenceMs() > 0) {
+            onHeardHereAlone.accept(session);
+        }
+        restartSilence(session);
     }
 
     void restartSilence(SessionRow session) {

@@ -190,9 +190,9 @@ final class StandbyAnnouncer {
     }
 
     private void noteNews(long nowMs) {
-        Standby newStandby = agents.toUs() == null ? null : agents.standby();
-        Redirect newOwner = agents.toOwner();
         boolean standsIn = agents.standsIn(nowMs);
+        Standby newStandby = agents.toUs() != null || standsIn ? agents.standby() : null;
+        Redirect newOwner = agents.toOwner();
         if (newStandby != null && newStandby.getId() != lastStandbyId) {
             lastStandbyId = newStandby.getId();
             sessions.all().forEach(session -> session.standbyNotices = 0);

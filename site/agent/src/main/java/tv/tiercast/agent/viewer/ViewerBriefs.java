@@ -25,6 +25,7 @@ public final class ViewerBriefs {
     private final Sessions sessions;
     private final ViewerLane lane;
     private final ArrayDeque<Session> due = new ArrayDeque<>(0);
+    private List<Long> heard = new ArrayList<>(0);
     private boolean listenedTo;
     private int leftOfRound;
 
@@ -33,6 +34,7 @@ public final class ViewerBriefs {
         this.sessions = sessions;
         this.lane = lane;
         sessions.onContactChange(this::repeat);
+        sessions.onHeardHereAlone(session -> heard.add(session.viewer));
     }
 
     void repeat(Session session) {
@@ -80,6 +82,24 @@ public final class ViewerBriefs {
         }
         leftOfRound = Math.max(0, leftOfRound - count);
         return briefs;
+    }
+
+    /** For a standby: the members that have checked in since the last call, though the owner does not hear them. */
+    public List<Long> takeHeard() {
+        if (heard.isEmpty()) {
+            return List.of();
+        }
+        List<Long> taken = heard;
+        heard = new ArrayList<>(0);
+        return taken;
+    }
+
+    /** For the owner: a viewer that can reach only a standby is not silent. */
+    public void onHeardByStandby(long viewer) {
+        Session session = sessions.find(viewer);
+        if (session != null) {
+            sessions.restartSilence(session);
+        }
     }
 
     /** For a standby. */

@@ -131,7 +131,7 @@ public final class ViewerMessageHandler {
         session.checkInMs = sentMs;
         session.checkInHeardMs = nowMs;
         session.away = true;
-        sessions.restartSilence(session);
+        sessions.checkedIn(session);
     }
 
     private static boolean isNewestCheckIn(Session session, long clockId, long sentMs) {
