@@ -3,6 +3,7 @@ package tv.tiercast.controller.operator;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -130,7 +131,7 @@ public final class SettingsEdits {
 
     /** A generation numbers its keys from the second at which it began, past any that a lost cluster has used. */
     public static int nextTicketKeyId(Settings settings) {
-        return (int) Math.max(Iterables.getLast(ticketKeyIds(settings)) + 1L, settings.getGeneration() / 1_000);
+        return (int) Math.max(Collections.max(ticketKeyIds(settings)) + 1L, settings.getGeneration() / 1_000);
     }
 
     /** The sites get the mark with their ticket keys. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -93,12 +94,13 @@ public final class LostSettings {
      * @param unheard the settings wait for the site's word, even if it has kept nothing
      */
     public synchronized void onSite(int site, SiteKeys kept, boolean unheard) {
-        boolean news = kept.hasSealed() && !kept.equals(settled.get(site));
+        boolean news = kept.hasSealed() && !Objects.equals(kept, settled.get(site));
         if (unheard || news) {
-            sites.merge(
-                    site,
-                    news ? kept : SiteKeys.getDefaultInstance(),
-                    (one, other) -> one.getVersion() > other.getVersion() ? one : other);
+            SiteKeys offer = news ? kept : SiteKeys.getDefaultInstance();
+            SiteKeys waiting = sites.get(site);
+            if (waiting == null || waiting.getVersion() <= offer.getVersion()) {
+                sites.put(site, offer);
+            }
             wake();
         }
     }
