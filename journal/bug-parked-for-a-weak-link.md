@@ -15,4 +15,6 @@ Its rule that nobody is above its ceiling now lets a viewer stay, never rise, wh
 
 **What failed.** At first a viewer stayed stuck until the next review after its neighbour had left. The planner now plans again after every record while anyone is stuck.
 
+**Left.** One of 8,000 fresh seeds of the fuzzer (104919) has a stuck viewer whose own tier scores below the lowest. In the record in which its neighbour leaves, it falls to the lowest tier and not to its best, and waits for a review.
+
 **Cost.** The stuck viewer's picture starves, and `why` does not say that this is for its neighbours' sake. While anyone is stuck, each record drafts that channel twice.

@@ -4,10 +4,10 @@
 
 **Cause.** The leader timed how long the site had waited for its turn, and that started afresh after every turn. While the budget binds each request takes a record, so a site can get all its turns and still fall ever further behind.
 
-**Fix.** Each request keeps the time of its first copy. Once the next one in line has waited 1 s under this leader, it is refused with all behind it.
-We did not refuse only those that are 1 s old. Under a steady overload the head of the line is then always just that old, so every turn would go on refusals and nobody would be admitted.
+**Fix.** Each request keeps the time of its first copy. It is refused once it has waited 1 s under this leader, or [longer at a higher priority](bug-overload-refuses-critical-for-basic.md).
+Under a steady overload the head of the line is always just that old, so every turn could go on refusals. We first avoided that by refusing all behind it too, which hit every priority. Now a turn that refuses also plans.
 Time under an earlier leader does not count, or a failover would refuse requests that the new leader can plan at once.
 
 **Test.** `ShardOverloadTest.aSiteThatGetsItsTurnsButFallsBehindHasItsBacklogRefused`.
 
-**Cost.** A burst that used to be admitted late is now partly refused, whatever its priorities, and those viewers must ask again.
+**Cost.** A burst that used to be admitted late is now partly refused, and those viewers must ask again.

@@ -17,6 +17,10 @@ public final class Priorities {
         return priority.getNumber() - 1;
     }
 
+    public static int rankOrLowest(Priority priority) {
+        return isValid(priority) ? rank(priority) : COUNT - 1;
+    }
+
     public static Priority ofRank(int rank) {
         return Priority.forNumber(rank + 1);
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.protocol.viewer.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
@@ -24,6 +25,26 @@ class SessionLimitTest {
 
         rig.run(270_000);
         assertThat(newcomer.tune(5).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aJoinThatMayHaveBeenTurnedAwayAlreadyIsNotCalledTooOld() {
+        sayHello(1_000, 101_000);
+        Player overtaken = rig.player(2);
+        overtaken.tune(5);
+        byte[] first = overtaken.sent.stream()
+                .filter(sent -> Datagrams.readFromViewer(sent, sent.length).hasRequest())
+                .findFirst()
+                .orElseThrow();
+        sayHello(200_000, 205_000);
+        overtaken.sendRaw(overtaken.sent.get(0));
+        rig.run(100);
+        overtaken.answers.clear();
+
+        overtaken.sendRaw(first);
+        rig.run(100);
+
+        assertThat(overtaken.answers).extracting(Answer::getReason).containsExactly(Reason.SITE_FULL);
     }
 
     private void sayHello(long firstViewer, long endViewer) {

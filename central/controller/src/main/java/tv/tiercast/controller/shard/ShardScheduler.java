@@ -34,9 +34,6 @@ final class ShardScheduler {
     /** The same once the log has stalled for this long, so that requests can still be refused. */
     static final long STALLED_MS = 2_500;
 
-    /** Once a request has waited this long to be planned, it is refused with those behind it. */
-    static final long OVERLOAD_WAIT_MS = 1000;
-
     private record Proposal(List<LogStep> steps, List<Slot> slots, List<Runnable> thenRun, int bytes, long atMs) {}
 
     private final Replica replica;
@@ -259,12 +256,7 @@ final class ShardScheduler {
             }
             sites++;
             int stepsBefore = steps.size();
-            if (urgency == WorkUrgency.REQUESTS && slot.lead.requestWaitedMs() >= OVERLOAD_WAIT_MS) {
-                slot.lead.refuseRequests(step -> add(step, slot, urgency));
-            }
-            if (steps.size() == stepsBefore) {
-                slot.lead.planEntry(urgency, wallMs, commitMs(), step -> add(step, slot, urgency));
-            }
+            slot.lead.planEntry(urgency, wallMs, commitMs(), step -> add(step, slot, urgency));
             if (steps.size() > stepsBefore) {
                 planned.add(slot);
             }

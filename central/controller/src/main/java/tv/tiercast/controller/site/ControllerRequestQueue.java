@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.core.ledger.Priorities;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,12 @@ import tv.tiercast.protocol.site.SiteRequest;
  */
 final class ControllerRequestQueue {
     static final int MAX_REQUESTS = 8192;
+
+    /**
+     * How long a join or channel change of each rank may wait to be planned. Under a steady overload the wait settles at the
+     * limit of the lowest priority that is being refused, so that higher ones never reach theirs.
+     */
+    private static final long[] MAX_WAIT_MS = {2_200, 1_800, 1_400, 1_000};
 
     /** {@code sinceMs} is when its first copy came. */
     private record Waiting(SiteRequest request, long sinceMs) {}
@@ -25,7 +32,8 @@ final class ControllerRequestQueue {
     void addAll(List<SiteRequest> requests, long nowMs) {
         for (SiteRequest request : requests) {
             if (request.getSeq() > throughSeq && request.getSeq() <= throughSeq + MAX_REQUESTS) {
-                bySeq.put(request.getSeq(), new Waiting(request, Math.min(nowMs, sinceMs(request.getSeq()))));
+                Waiting earlier = bySeq.get(request.getSeq());
+                bySeq.put(request.getSeq(), new Waiting(request, earlier == null ? nowMs : earlier.sinceMs));
             }
         }
     }
@@ -41,10 +49,17 @@ final class ControllerRequestQueue {
         return bySeq.containsKey(seq + 1);
     }
 
-    /** When the request with this number first came; {@link Long#MAX_VALUE} if it does not wait here. */
-    long sinceMs(long seq) {
-        Waiting waiting = bySeq.get(seq);
-        return waiting == null ? Long.MAX_VALUE : waiting.sinceMs;
+    /** The requests straight after {@code seq} that have waited too long, not counting time before {@code fromMs}. A departure never has. */
+    List<SiteRequest> overdueAfter(long seq, long fromMs, long nowMs) {
+        List<SiteRequest> overdue = new ArrayList<>(0);
+        for (Waiting next = bySeq.get(seq + 1); next != null; next = bySeq.get(seq + 1 + overdue.size())) {
+            int rank = Priorities.rankOrLowest(next.request.getPriority());
+            if (next.request.getChannel() == 0 || nowMs - Math.max(fromMs, next.sinceMs) < MAX_WAIT_MS[rank]) {
+                break;
+            }
+            overdue.add(next.request);
+        }
+        return overdue;
     }
 
     int size() {

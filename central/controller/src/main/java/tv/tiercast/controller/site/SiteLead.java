@@ -127,19 +127,25 @@ public final class SiteLead {
         requests.replaceAll(request -> usable(request, commitMs));
         int steps = 0;
         int settled = 0;
-        LogStep step = nextStep(requests, wallMs, commitMs);
-        while (step != null) {
+        boolean more = true;
+        while (more) {
+            LogStep refusals = urgency == WorkUrgency.REQUESTS ? refuseOverdue() : null;
+            LogStep step =
+                    refusals != null ? refusals : nextStep(requests.subList(settled, requests.size()), wallMs, commitMs);
+            if (step == null) {
+                break;
+            }
             boolean skipped = step.record().getVersion() <= skipsThrough();
             steps++;
             settled = (int)
                     Math.min(requests.size(), Math.max(settled, step.record().getThroughSeq() - firstSeq));
             // An empty record costs next to nothing, and the answer behind it would otherwise wait for its commit.
-            boolean more = (entry.test(step) || skipped)
+            // So do refusals, and under a steady overload they would otherwise take every turn.
+            more = (entry.test(step) || skipped || refusals != null)
                     && (settled < requests.size() || openMend() != null)
                     && steps < REQUESTS_PER_ENTRY
                     && !inFlight.endsSession()
                     && host.node().allControllersRead(Formats.SEVERAL_STEPS);
-            step = more ? nextStep(requests.subList(settled, requests.size()), wallMs, commitMs) : null;
         }
         behind = steps > 0 && settled < requests.size();
         inFlight.endEntry(steps);
@@ -167,20 +173,14 @@ public final class SiteLead {
         }
     }
 
-    /** For how long the next request has waited for this leader to plan it; 0 if there is none. */
-    public long requestWaitedMs() {
-        long sinceMs = Math.max(leadsSinceMs, site.session.requests.sinceMs(inFlight.throughSeq() + 1));
-        return sinceMs == Long.MAX_VALUE ? 0 : host.nowMs() - sinceMs;
-    }
-
-    /** Refuses the waiting joins and channel changes, unplanned. No step if a departure is first in line. */
-    public void refuseRequests(Consumer<LogStep> entry) {
+    /** Refuses, unplanned, the next requests in line that have waited too long; null if the first has not. */
+    private @Nullable LogStep refuseOverdue() {
+        List<SiteRequest> overdue = site.session.requests.overdueAfter(inFlight.throughSeq(), leadsSinceMs, host.nowMs());
+        if (overdue.isEmpty()) {
+            return null;
+        }
         SiteRecord.Builder record = emptyRecord();
-        for (SiteRequest request :
-                site.session.requests.after(inFlight.throughSeq(), ControllerRequestQueue.MAX_REQUESTS)) {
-            if (request.getChannel() == 0) {
-                break;
-            }
+        for (SiteRequest request : overdue) {
             record.setThroughSeq(request.getSeq())
                     .addRefusals(Refusal.newBuilder()
                             .setViewer(request.getViewer())
@@ -188,13 +188,8 @@ public final class SiteLead {
                             .setChannel(request.getChannel())
                             .setReason(Reason.OVERLOAD));
         }
-        host.node().counters().add(Counter.OVERLOAD_REFUSALS, record.getRefusalsCount());
-        if (record.getRefusalsCount() > 0) {
-            LogStep step = step(record);
-            inFlight.add(step);
-            inFlight.endEntry(1);
-            entry.accept(step);
-        }
+        host.node().counters().add(Counter.OVERLOAD_REFUSALS, overdue.size());
+        return launch(step(record));
     }
 
     /** The oldest entry in flight has been applied. */

@@ -94,6 +94,12 @@ final class LoneShard implements ShardStateMachine.Watcher {
 
     void commitAll() {
         while (!open.isEmpty()) {
+            commitNext();
+        }
+    }
+
+    void commitNext() {
+        if (!open.isEmpty()) {
             apply(open.remove());
             replica.runFor(30);
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.shard;
 
+import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.shard.LoneShard.fromSite;
 import static tv.tiercast.controller.shard.LoneShard.request;
@@ -33,7 +34,7 @@ class ShardOverloadTest {
         leader.hear(fromSite(5).setDigest(Digest.newBuilder().setSeq(1).setLinkCapacityKbps(500)));
         assertThat(leader.proposed).extracting(SiteRecord::getSite).containsExactly(0, 1, 2, 3, 5);
 
-        leader.replica.runFor(ShardScheduler.OVERLOAD_WAIT_MS);
+        leader.replica.runFor(1_000);
         leader.commitAll();
         List<SiteRecord> waited =
                 leader.proposed.stream().filter(record -> record.getSite() == 4).toList();
@@ -67,5 +68,26 @@ class ShardOverloadTest {
         assertThat(leader.proposed.get(leader.proposed.size() - 1).getThroughSeq())
                 .isEqualTo(400);
         assertThat(leader.counters.get(Counter.OVERLOAD_REFUSALS)).isBetween(200L, 399L);
+    }
+
+    @Test
+    void underASteadyOverloadOnlyTheLowestPriorityIsRefusedAndSomeOfItIsStillAdmitted() {
+        leader.hear(fromSite(0).setDigest(Digest.newBuilder().setSeq(1).setLinkCapacityKbps(5_000)));
+        leader.commitAll();
+        leader.clockReadNanos = 5_000_000;
+
+        for (int seq = 1; seq <= 1_000; seq += 10) {
+            FromSite.Builder crowd = fromSite(0).addRequests(request(seq, 1).setPriority(seq % 50 == 1 ? Priority.CRITICAL : Priority.BASIC));
+            IntStream.range(seq + 1, seq + 10).forEach(basic -> crowd.addRequests(request(basic, 1)));
+            leader.hear(crowd);
+            leader.commitNext();
+        }
+        leader.commitAll();
+
+        assertThat(leader.proposed.stream().flatMap(record -> record.getRefusalsList().stream()))
+                .hasSizeGreaterThan(300)
+                .noneMatch(refusal -> refusal.getViewer() % 50 == 1);
+        assertThat(leader.proposed.stream().flatMap(record -> record.getChangesList().stream()))
+                .anyMatch(change -> change.getViewer() > 600 && change.getPriority() == Priority.BASIC);
     }
 }

@@ -30,7 +30,7 @@ final class AgentRequestQueue {
     private final AssignmentAnnouncer announcer;
     private final Standing site;
     private final AddressGuard addresses;
-    private final ArrayDeque<PendingRequest> waiting = new ArrayDeque<>();
+    private final WaitingRequests waiting = new WaitingRequests();
     private final ArrayDeque<PendingRequest> underWay = new ArrayDeque<>();
     private final List<PendingRequest> inherited = new ArrayList<>();
     private final LateAnswers lateAnswers = new LateAnswers(this::reply);
@@ -43,8 +43,16 @@ final class AgentRequestQueue {
         this.addresses = addresses;
     }
 
-    boolean isFull() {
-        return waiting.size() + underWay.size() >= MAX_UNSETTLED;
+    /** Whether there is room for the request. A full queue refuses a lower priority's to make some. */
+    boolean makeRoomFor(PendingRequest ask) {
+        if (waiting.size() + underWay.size() < MAX_UNSETTLED) {
+            return true;
+        }
+        PendingRequest lower = waiting.pollBelow(ask);
+        if (lower != null && !lower.settled) {
+            settle(lower, lower.refused(Reason.OVERLOAD), ask.arrivedMs);
+        }
+        return lower != null;
     }
 
     boolean isIdle() {
@@ -170,11 +178,11 @@ final class AgentRequestQueue {
      * seldom, so each is prompted to ask again.
      */
     void clear() {
-        for (PendingRequest ask : waiting) {
+        waiting.forEach(ask -> {
             if (!ask.settled && !ViewerClock.ofAnOwner(ask.madeUnder)) {
                 settle(ask, ask.refused(Reason.AGENT_CHANGED), ask.arrivedMs);
             }
-        }
+        });
         Redirect toUs = site.whereabouts().toUs();
         for (PendingRequest ask : inherited) {
             ViewerEndpoint to = ask.session.endpoint();

@@ -76,8 +76,9 @@ final class PriorityKeeper {
         if (wanted == held && session.strayNumber == 0) {
             return true;
         }
-        if (!queue.isFull()) {
-            queue.add(PendingRequest.newPriority(session, ledger, wanted, nowMs));
+        PendingRequest ask = PendingRequest.newPriority(session, ledger, wanted, nowMs);
+        if (queue.makeRoomFor(ask)) {
+            queue.add(ask);
             doubt.setValue(nowMs + RETRY_MS);
         }
         return false;

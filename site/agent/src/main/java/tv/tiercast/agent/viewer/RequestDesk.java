@@ -69,7 +69,7 @@ final class RequestDesk {
             queue.settle(ask, ask.refused(Reason.TICKET_EXPIRED), nowMs);
         } else if (sessions.isFullFor(session.viewer)) {
             queue.settle(ask, ask.refused(sessions.whyFull()), nowMs);
-        } else if (queue.isFull()) {
+        } else if (!queue.makeRoomFor(ask)) {
             queue.settle(ask, ask.refused(Reason.OVERLOAD), nowMs);
         } else {
             queue.add(ask);
@@ -109,6 +109,10 @@ final class RequestDesk {
         if (ask.madeUnder != ask.session.clock().clockId(site.clockId())) {
             return ask.refused(Reason.AGENT_CHANGED); // its date cannot be trusted; a client asks again at once
         }
-        return ask.refused(ask.id < history.newestId ? Reason.SUPERSEDED : Reason.TOO_OLD);
+        if (ask.id < history.newestId) {
+            return ask.refused(Reason.SUPERSEDED);
+        }
+        // A recent one is not new only because it may have been turned away in a session that is forgotten.
+        return ask.refused(ask.id / 1_000 < ask.arrivedMs - MAX_AGE_MS ? Reason.TOO_OLD : sessions.whyFull());
     }
 }
