@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan;
 
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import tv.tiercast.protocol.site.SiteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
@@ -69,6 +71,30 @@ class NeighboursTest {
 
         assertThat(site.tune(2, 1, "tablet", STANDARD).getRefusals(0).getReason())
                 .isEqualTo(Reason.CONSOLIDATION);
+    }
+
+    /** Closing the tablet's group for two phones would save uplink, but may not be done, so that saving cannot be spent. */
+    @Test
+    void nobodyIsParkedToResumeAnEqualOnAnotherChannel() {
+        NetworkConfig.Builder network = lineup(4, new int[] {600, 2000}, new int[] {500, 1000}).config().toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilder(1).setCodec("h264");
+        network.getChannelsBuilder(1).getTiersBuilder(1).setCodec("h264");
+        network.getDevicesBuilder(0).addCodecs("hevc");
+        network.getDevicesBuilder(1).addCodecs("h264");
+        TestSite site = new TestSite(Lineup.of(network.build()), 100_000);
+        site.tune(1, 1, "tablet", CRITICAL);
+        site.tune(2, 1, "phone", PREMIUM);
+        site.tune(3, 1, "phone", PREMIUM);
+        site.tune(4, 2, "tablet", PREMIUM);
+        site.tune(5, 2, "phone", CRITICAL);
+        site.budget(2_600);
+        assertThat(rates(site, 4)).containsExactly(2000, 0, 0, 0);
+
+        SiteRequest.Builder renewal = site.request(1, 1, "tablet", PREMIUM, TestSite.FAST).toBuilder();
+        site.submit(List.of(renewal.setRequestKey(1).build()));
+        site.run(6_000);
+
+        assertThat(rates(site, 4)).containsExactly(2000, 0, 0, 0);
     }
 
     /** A tablet plays only the upper tier, and a TV both. */

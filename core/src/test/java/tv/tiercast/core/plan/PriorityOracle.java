@@ -139,12 +139,12 @@ final class PriorityOracle {
         }
     }
 
-    /** Room that is kept for a viewer's refused request goes with its new priority. */
+    /** Room that is kept for a viewer's refused request goes with its new priority. None was kept for the lowest. */
     void renew(long id, int rank) {
         refused.computeIfPresent(id, (key, was) -> {
             Watcher asker = was.viewer;
             Watcher renewed = new Watcher(id, asker.channel(), asker.device(), rank, asker.link(), 0);
-            return new Refused(renewed, was.neededKbps, was.lackedKbps, was.atMs);
+            return asker.rank() == Priorities.COUNT - 1 ? null : new Refused(renewed, was.neededKbps, was.lackedKbps, was.atMs);
         });
         lostKbps.remove(id);
     }

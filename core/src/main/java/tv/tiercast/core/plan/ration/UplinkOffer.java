@@ -91,7 +91,7 @@ final class UplinkOffer {
             int below = tiers & (Integer.lowestOneBit(channels.get(c).openTiers) - 1);
             if ((openingKbps > 0 && openingKbps > leftKbps)
                     || ChannelSurvey.costKbps(audience.ladder, below) > floorRoomKbps
-                    || (chosen && level <= Levels.LAST_PARKING && parksAnEqual(audience, tiers))) {
+                    || (chosen && parksAnEqual(audience, tiers))) {
                 served = false;
                 chosen = false;
                 tiers = channels.get(c).openTiers;
@@ -189,7 +189,7 @@ final class UplinkOffer {
         positions[c] = new MenuPosition(menus[c], vector);
         int keptKbps = channels.get(c).keptKbps(level);
         items[c] = menus[c].bestWithin(positions[c].kept(level), level, keptKbps);
-        if (positions[c].isBeatenBy(items[c], level)) {
+        if (positions[c].isBeatenBy(items[c], level) && !parksAnEqual(audience, menus[c].tiers(items[c]))) {
             return keptKbps - menus[c].kbps(items[c]);
         }
         // It stays as it is unless it gains, so any gain is reckoned from there.
@@ -213,7 +213,7 @@ final class UplinkOffer {
 
     /** Nobody is parked to resume others of its own priority. */
     private boolean parksAnEqual(ChannelAudience audience, int tiers) {
-        return audience.seats.stream()
+        return level <= Levels.LAST_PARKING && audience.seats.stream()
                 .anyMatch(seat -> seat.kbps() > 0
                         && Levels.parking(seat.rank) <= level
                         && (seat.wish().options() & tiers) == 0);
