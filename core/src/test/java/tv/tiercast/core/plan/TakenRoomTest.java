@@ -54,4 +54,26 @@ class TakenRoomTest {
         site.run(6_000);
         assertThat(site.kbps(1)).isEqualTo(2500);
     }
+
+    /** Regrouping channel 6 would free more, but a silent premium viewer could then use that. */
+    @Test
+    void aRankWhoseOfferIsRejectedStillGetsTheRoomThatNeedsNoRegrouping() {
+        TestSite site = new TestSite(LINEUP, 20_538);
+        site.submit(List.of(site.request(4, 6, "tablet", STANDARD, LinkState.of(2500, 0))));
+        site.submit(List.of(site.request(11, 6, "phone", PREMIUM, LinkState.of(2500, 0))));
+        site.tune(5, 6, "tv", CRITICAL);
+        site.tune(3, 3, "tv", PREMIUM);
+        site.tune(8, 4, "phone", CRITICAL);
+        site.submit(List.of(site.request(7, 1, "phone", BASIC, LinkState.of(400, 0))));
+        site.join(10, 1, BASIC, 400);
+        site.tune(9, 5, "tv", CRITICAL);
+        assertThat(site.kbps(3)).isEqualTo(4500);
+
+        List.of(4, 11, 7, 10).forEach(viewer -> site.report(viewer, TestSite.FAST));
+        site.report(3, LinkState.NONE);
+        site.report(8, LinkState.of(1500, 0));
+        site.run(6_000);
+
+        assertThat(site.kbps(7)).isGreaterThan(400);
+    }
 }

@@ -224,8 +224,12 @@ public final class SiteHolds {
     /** After a review, which has {@code denied} someone uplink or not, and has left waste for later or not. A site is restless only while its budget {@code binds}. */
     public void reviewed(Draft draft, boolean denied, boolean binds, boolean wasteLeft) {
         Ledger ledger = draft.ledger;
+        boolean wasRestless = isRestless();
         restless = denied && binds && reviews.isRestless(ledger);
         reviews.reviewed(ledger.version(), wasteLeft, nowMs);
+        if (wasRestless && denied && !restless) {
+            reviews.hurry(); // this review left some to their timers, which now stop
+        }
         wave = false;
         boolean roomIsKept =
                 SilentViewerClaims.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();

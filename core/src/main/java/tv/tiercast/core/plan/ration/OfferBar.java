@@ -3,11 +3,13 @@ package tv.tiercast.core.plan.ration;
 import tv.tiercast.core.ledger.Priorities;
 
 /**
- * The ranks that get no offer and no ride in one record. At first there are none. A draft in which a rank has taken a
- * higher one's room bars that rank and all below it, and is thrown away. Each rejection bars more, so some draft stands.
+ * The ranks whose offers are limited in one record. At first there are none. A draft in which a rank has taken a higher one's
+ * room is thrown away. That rank and all below it are first narrowed, and then barred from any offer or ride. Each rejection
+ * limits more, so some draft stands.
  */
 public final class OfferBar {
     private int firstBarred = Priorities.COUNT;
+    private int firstNarrowed = Priorities.COUNT;
     private boolean draftRejected;
 
     void startDraft() {
@@ -23,9 +25,15 @@ public final class OfferBar {
     }
 
     void reject(int rank) {
-        if (rank < firstBarred) {
-            firstBarred = rank;
+        if (rank < firstBarred && !draftRejected) {
+            firstBarred = narrows(rank) ? rank : firstBarred;
+            firstNarrowed = Math.min(firstNarrowed, rank);
             draftRejected = true;
         }
+    }
+
+    /** Before a rank is barred, it is offered only the room that needs no regrouping. */
+    boolean narrows(int rank) {
+        return rank >= firstNarrowed;
     }
 }

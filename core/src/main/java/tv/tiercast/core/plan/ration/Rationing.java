@@ -395,6 +395,9 @@ public final class Rationing {
         // Nobody is lowered while the real budget has room, so under a long hold only what is free can be spent within
         // the cap.
         long freeKbps = holdsBack(holds.placingCapKbps(rank)) ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
+        if (bar.narrows(rank)) {
+            freeKbps = Math.min(freeKbps, roomAsItStandsKbps(rank, channels, capKbps));
+        }
         UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank), freeKbps);
         long roomKbps = Math.min(freeKbps, roomKbps(rank, capKbps));
         long shortRoomKbps =
