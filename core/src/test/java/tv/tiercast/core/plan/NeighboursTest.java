@@ -1,8 +1,7 @@
 package tv.tiercast.core.plan;
 
-import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
-import tv.tiercast.protocol.site.SiteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
@@ -17,6 +16,7 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.SiteRequest;
 
 /** What one viewer's link, raise or claim may cost the others. */
 class NeighboursTest {

@@ -144,7 +144,9 @@ final class PriorityOracle {
         refused.computeIfPresent(id, (key, was) -> {
             Watcher asker = was.viewer;
             Watcher renewed = new Watcher(id, asker.channel(), asker.device(), rank, asker.link(), 0);
-            return asker.rank() == Priorities.COUNT - 1 ? null : new Refused(renewed, was.neededKbps, was.lackedKbps, was.atMs);
+            return asker.rank() == Priorities.COUNT - 1
+                    ? null
+                    : new Refused(renewed, was.neededKbps, was.lackedKbps, was.atMs);
         });
         lostKbps.remove(id);
     }

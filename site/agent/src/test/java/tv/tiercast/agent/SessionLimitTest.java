@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.protocol.viewer.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
@@ -9,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Hello;
 

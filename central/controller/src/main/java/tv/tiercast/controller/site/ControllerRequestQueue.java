@@ -1,9 +1,9 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.core.ledger.Priorities;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /**

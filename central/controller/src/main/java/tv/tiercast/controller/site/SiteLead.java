@@ -2,7 +2,6 @@ package tv.tiercast.controller.site;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -130,8 +129,9 @@ public final class SiteLead {
         boolean more = true;
         while (more) {
             LogStep refusals = urgency == WorkUrgency.REQUESTS ? refuseOverdue() : null;
-            LogStep step =
-                    refusals != null ? refusals : nextStep(requests.subList(settled, requests.size()), wallMs, commitMs);
+            LogStep step = refusals != null
+                    ? refusals
+                    : nextStep(requests.subList(settled, requests.size()), wallMs, commitMs);
             if (step == null) {
                 break;
             }
@@ -175,7 +175,8 @@ public final class SiteLead {
 
     /** Refuses, unplanned, the next requests in line that have waited too long; null if the first has not. */
     private @Nullable LogStep refuseOverdue() {
-        List<SiteRequest> overdue = site.session.requests.overdueAfter(inFlight.throughSeq(), leadsSinceMs, host.nowMs());
+        List<SiteRequest> overdue =
+                site.session.requests.overdueAfter(inFlight.throughSeq(), leadsSinceMs, host.nowMs());
         if (overdue.isEmpty()) {
             return null;
         }

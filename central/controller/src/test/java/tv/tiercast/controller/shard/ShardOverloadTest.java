@@ -1,6 +1,5 @@
 package tv.tiercast.controller.shard;
 
-import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.shard.LoneShard.fromSite;
 import static tv.tiercast.controller.shard.LoneShard.request;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.node.Counter;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -77,7 +77,8 @@ class ShardOverloadTest {
         leader.clockReadNanos = 5_000_000;
 
         for (int seq = 1; seq <= 1_000; seq += 10) {
-            FromSite.Builder crowd = fromSite(0).addRequests(request(seq, 1).setPriority(seq % 50 == 1 ? Priority.CRITICAL : Priority.BASIC));
+            FromSite.Builder crowd = fromSite(0)
+                    .addRequests(request(seq, 1).setPriority(seq % 50 == 1 ? Priority.CRITICAL : Priority.BASIC));
             IntStream.range(seq + 1, seq + 10).forEach(basic -> crowd.addRequests(request(basic, 1)));
             leader.hear(crowd);
             leader.commitNext();

@@ -213,10 +213,11 @@ final class UplinkOffer {
 
     /** Nobody is parked to resume others of its own priority. */
     private boolean parksAnEqual(ChannelAudience audience, int tiers) {
-        return level <= Levels.LAST_PARKING && audience.seats.stream()
-                .anyMatch(seat -> seat.kbps() > 0
-                        && Levels.parking(seat.rank) <= level
-                        && (seat.wish().options() & tiers) == 0);
+        return level <= Levels.LAST_PARKING
+                && audience.seats.stream()
+                        .anyMatch(seat -> seat.kbps() > 0
+                                && Levels.parking(seat.rank) <= level
+                                && (seat.wish().options() & tiers) == 0);
     }
 
     /** Whether a seat that would stay on its lowest tier has to move up, because these tiers leave that out. */

@@ -10,8 +10,9 @@ import tv.tiercast.core.ledger.Priorities;
 
 /** The requests that have not been sent yet, by priority and then by arrival. Leaves go with the highest, as they free room. */
 final class WaitingRequests {
-    private final List<ArrayDeque<PendingRequest>> byRank =
-            Stream.generate(() -> new ArrayDeque<PendingRequest>(0)).limit(Priorities.COUNT).toList();
+    private final List<ArrayDeque<PendingRequest>> byRank = Stream.generate(() -> new ArrayDeque<PendingRequest>(0))
+            .limit(Priorities.COUNT)
+            .toList();
     private int size;
 
     int size() {
