@@ -20,4 +20,7 @@ We thought of learning the exact lateness of each expired record. One pause of a
 Two of 400 fresh seeds then broke `fresh`, since the checker counted that as a rise above the last committed tier, and we undid it for a while. But the promise speaks of the last installed tier, and the late lowering is what rests on old reports.
 So the checker's rule was turned round: it allows the take-back, and now reports the late lowering unless a fault has left the site unsure of what it installed.
 
+**Left.** `starved-controllers-break-priority.py` still fails. Its one run after the fix had 1 finding of `priority`, where the tester's had 6 and 39, and 12 of `durable`: fallbacks that reached the ledger after more than 5 s.
+The three controllers there share a tenth of one core, and a question waits in `ShardInbox` behind older messages. We did not change that.
+
 **Cost.** While a site surveys ahead, two low reports lower a viewer, so it sits out fewer blips.

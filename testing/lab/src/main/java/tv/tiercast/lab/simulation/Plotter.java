@@ -201,7 +201,7 @@ public final class Plotter {
                 durationS(),
                 script.controllers,
                 script.agentsPerSite,
-                mix == Mix.SLOW ? script.one(10, 600, 1_200, 1_600) : script.one(0, 10, 10, 60),
+                roundTripMs(),
                 script.one(0, 0, 0, 8, 20),
                 script.sites,
                 viewers,
@@ -217,6 +217,10 @@ public final class Plotter {
                 script.one(0.0, 0.02, 0.3),
                 script.one(0.0, 0.0, 0.3),
                 script.one(0.0, 0.002, 0.05));
+    }
+
+    private int roundTripMs() {
+        return mix == Mix.SLOW ? script.one(10, 600, 1_200, 1_600) : script.one(0, 10, 10, 60);
     }
 
     private int durationS() {
