@@ -65,3 +65,19 @@ tests:
       - {eval_time: 4m, alertname: TiercastAlarm, exp_alerts: []}
       - {eval_time: 60m, alertname: TiercastSiteCutOff, exp_alerts: *cut_off}
       - {eval_time: 70m, alertname: TiercastSiteCutOff, exp_alerts: []}
+
+  - name: a controller that is cut off is named, and not those that it cannot hear
+    interval: 1m
+    input_series:
+      - {series: 'tiercast_shards_unserved{instance="c0"}', values: 0x4}
+      - {series: 'tiercast_controller_reachable{instance="c0",controller="1"}', values: 1x4}
+      - {series: 'tiercast_controller_reachable{instance="c0",controller="2"}', values: 0x4}
+      - {series: 'tiercast_shards_unserved{instance="c2"}', values: 12x4}
+      - {series: 'tiercast_controller_reachable{instance="c2",controller="0"}', values: 0x4}
+      - {series: 'tiercast_controller_reachable{instance="c2",controller="1"}', values: 0x4}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: TiercastLostRedundancy
+        exp_alerts:
+          - exp_labels: {severity: warning, controller: "2"}
+            exp_annotations: {summary: Controller 2 is unreachable; one more failure stops its shards, runbook: "docs/on-call.md#lost_redundancy"}

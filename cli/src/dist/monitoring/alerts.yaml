@@ -62,8 +62,11 @@ groups:
           summary: "{{ $value }} viewers are parked on the slate"
           runbook: docs/on-call.md#viewers_parked
 
+      # A controller that is cut off hears nobody, so only those that reach the most shards are believed.
       - alert: TiercastLostRedundancy
-        expr: min by (controller) (tiercast_controller_reachable) == 0
+        expr: >-
+          min by (controller) (tiercast_controller_reachable
+          and on (instance) (tiercast_shards_unserved == scalar(min(tiercast_shards_unserved)))) == 0
         for: 1m
         labels: {severity: warning}
         annotations:

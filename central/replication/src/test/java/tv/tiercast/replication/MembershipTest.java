@@ -191,6 +191,31 @@ class MembershipTest {
     }
 
     @Test
+    void aMemberThatAnotherStillHearsIsNotGivenUp() {
+        ReplicationCluster cluster = ReplicationCluster.started(7, 3, 1);
+        cluster.world.network().partition(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
+        cluster.run(1_000);
+
+        assertThatThrownBy(() -> cluster.await(cluster.node(0).cluster.declareGone(1)))
+                .hasMessageContaining("in touch with controller 2");
+    }
+
+    @Test
+    void aControllerThatIsCutOffGivesNobodyUpThenOrLater() {
+        ReplicationCluster cluster = ReplicationCluster.started(7, 3, 1);
+        cluster.world.network().partition(List.of(cluster.machine(0)), cluster.others(0));
+        cluster.run(1_000);
+
+        assertThatThrownBy(() -> cluster.await(cluster.node(0).cluster.declareGone(1)))
+                .hasMessageContaining("nothing was changed");
+        cluster.world.network().healAll();
+        cluster.run(5_000);
+
+        assertThat(cluster.node(2).directory.gone()).isEmpty();
+        cluster.awaitSettled(1);
+    }
+
+    @Test
     void aConfirmedGoneOutlivesAPowerLossOfTheRest() {
         ReplicationCluster cluster = ReplicationCluster.started(10, 3, 1);
         cluster.machine(2).kill();

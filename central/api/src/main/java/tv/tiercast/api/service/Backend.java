@@ -2,6 +2,7 @@ package tv.tiercast.api.service;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ public final class Backend {
     private record Parsed(Settings settings, SiteIndex index, Access access) {}
 
     private final ControllerNode node;
+    private final SweepQueue sweeps = new SweepQueue(Duration.ofSeconds(LONGEST_WAIT_S));
     private volatile @Nullable Parsed parsed;
 
     public Backend(ControllerNode node) {
@@ -32,6 +34,10 @@ public final class Backend {
 
     public int id() {
         return node.cluster().id();
+    }
+
+    SweepQueue sweeps() {
+        return sweeps;
     }
 
     Operator operator() {

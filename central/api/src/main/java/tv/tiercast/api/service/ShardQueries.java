@@ -49,9 +49,12 @@ final class ShardQueries {
 
     /** Asks every shard at once, page by page. A shard that does not answer in time has no entry. */
     SortedMap<Integer, Answer> sweep(Function<Page, Query.Builder> query) {
-        return sweep(
-                IntStream.range(0, backend.operator().shardCount()),
-                (shard, page) -> orNull(send(shard, query.apply(page))));
+        int count = backend.operator().shardCount();
+        return backend.sweeps()
+                .run(
+                        count,
+                        () -> sweep(
+                                IntStream.range(0, count), (shard, page) -> orNull(send(shard, query.apply(page)))));
     }
 
     /** Asks these shards, and waits for slow leaders. Once one has answered, the rest have only as long as in any sweep. */

@@ -24,7 +24,9 @@ final class QueryCalls {
     private static final int SENDS_TO_LEADER = 2;
     private static final int MAX_SENDS = 8;
     private static final int MAX_PATIENT_SENDS = 13;
-    private static final int MAX_OPEN = 4096;
+
+    /** More than the API's limits on calls let it open at 1,024 shards, so that no kind of call can crowd out another here. */
+    private static final int MAX_OPEN = 1 << 17;
 
     private record Call(int shard, ByteString query, boolean patient, CompletableFuture<QueryAnswer> result) {}
 

@@ -236,5 +236,6 @@ final class InboundLinks implements LinkHandler {
 
     private void publishPeers() {
         handler.onPeersChanged(detector.up(), detector.linked());
+        loop.execute(this::announce);
     }
 }

@@ -45,6 +45,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.storage.DiskWatch;
 
@@ -154,7 +155,7 @@ public final class ClusterNode implements Cluster {
                 roster.giveUp(id);
                 // Restarted keepers cannot read it from their log while they wait for the gone member.
                 relay(Edit.gone(id), done -> store.afterSaved(loop(), () -> result.complete(done.directory())), result);
-            } catch (BadInputException e) {
+            } catch (BadInputException | OperationFailedException e) {
                 result.completeExceptionally(e);
             }
         });
@@ -463,7 +464,7 @@ public final class ClusterNode implements Cluster {
             if (notice.hasDirectory()) {
                 onPeersDirectory(notice.getDirectory());
             } else {
-                roster.onNotice(link, notice, loop().nowMs());
+                roster.onNotice(from, link, notice, loop().nowMs());
             }
             if (notice.getWantsDirectory()) {
                 link.send(PeerMessage.newBuilder()

@@ -3,6 +3,7 @@ package tv.tiercast.replication.node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,6 +17,7 @@ import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.OperationFailedException;
 
 /**
  * What this controller knows of the others: the newest directory, who is up and who is gone. Only
@@ -36,6 +38,7 @@ final class Roster {
 
     private final int self;
     private final Map<Integer, Long> downSinceMs = new HashMap<>();
+    private final Map<Integer, List<Integer>> heardBy = new TreeMap<>();
     private volatile DirectoryState state = DirectoryState.getDefaultInstance();
     private volatile Directory directory = Directories.view(state);
     private volatile List<Integer> up = List.of();
@@ -104,15 +107,44 @@ final class Roster {
         declareGone(List.of());
     }
 
-    /** Takes the operator's word that a member is gone, unless that is plainly wrong or fatal. */
+    /**
+     * Takes the operator's word that a member is gone, unless that is plainly wrong or fatal. The word cannot be taken back,
+     * since replicas start on it. So a majority of the keepers must be in touch, if not serving, and none may hear that member.
+     */
     void giveUp(int id) {
         if (isUp(id)) {
             throw new BadInputException("controller " + id + " is running; drain it instead");
         }
+        heardBy.forEach((peer, heard) -> {
+            if (isUp(peer) && heard.contains(id) && !isGone(id)) {
+                throw new BadInputException("controller " + id + " is running, and in touch with controller " + peer);
+            }
+        });
+        requireMajorityWithout(id);
+        List<Integer> keepers = directory.keepers().replicas();
+        if (keepers.stream().filter(this::isUp).count()
+                <= directory.keepers().staying().size() / 2) {
+            throw new OperationFailedException(
+                    "controller " + self + " is in touch with too few of controllers " + keepers + " to tell whether "
+                            + id + " is gone, so nothing was changed; start another of them, or ask another");
+        }
+        declareGone(List.of(id));
+    }
+
+    /** Two operators on two sides of a partition may each have given up the other's controller. The first word wins. */
+    private void takePeersWord(int id) {
+        try {
+            requireMajorityWithout(id);
+            declareGone(List.of(id));
+        } catch (BadInputException e) {
+            LOG.debug("Controller {} is not given up: {}", id, e.getMessage());
+        }
+    }
+
+    private void requireMajorityWithout(int id) {
         Edit.requireMajorityWithout(
                 directory,
                 Stream.concat(declaredGone.stream(), Stream.of(id)).distinct().toList());
-        declareGone(List.of(id));
     }
 
     private void declareGone(List<Integer> ids) {
@@ -129,15 +161,18 @@ final class Roster {
 
     Notice.Builder notice(boolean withDirectory) {
         DirectoryState now = state;
-        Notice.Builder notice =
-                Notice.newBuilder().setDirectoryVersion(now.getVersion()).addAllGone(declaredGone);
+        Notice.Builder notice = Notice.newBuilder()
+                .setDirectoryVersion(now.getVersion())
+                .addAllGone(declaredGone)
+                .addAllHears(up);
         return withDirectory ? notice.setDirectory(now) : notice;
     }
 
     /** Fetches a newer directory from one peer at a time. */
-    void onNotice(Link link, Notice notice, long nowMs) {
+    void onNotice(int from, Link link, Notice notice, long nowMs) {
+        heardBy.put(from, notice.getHearsList());
         if (notice.getDirectoryVersion() == directory.version()) {
-            declareGone(notice.getGoneList());
+            notice.getGoneList().forEach(this::takePeersWord);
         } else if (notice.getDirectoryVersion() > directory.version()) {
             announcedVersion = Math.max(announcedVersion, notice.getDirectoryVersion());
             fetch(link, nowMs);
