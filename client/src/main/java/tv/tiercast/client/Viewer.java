@@ -7,7 +7,9 @@ import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -20,6 +22,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
 
@@ -44,6 +47,10 @@ public final class Viewer {
 
     private final Function<Address, InetSocketAddress> resolver;
 
+    /** All that have no answer yet, even those that have not reached the loop. */
+    private final Queue<Wish> owed = new ConcurrentLinkedQueue<>();
+
+    private volatile boolean stopped;
     private Address agentName;
     private KnownAgents agents;
 
@@ -86,7 +93,7 @@ public final class Viewer {
         this.agentName = agent;
         this.resolver = resolver;
         this.platform = platform;
-        this.listener = listener;
+        this.listener = new GuardedListener(listener);
         this.loop = platform.newLoop("viewer");
         this.sleepWatch = new SleepWatch(platform, loop);
         this.session = new ViewerSession(ticket, device, new Host());
@@ -94,6 +101,7 @@ public final class Viewer {
                 .bind(localAddressFor(first), loop, (from, data, length) -> session.onDatagram(data, length, nowUs()));
         loop.execute(this::report);
         loop.every(1, SECONDS, this::report);
+        platform.onStop(this::abandon);
     }
 
     /** Any free port, on loopback unless the agent is elsewhere. */
@@ -107,7 +115,8 @@ public final class Viewer {
 
     /**
      * Joins or changes channel. The answer is admitted or refused, never pending: it waits for as long as the outcome
-     * is unknown. A call that is overtaken by another before it was sent is refused as superseded.
+     * is unknown. A call that is overtaken by another before it was sent is refused as superseded. If the
+     * platform stops first, the future fails with an {@link OperationFailedException}.
      */
     public CompletableFuture<Answer> tune(int channel) {
         if (channel < 1 || channel > MAX_CHANNEL) {
@@ -123,15 +132,33 @@ public final class Viewer {
 
     private CompletableFuture<Answer> ask(int channel) {
         Wish wish = new Wish(channel, new CompletableFuture<>());
+        owed.add(wish);
+        if (stopped) {
+            abandon();
+        }
         loop.execute(() -> {
             @Nullable Wish overtaken = wishes.size() > 1 ? wishes.remove(1) : null;
             wishes.add(wish);
             askNext();
             if (overtaken != null) {
-                overtaken.answer().complete(SUPERSEDED);
+                grant(overtaken, SUPERSEDED);
             }
         });
         return wish.answer();
+    }
+
+    private void grant(Wish wish, Answer answer) {
+        owed.remove(wish);
+        wish.answer().complete(answer);
+    }
+
+    private void abandon() {
+        stopped = true;
+        for (Wish wish = owed.poll(); wish != null; wish = owed.poll()) {
+            wish.answer()
+                    .completeExceptionally(new OperationFailedException(
+                            "the viewer's platform has stopped, so the outcome is unknown"));
+        }
     }
 
     private void askNext() {
@@ -191,7 +218,7 @@ public final class Viewer {
         public void onSettled(Answer answer) {
             Wish settled = wishes.remove(0);
             askNext();
-            settled.answer().complete(answer);
+            grant(settled, answer);
         }
 
         @Override

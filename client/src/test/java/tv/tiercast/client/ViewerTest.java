@@ -3,6 +3,9 @@ package tv.tiercast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.client.ViewerSessionTest.TICKET;
 
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import tv.tiercast.protocol.viewer.Welcome;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.real.RealPlatform;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.DatagramFaults;
 import tv.tiercast.simulator.World;
@@ -91,6 +95,38 @@ class ViewerTest {
         assertThat(heard)
                 .filteredOn(FromViewer::hasRequest)
                 .noneMatch(sent -> sent.getRequest().hasReport());
+    }
+
+    @Test
+    void aListenerThatThrowsHarmsNoViewer() {
+        Viewer clumsy = new Viewer(world.machine("box").boot(), AGENT, TICKET, "tv", new ViewerListener() {
+            @Override
+            public void onAssignment(Assignment assignment) {
+                throw new IllegalStateException("the decoder is busy");
+            }
+
+            @Override
+            public Measurement measure() {
+                throw new IllegalStateException("the meter is broken");
+            }
+        });
+
+        world.runUntil("the join", Duration.ofSeconds(1), clumsy.tune(5)::isDone);
+        world.runUntil("the change", Duration.ofSeconds(1), clumsy.tune(6)::isDone);
+        assertThat(heard).anyMatch(sent -> sent.getRequest().getChannel() == 6);
+    }
+
+    @Test
+    void everyFutureFailsOnceItsPlatformHasStopped() throws IOException {
+        try (DatagramSocket mute = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            RealPlatform platform = RealPlatform.withoutLinks();
+            Viewer real = new Viewer(platform, Address.loopback(mute.getLocalPort()), TICKET, "tv", place -> {});
+            CompletableFuture<Answer> open = real.tune(5);
+            platform.close();
+
+            assertThat(open).isCompletedExceptionally();
+            assertThat(real.leave()).isCompletedExceptionally();
+        }
     }
 
     private void admitAnything(InetSocketAddress from, byte[] data, int length) {

@@ -38,6 +38,9 @@ public interface Platform extends AutoCloseable {
         LoggerFactory.getLogger(Platform.class).error("Carrying on, though {}", cause, error);
     }
 
+    /** Runs the action, on any thread, once the platform has failed or been closed. A simulated process never does. */
+    default void onStop(Runnable action) {}
+
     /** Stops every loop and closes every socket and file. */
     @Override
     void close();

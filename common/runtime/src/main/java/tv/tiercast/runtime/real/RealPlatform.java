@@ -29,6 +29,7 @@ public final class RealPlatform implements Platform {
     private final List<RealLoop> loops = new CopyOnWriteArrayList<>();
     private final List<RealDisk> disks = new CopyOnWriteArrayList<>();
     private final CompletableFuture<OperationFailedException> failure = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
     private final Supplier<UrgentThreads> urgent =
             Suppliers.memoize(() -> new UrgentThreads(newLoop("governor"), cores()));
@@ -124,7 +125,14 @@ public final class RealPlatform implements Platform {
             stopLoops();
             LOG.error("Stopping: {}", cause, error);
             failure.complete(new OperationFailedException(cause, error));
+            stopped.complete(true);
         }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // nothing is left that a failure could stop
+    public void onStop(Runnable action) {
+        stopped.thenRun(action);
     }
 
     /** Completes if the node fails. */
@@ -143,6 +151,7 @@ public final class RealPlatform implements Platform {
         if (loops.stream().noneMatch(loop -> loop.netty().inEventLoop())) {
             stopping.forEach(loop -> loop.awaitUninterruptibly(2, TimeUnit.SECONDS));
         }
+        stopped.complete(true);
         for (RealDisk disk : disks) {
             try {
                 disk.close();
