@@ -8,9 +8,13 @@
  * is "connected", "lost" (the last assignment may be out of date) or "closed" (for good).
  */
 class TiercastViewer {
-  #url; #ticket; #player; #socket; #clock; #request; #timer;
+  #url; #ticket; #player; #socket; #clock; #request; #timer; #moving;
   #standbys = new Map(); // each one's socket, by host
   #heldNumber = 0;
+  #epoch = 0; // the last that it followed, or was welcomed under
+  #atStandIn = false;
+  #movedMs = -Infinity;
+  #lastId = { clock: null, us: 0 };
   #ticks = 0;
   #unwelcomedS = 0;
   #wallAheadMs = Date.now() - performance.now();
@@ -36,6 +40,7 @@ class TiercastViewer {
 
   close() {
     clearInterval(this.#timer);
+    clearTimeout(this.#moving);
     this.#drop(this.#socket);
     this.#standbys.forEach(socket => this.#drop(socket));
     this.#player.onContact?.("closed");
@@ -69,12 +74,43 @@ class TiercastViewer {
       socket.onmessage = event => {
         const message = JSON.parse(event.data);
         if (message.type === "standby") socket.send(checkIn);
-        else if (message.type !== "error") this.#receive(message);
+        else if (message.type === "redirect") this.#hearOfOwner(message, host);
+        else if (message.type === "assignment") this.#receive(message);
       };
     }
   }
 
-  #standByAt(hosts) {
+  /** An agent that has been replaced may not know it, and go on calling viewers to itself. */
+  #hearOfOwner(redirect, host) {
+    const { epoch = Infinity, stands_in: standsIn } = redirect;
+    if (standsIn || epoch > this.#epoch || (epoch === this.#epoch && this.#atStandIn)) {
+      this.#follow(redirect);
+    } else if (epoch === this.#epoch) {
+      this.#standbys.delete(host); // it is another name of our own agent
+    }
+  }
+
+  /** Agents that disagree for a moment must not have it rush to and fro. */
+  #follow(redirect) {
+    const left = this.#url.host; // it may come back as a standby
+    this.#url.host = redirect.agent;
+    this.#epoch = redirect.epoch ?? this.#epoch;
+    this.#atStandIn = redirect.stands_in ?? false;
+    this.#drop(this.#socket);
+    this.#clock = null;
+    this.#standbys.forEach(socket => this.#drop(socket));
+    clearTimeout(this.#moving);
+    const hosts = [...this.#standbys.keys(), left];
+    this.#moving = setTimeout(() => {
+      this.#movedMs = performance.now();
+      this.#connect();
+      this.#standByAt(hosts);
+    }, this.#movedMs + 250 - performance.now());
+  }
+
+  #standByAt(addresses) {
+    // A URL leaves out a default port, and has no capitals.
+    const hosts = addresses.map(address => new URL(`${this.#url.protocol}//${address}`).host);
     this.#standbys.forEach(socket => this.#drop(socket));
     this.#standbys = new Map(hosts.filter(host => host !== this.#url.host).slice(0, 4).map(host => [host, null]));
     this.#standbys.forEach((_, host) => this.#checkIn(host));
@@ -98,22 +134,26 @@ class TiercastViewer {
     });
     if (this.#socket.readyState === WebSocket.CLOSED) {
       this.#connect();
-    } else if (this.#clock) {
-      this.#send({ type: "report", ...this.#measurement() });
-      this.#sendRequest();
-      if (this.#ticks % 120 === 0) this.#hello(); // clocks drift
-    } else if (++this.#unwelcomedS >= 5) {
+    } else if (++this.#unwelcomedS >= (this.#clock ? 8 : 5)) {
       this.#player.onProblem(`no answer from ${this.#url.host}`);
       this.#player.onContact?.("lost");
       this.#connect();
+      this.#standByAt([...this.#standbys.keys()]);
+    } else if (this.#clock) {
+      // Clocks drift, and a socket stays open for many minutes after this device has changed its address.
+      if (this.#unwelcomedS === 3) this.#hello();
+      this.#send({ type: "report", ...this.#measurement() });
+      this.#sendRequest();
     }
   }
 
   #receive(message) {
     if (message.type === "welcome") {
+      const wasInTouch = this.#clock;
       this.#clock = { id: message.clock, offsetMs: message.now_ms - performance.now() };
       this.#unwelcomedS = 0;
-      this.#player.onContact?.("connected");
+      if (message.epoch) [this.#epoch, this.#atStandIn] = [message.epoch, false];
+      if (!wasInTouch) this.#player.onContact?.("connected");
       this.#sendRequest();
     } else if (message.type === "assignment" && message.number > this.#heldNumber) {
       this.#heldNumber = message.number;
@@ -128,12 +168,9 @@ class TiercastViewer {
     } else if (message.type === "standby") {
       this.#standByAt([message.agent, ...message.others ?? []]);
     } else if (message.type === "redirect") {
-      const left = this.#url.host; // it may come back as a standby
-      this.#url.host = message.agent;
-      this.#standByAt([...this.#standbys.keys(), left]);
-      this.#connect();
+      this.#follow(message);
     } else if (message.type === "error") {
-      if (message.status === 400) this.#request = null;
+      if (message.status === 400 && [undefined, this.#request?.type].includes(message.about)) this.#request = null;
       if (message.status === 401 || message.status === 404) this.close();
       if (message.status === 409) this.#hello();
       this.#player.onProblem(message.error);
@@ -148,13 +185,20 @@ class TiercastViewer {
 
   #sendRequest() {
     if (this.#request && this.#clock) {
-      this.#request.id ??= `${this.#clock.id}-${Math.floor(this.#siteMs() * 1000)}`;
+      this.#request.id ??= this.#newId();
       this.#send(this.#request.type === "tune" ? { ...this.#request, ...this.#measurement() } : this.#request);
     }
   }
 
+  /** Each must be higher than the last, though a browser's clock moves in steps. */
+  #newId() {
+    const leastUs = this.#lastId.clock === this.#clock.id ? this.#lastId.us + 1 : 1;
+    this.#lastId = { clock: this.#clock.id, us: Math.max(leastUs, Math.floor(this.#siteMs() * 1000)) };
+    return `${this.#lastId.clock}-${this.#lastId.us}`;
+  }
+
   #hello() {
-    this.#send({ type: "hello", ticket: this.#ticket });
+    this.#send({ type: "hello", ticket: this.#ticket, after: this.#heldNumber });
   }
 
   #measurement() {

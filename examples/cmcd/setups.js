@@ -6,12 +6,16 @@
 /** With the time of sending, the agent can tell an event's age however wrong this device's clock is. */
 const dated = (url, nowMs) => `${url}&sent=${Math.round(nowMs)}`;
 
+// A player would send each failed event again with every later one, without bound, though it is too old to be of use.
+// So these set-ups tell the player that every call has succeeded.
+const DELIVERED = { status: 200 };
+
 /** For `new Hls({cmcd: hlsCmcdConfig(target)})`. */
 function hlsCmcdConfig(target) {
   return {
     version: 2,
     eventTargets: [{ url: target, events: ["t"], interval: 1 }],
-    loader: ({ url, ...request }) => fetch(dated(url, Date.now()), request),
+    loader: ({ url, ...request }) => fetch(dated(url, Date.now()), request).then(() => DELIVERED, () => DELIVERED),
   };
 }
 
@@ -25,6 +29,8 @@ function reportFromDash(player, target) {
     if (request.url.startsWith(target)) request.url = dated(target, performance.timeOrigin + performance.now());
     return request;
   });
+  player.addResponseInterceptor(async response => (
+    response.request?.url.startsWith(target) ? Object.assign(response, DELIVERED) : response));
 }
 
 /** Shaka's own CMCD has no `mtp`, so this posts its estimate after each segment. */

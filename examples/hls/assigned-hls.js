@@ -18,7 +18,7 @@ class AssignedHls {
     this.#assignment = assignment;
     if (assignment.state !== "watching") return;
     if (!this.#hls) this.#open(assignment.channel);
-    else if (this.#hls.levels.length > 0) this.#hls.nextLevel = this.#level();
+    else if (this.#hls.levels.length > 0) this.#hls.nextLevel = this.#hls.autoLevelCapping = this.#level();
   }
 
   /** The rate of a segment that has just come. The running estimate of hls.js begins as a guess, and never gets old. */
@@ -34,9 +34,14 @@ class AssignedHls {
   }
 
   #open(channel) {
-    const hls = (this.#hls = new Hls({ autoStartLoad: false, maxBufferLength: 10, maxMaxBufferLength: 10 }));
+    const hls = (this.#hls = new Hls({
+      autoStartLoad: false,
+      maxBufferLength: 10,
+      maxMaxBufferLength: 10,
+      preserveManualLevelOnError: true, // or one failed segment would hand the choice back to hls.js for good
+    }));
     hls.on(Hls.Events.MANIFEST_PARSED, () => {
-      hls.startLevel = hls.loadLevel = this.#level(); // setting a level turns the choice of hls.js off
+      hls.startLevel = hls.loadLevel = hls.autoLevelCapping = this.#level(); // setting a level turns the choice of hls.js off
       hls.startLoad();
     });
     hls.on(Hls.Events.FRAG_LOADED, (_, { frag }) => {

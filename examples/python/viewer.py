@@ -20,6 +20,7 @@ REASONS = dict(enumerate(
 REASONS.update(enumerate(
     "cut_off overload unknown_channel unplayable superseded too_old agent_changed site_full forwarder_down "
     "ticket_expired".split(), 20))
+REASONS.update({40: "no_address", 41: "id_in_use"})
 MOST_STANDBYS = 4
 RESYNC_S = 120
 HELLO_EVERY_S = 0.1
@@ -101,14 +102,13 @@ class Viewer:
             sent_ms = self.site_us() // 1000 if self.clock_id else 0
             body = nested(1, self.ticket.claims) + fixed64(2, self.check_in_nonce) + number(3, sent_ms)
             for standby in self.standbys:
-                self.socket.sendto(self.ticket.seal(fixed64(1, self.clock_id or 0) + nested(CHECK_IN, body)), standby)
+                self.send_to(standby, fixed64(1, self.clock_id or 0) + nested(CHECK_IN, body))
 
     def greet(self):
         if not self.hello:
             self.nonce = secrets.randbits(64)
             body = nested(HELLO, nested(1, self.ticket.claims) + fixed64(2, self.nonce))
-            self.hello = Retry(lambda: self.socket.sendto(self.ticket.seal(body), self.agent),
-                               due=self.welcomed_at + HELLO_EVERY_S)
+            self.hello = Retry(lambda: self.send_to(self.agent, body), due=self.welcomed_at + HELLO_EVERY_S)
 
     def make_request(self):
         self.request_id = max(self.site_us(), self.request_id + 1 if self.made_under == self.clock_id else 1)
@@ -180,7 +180,13 @@ class Viewer:
 
     def send(self, field, body):
         message = fixed64(1, self.clock_id) + number(2, self.held_number) + nested(field, body)
-        self.socket.sendto(self.ticket.seal(message), self.agent)
+        self.send_to(self.agent, message)
+
+    def send_to(self, agent, message):
+        try:
+            self.socket.sendto(self.ticket.seal(message), agent)
+        except OSError:
+            pass  # a box may have no address or route for a while, and the datagram is then as good as lost
 
 
 def address(text):
