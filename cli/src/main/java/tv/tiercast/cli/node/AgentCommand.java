@@ -90,6 +90,14 @@ public final class AgentCommand implements Runnable {
     @Option(names = "--tls-cert", paramLabel = "PEM", description = "Serve web players over TLS, with this chain.")
     private @Nullable Path tlsCertificate;
 
+    // Lets a proxy on another machine end TLS. It is off since anyone on the way could read a ticket's secret. Turn it
+    // on only where nobody else can. See journal/bug-ticket-secret-in-the-clear.md.
+    @Option(
+            names = "--plain-http",
+            description =
+                    "Serve web players without TLS off loopback too, as a proxy or a trusted network protects them.")
+    private boolean plainHttp;
+
     @Option(names = "--tls-key", paramLabel = "PEM", description = "The key of --tls-cert, in PKCS #8.")
     private @Nullable Path tlsKey;
 
@@ -101,6 +109,7 @@ public final class AgentCommand implements Runnable {
             throw new BadInputException("--config takes the place of all other flags");
         }
         AgentFile file = config != null ? AgentFile.read(config) : fromFlags();
+        file.requireSafeWeb();
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
         CompletableFuture<Object> failed = new CompletableFuture<>();
@@ -108,7 +117,7 @@ public final class AgentCommand implements Runnable {
             AgentNode agent = new AgentNode(main.adapt(platform), file.settings());
             WebSettings web = file.web();
             if (web != null) {
-                agent.entrances().forEach(lane -> WebGateway.start(platform, lane, web));
+                WebGateway.start(platform, agent.entrances(), web);
             }
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(agent, failed)));
             spec.commandLine().getOut().println("agent ready: viewers at " + agent.viewerAddresses());
@@ -139,11 +148,11 @@ public final class AgentCommand implements Runnable {
             throw new BadInputException("name the sites to serve with --sites, such as --sites 0-59");
         }
         LaneSettings lane = new LaneSettings(served, listen, advertise, forwarder, Map.of());
-        boolean web = http || tlsCertificate != null || tlsKey != null;
+        boolean web = http || plainHttp || tlsCertificate != null || tlsKey != null;
         return new AgentFile(
                 keys,
                 new AgentSettings(controllers, List.of(lane), role),
-                web ? new WebSettings(tlsCertificate, tlsKey) : null);
+                web ? new WebSettings(tlsCertificate, tlsKey, plainHttp) : null);
     }
 
     private static void checkCertificate(Identity identity, AgentFile file) {

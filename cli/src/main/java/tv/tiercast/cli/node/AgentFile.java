@@ -19,7 +19,8 @@ import tv.tiercast.runtime.SiteSet;
 record AgentFile(
         Path keys, AgentSettings settings, @Nullable WebSettings web) {
     static AgentFile read(Path file) {
-        YamlMap root = YamlMap.load(file).allow("keys", "controllers", "role", "lanes", "http", "tls_cert", "tls_key");
+        YamlMap root = YamlMap.load(file)
+                .allow("keys", "controllers", "role", "lanes", "http", "plain_http", "tls_cert", "tls_key");
         Path keys = root.require("keys").path();
         List<Address> controllers = root.require("controllers").oneOrMore().stream()
                 .map(AgentFile::address)
@@ -38,12 +39,19 @@ record AgentFile(
         }
     }
 
+    void requireSafeWeb() {
+        if (web != null) {
+            settings.lanes().forEach(lane -> web.requireSafeAt(lane.listen()));
+        }
+    }
+
     private static @Nullable WebSettings web(YamlMap root) {
         if (root.has("tls_cert") || root.has("tls_key")) {
             return new WebSettings(
-                    root.require("tls_cert").path(), root.require("tls_key").path());
+                    root.require("tls_cert").path(), root.require("tls_key").path(), false);
         }
-        return root.bool("http", false) ? WebSettings.PLAIN : null;
+        boolean shielded = root.bool("plain_http", false);
+        return root.bool("http", shielded) ? new WebSettings(null, null, shielded) : null;
     }
 
     private static LaneSettings lane(YamlMap lane) {

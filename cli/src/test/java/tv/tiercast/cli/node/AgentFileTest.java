@@ -41,6 +41,18 @@ class AgentFileTest {
     }
 
     @Test
+    void plainHttpOffLoopbackNeedsTheOperatorsWord() throws IOException {
+        assertThatThrownBy(read(GOOD)::requireSafeWeb)
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContainingAll("0.0.0.0:7500", "in the clear", "plain_http");
+        read(GOOD.replace("0.0.0.0:7500", "127.0.0.1:7500")).requireSafeWeb();
+        read(GOOD.replace("http: true", "tls_cert: cert.pem\ntls_key: key.pem")).requireSafeWeb();
+        AgentFile vouched = read(GOOD.replace("http: true", "plain_http: true"));
+        vouched.requireSafeWeb();
+        assertThat(vouched.web()).isNotNull();
+    }
+
+    @Test
     void errorsNameTheLine() {
         expectError("1-299/2", "2-5", ":5:", "site 2 is in two lanes");
         expectError("listen: 7501", "lisen: 7501", ":7:", "lisen");

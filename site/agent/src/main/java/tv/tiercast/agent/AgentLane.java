@@ -79,6 +79,11 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     @Override
+    public Ladders ladders() {
+        return ladders;
+    }
+
+    @Override
     public long siteTimeUs() {
         return clock.nowUs();
     }
@@ -92,11 +97,17 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     @Override
     public boolean serves(int number) {
         AgentSite site = site(number);
-        long nowMs = clock.nowMs();
-        // An agent that hears nobody cannot know that it has been replaced.
         return site != null
-                && !(site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs))
-                && (site.whereabouts().toUs() != null || site.whereabouts().standsIn(nowMs));
+                && !isIsolated(number)
+                && site.reception().canAnswer()
+                && (site.whereabouts().toUs() != null || site.whereabouts().standsIn(clock.nowMs()));
+    }
+
+    @Override
+    public boolean isIsolated(int number) {
+        AgentSite site = site(number);
+        long nowMs = clock.nowMs();
+        return site != null && site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs);
     }
 
     /** Completes when the lane may stop. */

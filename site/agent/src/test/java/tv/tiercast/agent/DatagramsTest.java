@@ -189,6 +189,16 @@ class DatagramsTest {
                 .isEqualTo(Priority.PREMIUM);
     }
 
+    @Test
+    void aMemberWhoseKeyIsRetiredCanReadTheClockAgainAndLeave() {
+        rig.controllers.masters = List.of(MasterKeys.generate(2, rig.world.random()::nextLong));
+        rig.run(35_000);
+        rig.homeLoop.execute(() -> viewer.session.onWake(rig.homeLoop.nowNanos() / 1_000));
+
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
+        assertThat(viewer.tune(0).getOutcome()).isEqualTo(ADMITTED);
+    }
+
     private void replayAndExpectNothing() {
         rig.run(50);
         long version = rig.controllers.ledger.version();

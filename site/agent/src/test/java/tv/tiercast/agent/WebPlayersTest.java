@@ -20,6 +20,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,15 +178,7 @@ class WebPlayersTest {
     @Test
     void aSocketIsToldOfAnswersMovesAndANewAgent() throws Exception {
         BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
-        WebSocket socket = client.newWebSocketBuilder()
-                .buildAsync(URI.create(origin.replace("http", "ws") + "/v1/socket"), new WebSocket.Listener() {
-                    @Override
-                    public CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
-                        inbox.add(text.toString());
-                        return WebSocket.Listener.super.onText(from, text, last);
-                    }
-                })
-                .join();
+        WebSocket socket = connect(inbox);
         socket.sendText(json("{'type': 'hello', 'ticket': '" + ticket + "'}"), true)
                 .join();
         socket.sendText(json("{'type': 'tune', 'channel': 5, 'device': 'tv'}"), true)
@@ -199,6 +193,8 @@ class WebPlayersTest {
         awaitText(inbox, next.toString());
         String location = call("/v1/assignment", null).location;
         assertThat(location).isEqualTo("http://" + next + "/v1/assignment?ticket=" + ticket);
+        assertThat(send("/v1/assignment", null, "Tiercast-Keeps-Ticket", "yes").join().location)
+                .isEqualTo("http://" + next + "/v1/assignment");
         HttpRequest withoutAuthorization =
                 HttpRequest.newBuilder(URI.create(location)).build();
         assertThat(client.sendAsync(withoutAuthorization, HttpResponse.BodyHandlers.ofString())
@@ -211,11 +207,142 @@ class WebPlayersTest {
     void itServesOverTls() {
         Path keys = folder.resolve("web");
         site.pki.issue(new Identity(Identity.Role.AGENT, "web", SiteSet.NONE), List.of(Address.LOOPBACK), 1, keys);
-        origin = "https://" + site.startAgent(new WebSettings(keys.resolve("cert.pem"), keys.resolve("key.pem")));
+        origin =
+                "https://" + site.startAgent(new WebSettings(keys.resolve("cert.pem"), keys.resolve("key.pem"), false));
         client = HttpClient.newBuilder()
                 .sslContext(Credentials.trusting(site.pki.authorityFile()))
                 .build();
         assertThat(settled("/v1/tune", TUNE).body.get("outcome").asText()).isEqualTo("admitted");
+    }
+
+    @Test
+    void aPlayerWhoseSessionIsForgottenHearsThatItHasEnded() throws Exception {
+        settled("/v1/tune", TUNE);
+        ticket = site.ticket(2);
+        assertThat(call("/v1/assignment?after=1", null)
+                        .body
+                        .at("/assignment/state")
+                        .asText())
+                .isEqualTo("ended");
+
+        BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        say(connect(inbox), "{'type': 'hello', 'after': 1, 'ticket': '" + site.ticket(3) + "'}");
+        awaitText(inbox, "\"ended\"");
+
+        WebSocket withoutNumber = connect(inbox);
+        say(withoutNumber, "{'type': 'hello', 'ticket': '" + site.ticket(4) + "'}");
+        say(withoutNumber, "{'type': 'report', 'bandwidth_kbps': 9000}");
+        awaitText(inbox, "\"ended\"");
+    }
+
+    @Test
+    void aResponseTellsItsViewer() {
+        settled("/v1/tune", TUNE);
+        for (int i = 0; i < 6; i++) {
+            call("/v1/report", "{'bandwidth_kbps': 9000}");
+        }
+        ticket = site.ticket(2);
+        settled("/v1/tune", TUNE);
+        site.script(cluster -> cluster.commit(cluster.moveOf(2, 800)));
+
+        site.await(cluster -> {
+            assertThat(cluster.lastDigest.getUntoldList()).doesNotContain(1L);
+            return cluster.lastDigest.getUntoldList().contains(2L);
+        });
+    }
+
+    @Test
+    void anAgentThatHearsNobodyAnswersNoPlayerAndCallsNobodyBack() {
+        assertThat(settled("/v1/tune", TUNE).body.get("epoch").asLong()).isPositive();
+        assertThat(call("/v1/check_in", null).body.get("epoch").asLong()).isPositive();
+        site.stopForwarder();
+        site.stopControllers();
+        awaitReply("/v1/ready/" + ScriptedControllers.SITE, reply -> reply.status == 503);
+
+        expect(503, "ask another", call("/v1/assignment", null));
+        expect(503, "ask another", call("/v1/check_in", null));
+    }
+
+    @Test
+    void anAgentWithoutItsTableSaysNeitherThatAMemberHasNothingNorThatItsTicketIsOfNoUse() {
+        settled("/v1/tune", TUNE);
+        site.stopForwarder();
+        origin = "http://" + site.launchAgent(WebSettings.PLAIN);
+        Predicate<Reply> hasKeys = reply -> !reply.body.path("error").asText().matches(".*(key|not served).*");
+
+        expect(503, "table", awaitReply("/v1/assignment", hasKeys));
+        ticket = site.expiredTicket(1);
+        expect(503, "table", call("/v1/assignment", null));
+    }
+
+    @Test
+    void aKeyThatTheSiteHasNotHeardOfIsNoForgeryAndCostsASocketNothing() throws Exception {
+        settled("/v1/tune", TUNE);
+        BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        WebSocket socket = connect(inbox);
+        say(socket, "{'type': 'hello', 'ticket': '" + ticket + "'}");
+        awaitText(inbox, "welcome");
+        ticket = site.ticketUnderNextKey(1);
+
+        expect(503, "key", call("/v1/assignment", null));
+        say(socket, "{'type': 'hello', 'ticket': '" + ticket + "'}");
+        awaitText(inbox, "\"status\":503");
+        site.script(cluster -> cluster.commit(cluster.moveOf(1, 0)));
+        awaitText(inbox, "\"parked\"");
+    }
+
+    @Test
+    void aLapsedTicketHearsTheOutcomeOfItsLeaveAgain() {
+        settled("/v1/tune", TUNE);
+        ticket = site.expiredTicket(1);
+        String again = "{'id': " + settled("/v1/leave", "{}").body.get("id") + "}";
+
+        assertThat(call("/v1/leave", again).status).isEqualTo(200);
+        expect(401, "expired", call("/v1/tune", TUNE));
+    }
+
+    @Test
+    void anotherRequestUnderAKnownIdIsRefused() {
+        JsonNode id = settled("/v1/tune", TUNE).body.get("id");
+        List<Reply> reused = List.of(
+                call("/v1/tune", "{'channel': 6, 'device': 'tv', 'id': " + id + "}"),
+                call("/v1/leave", "{'id': " + id + "}"));
+        assertThat(reused)
+                .extracting(reply -> reply.body.path("reason").asText())
+                .containsOnly("id_in_use");
+
+        origin = "http://" + site.startAgent(WebSettings.PLAIN);
+        assertThat(settled("/v1/tune", "{'channel': 6, 'device': 'tv', 'id': " + id + "}").status)
+                .isEqualTo(409);
+        assertThat(settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'id': " + id + "}").status)
+                .isEqualTo(200);
+    }
+
+    private Reply awaitReply(String path, Predicate<Reply> wanted) {
+        for (int tries = 0; ; tries++) {
+            Reply reply = call(path, null);
+            if (wanted.test(reply)) {
+                return reply;
+            }
+            assertThat(tries).as("tries, the last of which got %s", reply).isLessThan(600);
+            LockSupport.parkNanos(50_000_000);
+        }
+    }
+
+    private WebSocket connect(BlockingQueue<String> inbox) {
+        return client.newWebSocketBuilder()
+                .buildAsync(URI.create(origin.replace("http", "ws") + "/v1/socket"), new WebSocket.Listener() {
+                    @Override
+                    public CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
+                        inbox.add(text.toString());
+                        return WebSocket.Listener.super.onText(from, text, last);
+                    }
+                })
+                .join();
+    }
+
+    private static void say(WebSocket socket, String singleQuoted) {
+        socket.sendText(json(singleQuoted), true).join();
     }
 
     private static void awaitText(BlockingQueue<String> inbox, String wanted) throws InterruptedException {

@@ -42,18 +42,28 @@ final class WebSite implements AutoCloseable {
     private final List<RealPlatform> platforms = new ArrayList<>();
     private final ScriptedControllers controllers;
     private final Address forwarder;
+    private final RealPlatform cluster;
+    private final RealPlatform forwarding;
 
     WebSite(Path folder) {
         this.folder = folder;
         pki = Pki.create(folder.resolve("ca"));
-        controllers = new ScriptedControllers(platform(Role.CONTROLLER), master, Collections.nCopies(3, ANY));
-        forwarder = new ForwarderNode(
-                        platform(Role.FORWARDER), new ForwarderSettings(ANY, folder.resolve("f"), AgentRig.SITES))
+        cluster = platform(Role.CONTROLLER);
+        forwarding = platform(Role.FORWARDER);
+        controllers = new ScriptedControllers(cluster, master, Collections.nCopies(3, ANY));
+        forwarder = new ForwarderNode(forwarding, new ForwarderSettings(ANY, folder.resolve("f"), AgentRig.SITES))
                 .address();
     }
 
     /** Returns once the agent owns the site and has its keys. */
     Address startAgent(WebSettings web) {
+        Address address = launchAgent(web);
+        await(cluster -> cluster.ledger.owner().getViewerAddress().equals(address.toString())
+                && cluster.measurements.isFresh(cluster.ledger.owner().getClockId(), cluster.siteNowMs()));
+        return address;
+    }
+
+    Address launchAgent(WebSettings web) {
         RealPlatform platform = platform(Role.AGENT);
         AgentNode agent = new AgentNode(
                 platform,
@@ -61,15 +71,31 @@ final class WebSite implements AutoCloseable {
                         controllers.addresses,
                         List.of(new LaneSettings(AgentRig.SITES, freeForTcpAndUdp(), forwarder)),
                         StartingRole.TAKE_OVER));
-        WebGateway.start(platform, agent.entrances().get(0), web);
-        Address address = agent.viewerAddresses().get(0);
-        await(cluster -> cluster.ledger.owner().getViewerAddress().equals(address.toString())
-                && cluster.measurements.isFresh(cluster.ledger.owner().getClockId(), cluster.siteNowMs()));
-        return address;
+        WebGateway.start(platform, agent.entrances(), web);
+        return agent.viewerAddresses().get(0);
+    }
+
+    void stopForwarder() {
+        forwarding.close();
+    }
+
+    void stopControllers() {
+        cluster.close();
     }
 
     String ticket(long viewer) {
         return SiteKey.derive(master, SITE).issue(viewer, Priority.STANDARD, 0).toText();
+    }
+
+    /** Under a key that the site has not heard of. */
+    String ticketUnderNextKey(long viewer) {
+        return SiteKey.derive(MasterKeys.generate(2, new SecureRandom()::nextLong), SITE)
+                .issue(viewer, Priority.STANDARD, 0)
+                .toText();
+    }
+
+    String expiredTicket(long viewer) {
+        return SiteKey.derive(master, SITE).issue(viewer, Priority.STANDARD, 1).toText();
     }
 
     void script(Consumer<ScriptedControllers> action) {

@@ -162,7 +162,7 @@ final class AgentRequestQueue {
         }
         if (!ask.isOurs()) {
             Answer answer = outcome.build();
-            history.remember(answer);
+            history.remember(ask, answer);
             if (ask.seq == 0 && answer.getOutcome() == Answer.Outcome.REFUSED) {
                 localRefusals.add(ask, answer.getReason(), nowMs);
             }
@@ -260,7 +260,10 @@ final class AgentRequestQueue {
                 ? history.inheritedKey
                 : site.departures().keyOf(ask.session.viewer);
         if (ask.key() == lastKey) {
-            return ask.admitted();
+            boolean placedElsewhere =
+                    history.newestId == 0 && ask.session.isMember() && ask.session.channel() != ask.channel;
+            boolean wasLeave = history.inheritedKey == 0;
+            return placedElsewhere || wasLeave != ask.isLeave() ? ask.refused(Reason.ID_IN_USE) : ask.admitted();
         }
         // A later request may have wiped out the trace of this one. Its viewer is then not waiting for it any more.
         boolean movedOn = history.newestId != 0 || ViewerClock.isLaterRequest(lastKey, ask.madeUnder, ask.id);

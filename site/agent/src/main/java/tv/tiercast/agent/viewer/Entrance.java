@@ -13,11 +13,16 @@ public interface Entrance {
 
     long siteTimeUs();
 
+    Ladders ladders();
+
     /** The site time at which this machine last woke from a sleep; 0 if it never has. */
     long sleptUntilMs();
 
     /** Whether this agent is the one that the site's viewers should talk to. */
     boolean serves(int site);
+
+    /** Whether this agent hears neither the forwarder nor a controller, and so cannot know if it has been replaced. */
+    boolean isIsolated(int site);
 
     /** Null if the lane does not have the site. */
     @Nullable

@@ -54,6 +54,11 @@ public final class Keyring {
         return keys.isEmpty();
     }
 
+    /** Whether a key with this id may have been made since the site last heard of its keys. */
+    public boolean mayLack(int keyId) {
+        return keys.stream().allMatch(key -> key.id() < keyId);
+    }
+
     public long version() {
         return version;
     }

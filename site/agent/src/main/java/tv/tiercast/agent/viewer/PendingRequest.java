@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.Objects;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -61,6 +62,11 @@ final class PendingRequest {
 
     long key() {
         return madeUnder ^ id;
+    }
+
+    /** The same for a retry, and all but surely not for a request for something else. */
+    int wish() {
+        return isLeave() ? 0 : Objects.hash(channel, device);
     }
 
     boolean isLeave() {

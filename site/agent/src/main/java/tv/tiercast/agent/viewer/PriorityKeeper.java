@@ -69,12 +69,14 @@ final class PriorityKeeper {
         Priority override = keyring.priorityOf(session.viewer, null);
         Priority noted = keyring.members.ticketPriorityOf(session.viewer);
         // An inherited ticket counts only if neither the note nor the ledger says what the viewer's own priority is.
-        Credential ticket = noted == null && held == override ? session.credential() : session.provenTicket();
+        Credential shown = noted == null && held == override ? session.credential() : session.provenTicket();
+        Credential prevailing = session.prevailingTicket();
+        Credential ticket = prevailing != null ? prevailing : shown;
         Priority own = ticket != null && !keyring.expired(ticket) ? ticket.priority() : requireNonNullElse(noted, held);
         Priority wanted = requireNonNullElse(override, own);
         keyring.members.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
         if (wanted == held && session.strayNumber == 0) {
-            return true;
+            return prevailing == null; // or it is looked at again, until one of its tickets goes out of use
         }
         PendingRequest ask = PendingRequest.newPriority(session, ledger, wanted, nowMs);
         if (queue.makeRoomFor(ask)) {

@@ -82,11 +82,14 @@ final class RequestDesk {
         RequestHistory history = session.requests;
         boolean ours = ViewerClock.same(ask.madeUnder, site.clockId());
         PendingRequest unsettled = ours ? history.unsettled(ask.id) : null;
-        if (unsettled != null && nowMs - unsettled.arrivedMs < AgentRequestQueue.PENDING_AFTER_MS) {
+        boolean reused = history.knowsAsAnother(ask);
+        if (unsettled != null && !reused && nowMs - unsettled.arrivedMs < AgentRequestQueue.PENDING_AFTER_MS) {
             return;
         }
         Answer answer;
-        if (!ours) {
+        if (reused) {
+            answer = ask.refused(Reason.ID_IN_USE).build();
+        } else if (!ours) {
             answer = queue.inherit(ask);
         } else if (unsettled != null) {
             answer = ask.pending().build();

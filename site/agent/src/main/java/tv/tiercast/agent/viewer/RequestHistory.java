@@ -8,6 +8,7 @@ import tv.tiercast.protocol.viewer.Answer;
 final class RequestHistory {
     static final int REMEMBERED = 8;
     private static final Answer[] NONE = {};
+    private static final int[] NO_WISHES = {};
 
     /** Sent to the controllers. */
     @Nullable
@@ -33,6 +34,8 @@ final class RequestHistory {
     long newestId;
     private long forgottenId;
     private Answer[] answers = NONE;
+    /** What each answer's request was for. */
+    private int[] wishes = NO_WISHES;
 
     boolean idle() {
         return underWay == null && waiting == null && inherited == null;
@@ -56,19 +59,33 @@ final class RequestHistory {
         return null;
     }
 
+    /** Whether the id of this request is known as that of a different one. */
+    boolean knowsAsAnother(PendingRequest ask) {
+        for (int i = 0; i < answers.length; i++) {
+            if (answers[i].getId() == ask.id && answers[i].getMadeUnder() == ask.madeUnder) {
+                return wishes[i] != ask.wish();
+            }
+        }
+        PendingRequest open = unsettled(ask.id);
+        return open != null && open.madeUnder == ask.madeUnder && open.wish() != ask.wish();
+    }
+
     /** Whether this id may have had an answer that is no longer kept. */
     boolean mayHaveForgotten(long id) {
         return id <= forgottenId;
     }
 
-    void remember(Answer answer) {
+    void remember(PendingRequest ask, Answer answer) {
         if (answers.length < REMEMBERED) {
             answers = Arrays.copyOf(answers, answers.length + 1);
+            wishes = Arrays.copyOf(wishes, answers.length);
         } else {
             forgottenId = Math.max(forgottenId, answers[0].getId());
             System.arraycopy(answers, 1, answers, 0, REMEMBERED - 1);
+            System.arraycopy(wishes, 1, wishes, 0, REMEMBERED - 1);
         }
         answers[answers.length - 1] = answer;
+        wishes[answers.length - 1] = ask.wish();
     }
 
     void clear() {
@@ -78,5 +95,6 @@ final class RequestHistory {
         newestId = 0;
         forgottenId = 0;
         answers = NONE;
+        wishes = NO_WISHES;
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -16,6 +18,7 @@ public final class Session extends SessionRow {
     // Who it is, and where.
     private @Nullable Credential credential;
     private @Nullable Credential offered;
+    private @Nullable TicketRivalry rivalry;
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
 
@@ -23,6 +26,7 @@ public final class Session extends SessionRow {
     long address;
     int source;
     Reason reason = Reason.REASON_UNSPECIFIED;
+    long raisedMs;
 
     // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
     boolean away;
@@ -86,6 +90,12 @@ public final class Session extends SessionRow {
         return proven() ? credential : null;
     }
 
+    /** The ticket that counts while two of its players show different ones; else null. */
+    @Nullable
+    Credential prevailingTicket() {
+        return rivalry == null || !proven() ? null : rivalry.winner(heardAtRunningMs());
+    }
+
     /** Whether a slot keeps it, for the budget's sake, in the group that it has. */
     boolean keepsPlace(Ledger ledger, int slot) {
         return ledger.reason(slot) == Reason.BUDGET
@@ -119,6 +129,9 @@ public final class Session extends SessionRow {
             onNewTicket.accept(this);
         }
         if (newTicket) {
+            if (credential != null && !credential.equals(ticket)) {
+                rivalry = TicketRivalry.after(rivalry, credential, ticket, heardAtRunningMs());
+            }
             offered = credential;
             credential = ticket;
             port = ticket.port().isEmpty() ? null : ticket.port();
@@ -130,6 +143,17 @@ public final class Session extends SessionRow {
             setContactChanged(true);
             setFingerprint(from.fingerprint());
         }
+    }
+
+    public TierInUse tierInUse(Ladders ladders, long nowMs) {
+        int[] ladderKbps = ladders.of(channel());
+        List<Integer> lowerKbps = ladderKbps == null
+                ? List.of()
+                : Arrays.stream(ladderKbps)
+                        .filter(rate -> rate < kbps())
+                        .boxed()
+                        .toList();
+        return new TierInUse(kbps(), lowerKbps, nowMs - raisedMs);
     }
 
     Assignment assignment() {

@@ -279,6 +279,7 @@ final class Sessions {
             session.filter().changedChannel();
         }
         session.filter().moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
+        session.raisedMs = arrives || ledger.kbps(slot) > session.kbps() ? nowMs : session.raisedMs;
         session.setTier(ledger.channel(slot), ledger.kbps(slot));
         session.address = ledger.address(slot);
         session.source = ledger.source(slot);

@@ -63,10 +63,39 @@ public final class ViewerMessageHandler {
         return sessions.find(viewer);
     }
 
-    /** Whether a ticket is of any use. A lapsed one may only go on watching, and leave. */
+    /** Whether a ticket may still be of use. A lapsed one is only for a member, and only the owner knows who is none. */
     public boolean honours(long viewer, Credential ticket) {
         Session session = sessions.find(viewer);
-        return !keyring.lapsed(viewer, ticket) || (session != null && (session.isMember() || !session.requests.idle()));
+        return !keyring.lapsed(viewer, ticket)
+                || !site.caughtUp()
+                || (session != null && (session.isMember() || !session.requests.idle()));
+    }
+
+    /** Whether it can say what a viewer holds, or whom to ask. Until it has read the site's table, it cannot. */
+    public boolean canAnswer() {
+        return installedVersion > 0 || site.caughtUp() || site.whereabouts().toOwner() != null;
+    }
+
+    /**
+     * Begins any call that comes over a connection. It cannot be a recording, so whatever it says, it is a Hello and a
+     * sign of life.
+     */
+    public void onCall(long viewer, Credential ticket, long heldNumber, ViewerEndpoint from, long nowMs) {
+        if (site.whereabouts().toOwner() == null) {
+            Session session = sessions.open(viewer);
+            settle(session, ticket, from);
+            sessions.heard(session);
+            noteUnseenEnd(session, heldNumber, false);
+        }
+        onHello(viewer, ticket, 0, from, nowMs);
+    }
+
+    /** The assignment with this number has gone out in a response, which its viewer has no way to confirm. */
+    public void onResponded(long viewer, long number) {
+        Session session = sessions.find(viewer);
+        if (session != null) {
+            noteHeld(session, number);
+        }
     }
 
     /** Opens or resumes a session, and answers with the clock. */
@@ -92,11 +121,11 @@ public final class ViewerMessageHandler {
     }
 
     /**
-     * Notes where a viewer can be reached if we take the site over.
+     * Notes where a viewer can be reached if we take the site over, and returns the answer.
      *
      * @param clockId the owner's, on which the check-in is dated
      */
-    public void onCheckIn(
+    public ToViewer onCheckIn(
             long viewer, Credential ticket, long clockId, CheckIn checkIn, ViewerEndpoint from, long nowMs) {
         if (site.whereabouts().toUs() == null && !sessions.isFullFor(viewer)) {
             Session session = sessions.findOrAdd(viewer);
@@ -106,7 +135,7 @@ public final class ViewerMessageHandler {
                 noteCheckIn(session, clockId, checkIn.getSentMs(), nowMs);
             }
         }
-        from.send(standbyAnnouncer.answer(sessions.find(viewer), clockId, checkIn, nowMs));
+        return standbyAnnouncer.answer(sessions.find(viewer), clockId, checkIn, nowMs);
     }
 
     /** For one from the viewer's known address. Does nothing, and returns false, unless {@link #self} is all the answer. */

@@ -187,6 +187,10 @@ public final class ViewerUdpPort implements ViewerLane.Door {
                         message.hasHello()
                                 ? hello.getClaims()
                                 : message.getCheckIn().getClaims());
+        Session session = reception.find(viewer);
+        if (ticket == null && session != null && session.isMember()) {
+            ticket = session.sealerOf(data, length); // a member watches on when its key has been retired
+        }
         if (ticket == null || !Datagrams.verify(ticket.key(), data, length)) {
             shedder.onBadTicket(from, nowMs);
             return Cause.BAD_TICKET;
@@ -207,7 +211,7 @@ public final class ViewerUdpPort implements ViewerLane.Door {
             long nowMs) {
         long viewer = Datagrams.viewer(data);
         ViewerEndpoint sender = sender(from, Datagrams.site(data), viewer, ticket);
-        reception.onCheckIn(viewer, ticket, message.getClockId(), message.getCheckIn(), sender, nowMs);
+        sender.send(reception.onCheckIn(viewer, ticket, message.getClockId(), message.getCheckIn(), sender, nowMs));
         return null;
     }
 

@@ -1,7 +1,8 @@
 package tv.tiercast.agent.web;
 
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.protocol.viewer.Report;
 
 /** What a web player wants, whether it came by HTTP, WebSocket or CMCD. With neither part it is a sign of life. */
@@ -12,6 +13,10 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cm
 
     Call(@Nullable Wish wish, @Nullable Reading reading) {
         this(wish, reading, false, null);
+    }
+
+    boolean leaves() {
+        return wish != null && wish.channel() == 0;
     }
 
     static Call of(Cmcd.Finding finding) {
@@ -30,12 +35,12 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cm
     /**
      * A measurement.
      *
-     * @param reportOnTier given the rate of the tier that the viewer holds
+     * @param reportOnTier given the tier that the viewer holds
      * @param clockId the clock of the report's own date; 0 to date it {@code ageMs} before its arrival
      */
-    record Reading(IntFunction<Report> reportOnTier, long clockId, long ageMs) {
+    record Reading(Function<TierInUse, Report> reportOnTier, long clockId, long ageMs) {
         Reading(Report report, long clockId, long ageMs) {
-            this(tierKbps -> report, clockId, ageMs);
+            this(tier -> report, clockId, ageMs);
         }
     }
 }

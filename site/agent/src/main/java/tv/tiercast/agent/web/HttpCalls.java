@@ -23,6 +23,9 @@ import tv.tiercast.protocol.ticket.Ticket;
 /** Turns one connection's HTTP requests into calls. It takes them one at a time, and does not support pipelining. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
 final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
+    /** Set by a player that sends its {@code Authorization} again after a redirect. */
+    private static final String KEEPS_TICKET_HEADER = "Tiercast-Keeps-Ticket";
+
     private static final String BEARER = "Bearer ";
     private static final String CMCD_PATH = "/v1/cmcd";
     private static final String READY_PATH = "/v1/ready/";
@@ -85,6 +88,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Ticket ticket = ticket(request, query);
+        String onwards = request.headers().contains(KEEPS_TICKET_HEADER) ? uri : withTicket(uri, query, ticket);
         return new HttpExchange(
                 door,
                 ticket,
@@ -92,7 +96,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 call,
                 after,
                 context.channel(),
-                agent -> scheme + "://" + agent + withTicket(uri, query, ticket),
+                agent -> scheme + "://" + agent + onwards,
                 response -> respond(context, response));
     }
 

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.web;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
@@ -30,11 +31,12 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private final WebProtocolAdapter door;
     private final WebProtocolAdapter.Visit visit;
     private final Call call;
-    private final long afterNumber;
+    private long afterNumber;
     private final UnaryOperator<String> urlAt;
     private final Consumer<FullHttpResponse> respond;
-    private final Future<?> timeout;
+    private Future<?> timeout;
     private @Nullable Welcome welcome;
+    private long welcomedNanos;
     private @Nullable Assignment assignment;
     private @Nullable Answer answer;
     private Standby standby = Standby.getDefaultInstance();
@@ -62,8 +64,9 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         this.afterNumber = afterNumber;
         this.urlAt = urlAt;
         this.respond = respond;
-        timeout = channel.eventLoop()
-                .schedule(this::conclude, afterNumber == NO_WAIT ? ANSWER_WITHIN_MS : LONG_POLL_MS, MILLISECONDS);
+        timeout = afterNumber == NO_WAIT
+                ? channel.eventLoop().schedule(this::conclude, ANSWER_WITHIN_MS, MILLISECONDS)
+                : channel.eventLoop().schedule(() -> stopWaiting(channel), LONG_POLL_MS, MILLISECONDS);
         door.call(visit, call, Math.max(0, afterNumber));
     }
 
@@ -75,13 +78,15 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         }
         if (message.hasRedirect()) {
             String agent = message.getRedirect().getAddress();
-            FullHttpResponse moved = Responses.json(
-                    HttpResponseStatus.TEMPORARY_REDIRECT, PlayerJson.object().put("agent", agent));
+            FullHttpResponse moved = Responses.json(HttpResponseStatus.TEMPORARY_REDIRECT, PlayerJson.whither(message));
             moved.headers().set(HttpHeaderNames.LOCATION, urlAt.apply(agent));
             finish(moved);
             return;
         }
-        welcome = message.hasWelcome() ? message.getWelcome() : welcome;
+        if (message.hasWelcome()) {
+            welcome = message.getWelcome();
+            welcomedNanos = System.nanoTime();
+        }
         standby = message.hasStandby() ? message.getStandby() : standby;
         assignment = message.hasAssignment() ? message.getAssignment() : assignment;
         if (answer != null && RequestId.of(message.getAnswer()).equals(RequestId.of(answer))) {
@@ -116,11 +121,24 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         door.end(visit);
     }
 
+    /** What the agent knew when the wait began may no longer hold, so it is asked once more. */
+    private void stopWaiting(Channel channel) {
+        if (call.checksIn()) {
+            conclude();
+            return;
+        }
+        long heldNumber = afterNumber;
+        afterNumber = NO_WAIT;
+        taken = false;
+        welcome = null;
+        timeout = channel.eventLoop().schedule(this::conclude, ANSWER_WITHIN_MS, MILLISECONDS);
+        door.call(visit, call, heldNumber);
+    }
+
     /** Anything but the receipt ends the wait. The player checks in again unless it is sent somewhere. */
     private void onNewsAtStandby(ToViewer message) {
-        String destination = PlayerJson.destination(message);
-        if (destination != null || message.getStandby().getNonce() == 0) {
-            ObjectNode body = PlayerJson.object().put("agent", destination);
+        if (PlayerJson.destination(message) != null || message.getStandby().getNonce() == 0) {
+            ObjectNode body = PlayerJson.whither(message);
             body.set("assignment", message.hasAssignment() ? PlayerJson.of(message.getAssignment()) : body.nullNode());
             finish(Responses.json(HttpResponseStatus.OK, body));
         }
@@ -143,7 +161,9 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         }
         ObjectNode body = answer == null ? PlayerJson.object() : PlayerJson.of(answer);
         body.set("assignment", assignment == null ? body.nullNode() : PlayerJson.of(assignment));
-        body.setAll(PlayerJson.of(welcome));
+        long waitedMs = NANOSECONDS.toMillis(System.nanoTime() - welcomedNanos);
+        body.setAll(PlayerJson.of(
+                welcome.toBuilder().setNowMs(welcome.getNowMs() + waitedMs).build()));
         body.put("standby", Strings.emptyToNull(standby.getAddress()));
         standby.getOthersList().forEach(body.putArray("other_standbys")::add);
         HttpResponseStatus status = switch (answer == null ? Answer.Outcome.ADMITTED : answer.getOutcome()) {
@@ -155,6 +175,9 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         if (unmeasured != null) {
             // Not by its status: dash.js sends an event that got any error again with each later one, for ever.
             body.put("unmeasured", unmeasured.why());
+        }
+        if (assignment != null && !over) {
+            door.onResponded(visit, assignment.getNumber());
         }
         finish(Responses.json(status, body));
     }

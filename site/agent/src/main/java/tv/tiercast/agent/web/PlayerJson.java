@@ -98,8 +98,24 @@ final class PlayerJson {
         return message.getStandby().getStandsIn() ? message.getStandby().getAddress() : null;
     }
 
+    /** Its {@link #destination}, with what a player needs to judge whether to follow. */
+    static ObjectNode whither(ToViewer message) {
+        ObjectNode json = object().put("agent", destination(message));
+        if (message.hasRedirect()) {
+            return json.put("epoch", message.getRedirect().getEpoch());
+        }
+        return message.getStandby().getStandsIn() ? json.put("stands_in", true) : json;
+    }
+
+    /** The number of the newest assignment that a player has heard. */
+    static long after(ObjectNode body) {
+        return (long) number(body, "after", 0, Ticket.MAX_VIEWER);
+    }
+
     static ObjectNode of(Welcome welcome) {
-        return object().put("clock", Long.toHexString(welcome.getClockId())).put("now_ms", welcome.getNowMs());
+        return object().put("clock", Long.toHexString(welcome.getClockId()))
+                .put("now_ms", welcome.getNowMs())
+                .put("epoch", welcome.getEpoch());
     }
 
     static ObjectNode of(Assignment assignment) {

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
@@ -26,6 +27,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     private boolean welcomed;
     private Welcome welcome = Welcome.getDefaultInstance();
     private long heldNumber;
+    private boolean heldStated;
     private long standbyId;
     private long second;
     private int messagesInSecond;
@@ -37,14 +39,19 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        String type = null;
         try {
             countMessage();
             if (!(frame instanceof TextWebSocketFrame text)) {
                 throw Rejection.badRequest("messages must be text");
             }
-            take(PlayerJson.parse(text.text()));
+            ObjectNode message = PlayerJson.parse(text.text());
+            type = PlayerJson.text(message, "type");
+            message.remove("type");
+            take(type, message);
         } catch (Rejection rejection) {
-            onRejected(rejection);
+            report(rejection, type);
+            closeUnlessForgiven(rejection);
         }
     }
 
@@ -82,10 +89,9 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         if (message.hasAnswer()) {
             send("answer", PlayerJson.of(message.getAnswer()));
         }
-        String destination = PlayerJson.destination(message);
         Standby standby = message.getStandby();
-        if (destination != null) {
-            send("redirect", PlayerJson.object().put("agent", destination));
+        if (PlayerJson.destination(message) != null) {
+            send("redirect", PlayerJson.whither(message));
             channel.close();
         } else if (standby.getNonce() != 0) {
             send("checked_in", PlayerJson.object());
@@ -107,10 +113,14 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         send("welcome", PlayerJson.of(welcome));
     }
 
-    /** A slip in one message is reported and forgiven, unless the sender is a stranger or a flood, or cannot be served here. */
     @Override
     public void onRejected(Rejection rejection) {
-        send("error", PlayerJson.of(rejection).put("status", rejection.status().code()));
+        report(rejection, null);
+        closeUnlessForgiven(rejection);
+    }
+
+    /** A slip in one message is forgiven, unless the sender is a stranger or a flood, or cannot be served here. */
+    private void closeUnlessForgiven(Rejection rejection) {
         if (!welcomed
                 || rejection.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
                 || rejection.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
@@ -118,20 +128,20 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         }
     }
 
-    private void take(ObjectNode message) {
-        String type = PlayerJson.text(message, "type");
-        message.remove("type");
+    @Override
+    public void onNotRenewed(Rejection rejection) {
+        report(rejection, "hello");
+    }
+
+    private void report(Rejection rejection, @Nullable String about) {
+        ObjectNode error =
+                PlayerJson.of(rejection).put("status", rejection.status().code());
+        send("error", about == null ? error : error.put("about", about));
+    }
+
+    private void take(String type, ObjectNode message) {
         if (type.equals("hello") || type.equals("check_in")) {
-            WebProtocolAdapter.Visit next = new WebProtocolAdapter.Visit(
-                    PlayerJson.ticket(PlayerJson.text(message, "ticket")), this, channel, proxied);
-            if (visit != null && !sameViewer(visit, next)) {
-                throw Rejection.badRequest("a socket serves one viewer");
-            }
-            if (visit != null) {
-                door.end(visit);
-            }
-            visit = next;
-            welcomeOwed = true;
+            greet(message);
         }
         if (visit == null) {
             throw Rejection.badRequest("the first message must be a hello");
@@ -144,12 +154,25 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
             case "leave" -> PlayerJson.leave(message);
             default -> throw Rejection.badRequest("'type' must be hello, check_in, tune, report or leave");
         };
-        door.call(visit, call, heldNumber);
+        // A player that reports, and has not said what it holds, may believe in an assignment from an earlier socket.
+        boolean mayHoldOne = !heldStated && type.equals("report");
+        door.call(visit, call, Math.max(heldNumber, mayHoldOne ? 1 : 0));
     }
 
-    private static boolean sameViewer(WebProtocolAdapter.Visit one, WebProtocolAdapter.Visit other) {
-        return one.ticket().viewer() == other.ticket().viewer()
-                && one.ticket().site() == other.ticket().site();
+    private void greet(ObjectNode message) {
+        Ticket ticket = PlayerJson.ticket(PlayerJson.text(message, "ticket"));
+        if (message.hasNonNull("after")) {
+            heldNumber = Math.max(heldNumber, PlayerJson.after(message));
+            heldStated = true;
+        }
+        if (visit == null) {
+            visit = new WebProtocolAdapter.Visit(ticket, this, channel, proxied);
+        } else if (visit.isOfHolder(ticket)) {
+            door.renew(visit, ticket);
+        } else {
+            throw Rejection.badRequest("a socket serves one viewer");
+        }
+        welcomeOwed = true;
     }
 
     private void countMessage() {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.web;
 
+import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.protocol.viewer.Report;
 
 /**
@@ -21,14 +22,26 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long
 
     private static final long MOST_EDGE_BUFFER_MS = 5_000;
 
+    /** A player has had the time to switch up by then. Lowering it must still count as a failed try, which takes 15 s at most. */
+    private static final long SWITCH_MS = 9_000;
+
     /** As a report of what was received if the stream may be paced, and else of what the link could carry. */
-    Report reportOn(int tierKbps) {
+    Report reportOn(TierInUse tier) {
         boolean starved = stalled || (bufferMs >= 0 && bufferMs < LEAST_EDGE_BUFFER_MS);
         boolean atEdge = bufferMs >= 0 && bufferMs <= MOST_EDGE_BUFFER_MS;
         // A player whose link is a little too narrow for its tier does not starve. It takes a lower track by itself.
-        double share = (double) kbps / (double) (trackKbps > 0 ? trackKbps : tierKbps);
+        double share = (double) kbps / (double) (trackKbps > 0 ? trackKbps : tier.kbps());
         boolean paced = !starved && share <= MOST_PACED_SHARE && (atEdge || share >= LEAST_PACED_SHARE);
         Report.Builder report = Report.newBuilder();
+        if (paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS) {
+            // One that keeps to a lower tier's track has failed its own, and will never show that by loss or by
+            // starving.
+            for (int lowerKbps : tier.lowerKbps()) {
+                if (trackKbps <= lowerKbps) {
+                    return report.setBandwidthKbps(lowerKbps).build();
+                }
+            }
+        }
         return (paced ? report.setReceivedKbps(kbps) : report.setBandwidthKbps(kbps)).build();
     }
 }

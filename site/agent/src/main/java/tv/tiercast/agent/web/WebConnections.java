@@ -4,17 +4,17 @@ import io.netty.channel.Channel;
 import tv.tiercast.runtime.ConnectionPool;
 import tv.tiercast.runtime.real.Lobby;
 
-/** Bounds a lane's web connections: in the node's lobby until they show a genuine ticket, and then by viewer. */
+/** Bounds a process's web connections: in its lobby until they show a genuine ticket, and then by viewer. */
 @SuppressWarnings("FutureReturnValueIgnored") // nothing follows from a close
 final class WebConnections {
-    private static final int MAX_CONNECTIONS = 50_000;
+    private static final int CONNECTIONS_PER_PORT = 50_000;
 
     private final Lobby lobby;
-    private final ConnectionPool<Channel> byViewer =
-            new ConnectionPool<>(Lobby.shareOfFiles(0.8, MAX_CONNECTIONS), Channel::close);
+    private final ConnectionPool<Channel> byViewer;
 
-    WebConnections(Lobby lobby) {
+    WebConnections(Lobby lobby, int ports) {
         this.lobby = lobby;
+        this.byViewer = new ConnectionPool<>(Lobby.shareOfFiles(0.8, ports * CONNECTIONS_PER_PORT), Channel::close);
     }
 
     void onOpened(Channel channel) {

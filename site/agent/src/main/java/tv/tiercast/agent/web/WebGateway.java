@@ -1,6 +1,8 @@
 package tv.tiercast.agent.web;
 
+import com.google.common.base.Throwables;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,11 +19,13 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.real.FatalErrors;
 import tv.tiercast.runtime.real.RealPlatform;
 import tv.tiercast.runtime.real.Transport;
 
@@ -36,6 +40,9 @@ public final class WebGateway extends ChannelInitializer<Channel> {
 
     private static final Logger LOG = LoggerFactory.getLogger(WebGateway.class);
     private static final int SILENCE_S = 90;
+    /** The JVM allows as much memory for buffers as for the heap. Unfinished messages may take one part in this many. */
+    private static final int MEMORY_DIVISOR = 16;
+
     private static final WebSocketServerProtocolConfig SOCKET = WebSocketServerProtocolConfig.newBuilder()
             .websocketPath("/v1/socket")
             .maxFramePayloadLength(MAX_MESSAGE_BYTES)
@@ -44,20 +51,34 @@ public final class WebGateway extends ChannelInitializer<Channel> {
     private final WebProtocolAdapter door;
     private final @Nullable SslContext tls;
     private final WebConnections connections;
+    private final UnfinishedMessages unfinished;
 
-    private WebGateway(Entrance lane, WebConnections connections, @Nullable SslContext tls) {
+    private WebGateway(
+            Entrance lane, WebConnections connections, UnfinishedMessages unfinished, @Nullable SslContext tls) {
+        this.unfinished = unfinished;
         this.door = new WebProtocolAdapter(lane, connections);
         this.connections = connections;
         this.tls = tls;
     }
 
-    /** It stops with the platform. */
-    public static void start(RealPlatform platform, Entrance lane, WebSettings settings) {
+    /** Serves all the lanes of a process, which share its files and memory. It stops with the platform. */
+    public static void start(RealPlatform platform, List<? extends Entrance> lanes, WebSettings settings) {
+        WebConnections connections = new WebConnections(platform.lobby(), lanes.size());
+        UnfinishedMessages unfinished =
+                new UnfinishedMessages(Runtime.getRuntime().maxMemory() / MEMORY_DIVISOR);
+        SslContext tls = settings.loadTls();
+        lanes.forEach(lane -> new WebGateway(lane, connections, unfinished, tls).listen(platform, lane));
+    }
+
+    private void listen(RealPlatform platform, Entrance lane) {
         ChannelFuture bound = new ServerBootstrap()
-                .childHandler(new WebGateway(lane, new WebConnections(platform.lobby()), settings.loadTls()))
+                .childHandler(this)
                 .group(platform.newLoop("web-" + lane.address().port()).netty())
                 .channel(Transport.serverChannel())
                 .childOption(ChannelOption.TCP_NODELAY, true)
+                // The read that ends one message may begin the next, which is then not counted as unfinished.
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 1_024, MAX_MESSAGE_BYTES))
                 .bind(lane.address().resolve())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -69,6 +90,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
         connections.onOpened(channel);
+        channel.pipeline().addLast(unfinished.counter());
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
@@ -79,6 +101,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
                         new Bodies(),
                         new WebSocketServerProtocolHandler(SOCKET),
                         new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
+                        unfinished.releaser(),
                         new ReadTimeoutHandler(SILENCE_S), // counts whole messages, so a trickle does not pass
                         new HttpCalls(door, tls == null ? "http" : "https"),
                         new SocketCalls(door, channel),
@@ -114,6 +137,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            Throwables.getCausalChain(cause).forEach(FatalErrors::passOn); // a decoder wraps what it catches
             LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
             context.close();
         }

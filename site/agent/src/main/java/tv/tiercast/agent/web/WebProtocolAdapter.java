@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import tv.tiercast.agent.viewer.Credential;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Session;
+import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.agent.viewer.ViewerEndpoint;
 import tv.tiercast.agent.viewer.ViewerMessageHandler;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -47,10 +48,38 @@ final class WebProtocolAdapter {
         default void onOutOfStep() {}
 
         void onRejected(Rejection rejection);
+
+        /** A new ticket was not taken, and the visit goes on under the old one. */
+        default void onNotRenewed(Rejection rejection) {}
     }
 
     /** One connection's stay, during which it hears all that is sent to its viewer, on the channel's loop. */
-    record Visit(Ticket ticket, Visitor visitor, Channel channel, boolean proxied) {
+    static final class Visit {
+        private final Visitor visitor;
+        private final Channel channel;
+        private final boolean proxied;
+        private final int site;
+        private final long viewer;
+        /** It belongs to the lane's loop. */
+        private Ticket ticket;
+
+        Visit(Ticket ticket, Visitor visitor, Channel channel, boolean proxied) {
+            this.ticket = ticket;
+            this.visitor = visitor;
+            this.channel = channel;
+            this.proxied = proxied;
+            this.site = ticket.site();
+            this.viewer = ticket.viewer();
+        }
+
+        boolean isOfHolder(Ticket other) {
+            return other.site() == site && other.viewer() == viewer;
+        }
+
+        private void deliver(ToViewer message) {
+            channel.eventLoop().execute(() -> hear(message));
+        }
+
         private void hear(ToViewer message) {
             if (!proxied) {
                 visitor.onMessage(message);
@@ -85,6 +114,23 @@ final class WebProtocolAdapter {
         });
     }
 
+    /** The visit's later calls are made with this ticket of the same viewer, if it is good. */
+    void renew(Visit visit, Ticket ticket) {
+        lane.loop().execute(() -> {
+            try {
+                authenticate(receptionOf(visit), ticket, false);
+                visit.ticket = ticket;
+            } catch (Rejection rejection) {
+                visit.channel.eventLoop().execute(() -> visit.visitor.onNotRenewed(rejection));
+            }
+        });
+    }
+
+    /** A response has carried the assignment with this number. */
+    void onResponded(Visit visit, long number) {
+        lane.loop().execute(() -> receptionOf(visit).onResponded(visit.viewer, number));
+    }
+
     /** Answers, on the lane's loop, whether this agent is the one for a site's players. */
     void askReadiness(int site, Consumer<Boolean> answer) {
         lane.loop().execute(() -> answer.accept(lane.serves(site)));
@@ -96,11 +142,16 @@ final class WebProtocolAdapter {
 
     private void take(Visit visit, Call call, long heldNumber) {
         Ticket ticket = visit.ticket;
-        ViewerMessageHandler reception = lane.reception(ticket.site());
-        if (reception == null) {
-            throw new Rejection(NOT_FOUND, "site " + ticket.site() + " is not served at this address");
+        ViewerMessageHandler reception = receptionOf(visit);
+        Credential credential = authenticate(reception, ticket, call.leaves());
+        // A datagram's receiver can tell a replaced agent by its epoch. A response is believed as it stands.
+        if (lane.isIsolated(visit.site)) {
+            throw new Rejection(
+                    SERVICE_UNAVAILABLE, "the agent hears neither its forwarder nor a controller; ask another");
         }
-        Credential credential = authenticate(reception, ticket);
+        if (!call.checksIn() && !reception.canAnswer()) {
+            throw new Rejection(SERVICE_UNAVAILABLE, "the agent has not read the table of site " + visit.site + " yet");
+        }
         Mailbox mailbox = mailboxOf(visit);
         if (!visits.containsEntry(mailbox, visit)) {
             if (visits.get(mailbox).size() >= MAX_VISITS_PER_VIEWER) {
@@ -112,15 +163,16 @@ final class WebProtocolAdapter {
         long nowUs = lane.siteTimeUs();
         if (call.checksIn()) {
             CheckIn checkIn = CheckIn.newBuilder().setNonce(1).build();
-            reception.onCheckIn(ticket.viewer(), credential, 0, checkIn, mailbox, nowUs / 1_000);
+            visit.deliver(reception.onCheckIn(ticket.viewer(), credential, 0, checkIn, mailbox, nowUs / 1_000));
             return;
         }
-        reception.onHello(ticket.viewer(), credential, 0, mailbox, nowUs / 1_000);
+        reception.onCall(ticket.viewer(), credential, call.leaves() ? 0 : heldNumber, mailbox, nowUs / 1_000);
         Session session = reception.find(ticket.viewer());
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
-        FromViewer message = translate(visit, call, session.kbps(), reception.clockId(session), nowUs)
+        TierInUse tier = session.tierInUse(lane.ladders(), nowUs / 1_000);
+        FromViewer message = translate(visit, call, tier, reception.clockId(session), nowUs)
                 .setHeldNumber(heldNumber)
                 .build();
         if (!reception.onMessage(session, credential, message, mailbox, nowUs / 1_000)) {
@@ -131,28 +183,37 @@ final class WebProtocolAdapter {
         }
     }
 
-    private static Credential authenticate(ViewerMessageHandler reception, Ticket ticket) {
+    private ViewerMessageHandler receptionOf(Visit visit) {
+        ViewerMessageHandler reception = lane.reception(visit.site);
+        if (reception == null) {
+            throw new Rejection(NOT_FOUND, "site " + visit.site + " is not served at this address");
+        }
+        return reception;
+    }
+
+    /** @param leaving a lapsed ticket may leave, and hear the outcome again */
+    private static Credential authenticate(ViewerMessageHandler reception, Ticket ticket, boolean leaving) {
         Session session = reception.find(ticket.viewer());
         Credential credential = session == null ? null : session.holderOf(ticket.key());
-        if (credential == null && reception.keyring().isEmpty()) {
-            throw new Rejection(SERVICE_UNAVAILABLE, "the agent has no keys for site " + ticket.site() + " yet");
-        }
         if (credential == null) {
             credential = reception.keyring().credential(ticket.viewer(), ticket.claimBytes());
+        }
+        if (credential == null && reception.keyring().mayLack(ticket.claims().getKeyId())) {
+            throw new Rejection(SERVICE_UNAVAILABLE, "the agent does not have the key of this ticket yet");
         }
         if (credential == null || !credential.hasKey(ticket.key())) {
             throw new Rejection(UNAUTHORIZED, "the ticket is not genuine, or its key has been retired");
         }
-        if (!reception.honours(ticket.viewer(), credential)) {
+        if (!leaving && !reception.honours(ticket.viewer(), credential)) {
             throw new Rejection(UNAUTHORIZED, "the ticket has expired");
         }
         return credential;
     }
 
-    private FromViewer.Builder translate(Visit visit, Call call, int tierKbps, long clockId, long nowUs) {
+    private FromViewer.Builder translate(Visit visit, Call call, TierInUse tier, long clockId, long nowUs) {
         FromViewer.Builder message = FromViewer.newBuilder().setClockId(clockId);
         Call.Reading reading = call.reading();
-        Report report = reading == null ? null : reading.reportOnTier().apply(tierKbps);
+        Report report = reading == null ? null : reading.reportOnTier().apply(tier);
         if (reading != null && reading.clockId() != 0) {
             message.setClockId(reading.clockId());
         } else if (reading != null && report != null) {
@@ -178,16 +239,14 @@ final class WebProtocolAdapter {
     }
 
     private Mailbox mailboxOf(Visit visit) {
-        return new Mailbox(this, visit.ticket.site(), visit.ticket.viewer());
+        return new Mailbox(this, visit.site, visit.viewer);
     }
 
     /** A web viewer's address: whichever of its connections are open at the time. */
     private record Mailbox(WebProtocolAdapter door, int site, long viewer) implements ViewerEndpoint {
         @Override
         public void send(ToViewer message) {
-            for (Visit visit : door.visits.get(this)) {
-                visit.channel.eventLoop().execute(() -> visit.hear(message));
-            }
+            door.visits.get(this).forEach(visit -> visit.deliver(message));
         }
 
         @Override

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.protocol.viewer.Report;
 
 class CmcdTest {
@@ -110,10 +111,26 @@ class CmcdTest {
             mtp=7700,br=7800    | true
             """)
     void aThroughputThatPacingExplainsIsNotTheLinksLimit(String header, boolean paced) {
-        Report report = ((Throughput) read(header)).reportOn(4_500);
+        Report report = ((Throughput) read(header)).reportOn(topTier(0));
 
         assertThat(report.hasReceivedKbps()).isEqualTo(paced);
         assertThat(report.hasBandwidthKbps()).isNotEqualTo(paced);
+    }
+
+    @Test
+    void aPlayerThatKeepsToALowerTiersTrackHasFailedItsOwn() {
+        Throughput low = (Throughput) read("mtp=1700,br=1850,bl=3000");
+
+        assertThat(low.reportOn(topTier(8_000)).hasBandwidthKbps()).isFalse();
+        assertThat(low.reportOn(topTier(9_000)).getBandwidthKbps()).isEqualTo(2_000);
+        assertThat(((Throughput) read("mtp=4100,br=4200"))
+                        .reportOn(topTier(60_000))
+                        .hasBandwidthKbps())
+                .isFalse();
+    }
+
+    private static TierInUse topTier(long heldMs) {
+        return new TierInUse(4_500, List.of(800, 2_000, 3_000), heldMs);
     }
 
     private static Cmcd.Finding read(String headers) {

@@ -142,7 +142,7 @@ public final class ProcessFleet {
                 "keys",
                 keys.enrol(Identity.Role.AGENT, node.toString(), host.sites(), List.of())
                         .toString());
-        file.put("http", true);
+        file.put("plain_http", true); // the lab's tickets are worth nothing outside its run
         file.put("role", node.index() == host.index() ? "any" : "standby");
         file.put(
                 "controllers",

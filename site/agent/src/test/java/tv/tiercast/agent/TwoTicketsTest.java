@@ -1,0 +1,34 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.SITE;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ticket.SiteKey;
+
+class TwoTicketsTest {
+    private final AgentRig rig = new AgentRig();
+
+    @Test
+    void theLaterOfTwoTicketsCountsForAsLongAsItIsInUse() {
+        rig.watching(1, 5);
+        rig.run(500);
+        Player upgraded = new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, 0));
+        upgraded.tune(5);
+        rig.run(5_000);
+        long changes = rig.controllers.ledger.throughSeq();
+        rig.run(30_000);
+
+        assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(changes);
+        assertThat(priority()).isEqualTo(Priority.PREMIUM);
+
+        upgraded.reporting = false;
+        rig.run(15_000);
+        assertThat(priority()).isEqualTo(Priority.STANDARD);
+    }
+
+    private Priority priority() {
+        return rig.controllers.ledger.priority(rig.controllers.ledger.slotOf(1));
+    }
+}
