@@ -23,6 +23,7 @@ import tv.tiercast.forwarder.plane.MulticastPlane;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity.Role;
@@ -188,6 +189,26 @@ class MulticastPlaneTest {
         assertThat(device.gets("p1")).containsExactly(2_500);
     }
 
+    /** Viewer 4 goes round two channels, of which one is always draining, or round many. Viewer 1 has a lower priority. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 20})
+    void aJoinWaitsForOneDrainHoweverOthersChangeChannel(int channels) {
+        device.leaveMs = 2_000;
+        play(0, place(1, 7, 2_500, REQUESTED).toBuilder().setPriority(Priority.BASIC).build(), zap(10));
+        commit(5_000, zap(11));
+        rig.world.runFor(ofMillis(100));
+        commit(5_000, place(1, 8, 2_500, REQUESTED).toBuilder().setPriority(Priority.BASIC).build());
+        List<Moment> moments = device.record("p1");
+        for (int change = 2; change < 12; change++) {
+            rig.world.runFor(ofMillis(700));
+            commit(5_000, zap(10 + change % channels));
+        }
+
+        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(50);
+        assertThat(device.table).contains(new Entry("p1", new Flow((int) (FakeSwitch.address(8, 2_500) >>> 16), 0)));
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
     @Test
     void screensOnOnePortShareAnEntryUntilTheLastLeaves() {
         settle(0, place(1, 7, 2_500, REQUESTED), place(3, 7, 2_500, REQUESTED));
@@ -350,6 +371,10 @@ class MulticastPlaneTest {
         return ForwarderRig.place(viewer, channel, kbps, reason).toBuilder()
                 .setAddress(FakeSwitch.address(channel, kbps))
                 .build();
+    }
+
+    private static Change zap(int channel) {
+        return place(4, channel, 2_500, REQUESTED).toBuilder().setPriority(Priority.PREMIUM).build();
     }
 
     private static Change gone(long viewer) {

@@ -30,6 +30,7 @@ final class UpstreamMemberships {
         int kbps;
         int rank = Integer.MAX_VALUE;
         int viewers;
+        long wantedUs = Long.MAX_VALUE;
         boolean joined;
         long joinedUs;
         long bytesAtJoin;
@@ -40,8 +41,6 @@ final class UpstreamMemberships {
     }
 
     private record Draining(int kbps, long leftUs) {}
-
-    private static final Comparator<Demand> BY_PRIORITY = Comparator.comparingInt(demand -> demand.rank);
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;
@@ -137,7 +136,10 @@ final class UpstreamMemberships {
         }
     }
 
-    /** Counts as joined the waiting flows that fit, highest priority first. The caller must join them. */
+    /**
+     * Counts as joined the waiting flows that fit, and the caller must join them. None passes one that has waited longer,
+     * not even a flow that is still draining, so each waits only for the groups that had been left before it was wanted.
+     */
     List<Flow> admit(long roomKbps, long nowUs) {
         if (unsettled.isEmpty()) {
             return List.of();
@@ -145,27 +147,29 @@ final class UpstreamMemberships {
         if (!draining.isEmpty()) {
             meter.read(nowUs);
         }
-        List<Flow> admitted = new ArrayList<>();
+        Map<Flow, Integer> arriving = new HashMap<>();
         long drainingKbps = 0;
-        for (Map.Entry<Flow, Draining> each : List.copyOf(draining.entrySet())) {
+        for (Map.Entry<Flow, Draining> each : draining.entrySet()) {
             if (isStillArriving(each.getKey(), each.getValue(), nowUs)) {
-                Demand wantedAgain = demands.get(each.getKey());
-                if (wantedAgain == null) {
-                    drainingKbps += each.getValue().kbps;
-                } else {
-                    admitted.add(markJoined(wantedAgain, nowUs));
-                }
+                arriving.put(each.getKey(), each.getValue().kbps);
+                drainingKbps += each.getValue().kbps;
             }
         }
         List<Demand> waiting = new ArrayList<>(unsettled);
-        waiting.sort(BY_PRIORITY);
-        long freeKbps = roomKbps - wantedKbps - drainingKbps;
+        long freeKbps = roomKbps - wantedKbps;
         for (Demand demand : waiting) {
+            demand.wantedUs = Math.min(demand.wantedUs, nowUs);
             freeKbps += demand.kbps;
         }
+        waiting.sort(Comparator.<Demand>comparingLong(demand -> demand.wantedUs)
+                .thenComparing(demand -> !arriving.containsKey(demand.flow))
+                .thenComparingInt(demand -> demand.rank));
+        List<Flow> admitted = new ArrayList<>();
         for (Demand demand : waiting) {
             freeKbps -= demand.kbps;
-            if (freeKbps < 0 && drainingKbps > 0) {
+            if (arriving.containsKey(demand.flow)) {
+                drainingKbps -= arriving.get(demand.flow);
+            } else if (drainingKbps > Math.max(0, freeKbps)) {
                 break;
             }
             admitted.add(markJoined(demand, nowUs));
