@@ -21,6 +21,9 @@ final class JoinedGroup {
     /** So that a flood on one group cannot keep the thread from the other. */
     private static final int MOST_IN_A_ROW = 256;
 
+    /** A socket on the wildcard address also gets what anyone sends to this host's port. Windows allows no other. */
+    private static final boolean BINDS_TO_GROUPS = !System.getProperty("os.name").startsWith("Windows");
+
     final GroupAddress address;
     final Demuxer demuxer;
     private final DatagramChannel socket;
@@ -30,10 +33,10 @@ final class JoinedGroup {
         this.demuxer = new Demuxer(nowMs);
         this.socket = DatagramChannel.open(StandardProtocolFamily.INET);
         try {
+            InetAddress group = InetAddresses.fromInteger(address.group());
             socket.setOption(StandardSocketOptions.SO_REUSEADDR, true)
                     .setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BYTES)
-                    .bind(new InetSocketAddress((int) (address.packed() & 0xFFFF)));
-            InetAddress group = InetAddresses.fromInteger(address.group());
+                    .bind(new InetSocketAddress(BINDS_TO_GROUPS ? group : null, (int) (address.packed() & 0xFFFF)));
             if (address.source() == 0) {
                 socket.join(group, via);
             } else {
@@ -48,8 +51,10 @@ final class JoinedGroup {
 
     void read(byte[] scratch, long nowMs) throws IOException {
         ByteBuffer buffer = ByteBuffer.wrap(scratch);
-        for (int i = 0; i < MOST_IN_A_ROW && socket.receive(buffer.clear()) != null; i++) {
-            demuxer.onDatagram(scratch, buffer.position(), nowMs);
+        for (int i = 0; i < MOST_IN_A_ROW && socket.receive(buffer.clear()) instanceof InetSocketAddress from; i++) {
+            if (address.source() == 0 || InetAddresses.coerceToInteger(from.getAddress()) == address.source()) {
+                demuxer.onDatagram(scratch, buffer.position(), nowMs);
+            }
         }
     }
 
