@@ -97,11 +97,11 @@ final class ShaperLayout {
             if (filter.redirectsTo() != 0) {
                 way = way.then(new ShaperLayout(kernel, filter.redirectsTo(), tvClass).below(ROOT));
             }
-            if (filter.matchesAll() && !way.equals(Range.UNSHAPED)) {
+            if (filter.matchesAll() && !(filter.acts() && way.equals(Range.UNSHAPED))) {
                 return ways.or(way);
             }
             // One that matches all and sets no limit marks or mirrors, and leaves the packet to the next.
-            ways = filter.acts() && !filter.matchesAll() ? ways.or(way) : ways;
+            ways = filter.matchesAll() ? ways : ways.or(way);
         }
         return ways.or(Range.UNSHAPED);
     }

@@ -71,6 +71,16 @@ class ShaperLayoutTest {
         assertThat(layout(0).incoming()).isEqualTo(new Range(1_000, 100_000));
     }
 
+    @Test
+    void aFilterWithoutAnActionLetsVideoPastTheShaper() {
+        ingress.add(new Filter(false, false, NO_RATE, 0));
+        ingress.add(new Filter(true, true, NO_RATE, IFB));
+        assertThat(layout(0).incoming()).isEqualTo(new Range(100_000, NO_RATE));
+
+        ingress.set(0, new Filter(true, false, NO_RATE, 0));
+        assertThat(layout(0).incoming()).isEqualTo(Range.UNSHAPED);
+    }
+
     private ShaperLayout layout(int tvClass) {
         TrafficControl kernel = new TrafficControl() {
             @Override

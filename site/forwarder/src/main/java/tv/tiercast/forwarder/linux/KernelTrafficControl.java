@@ -16,8 +16,13 @@ final class KernelTrafficControl implements TrafficControl {
     private static final int HEADER_BYTES = 20;
     private static final int KIND = 1;
     private static final int OPTIONS = 2;
+    private static final int CHAIN = 11;
     private static final int NETEM_FIXED_BYTES = 24;
     private static final int U32_SELECTOR = 5;
+    private static final int U32_TERMINAL = 1;
+    private static final int U32_FIRST_ROOT_TABLE = 0x800;
+    private static final int UDP = 17;
+    private static final int ACTION_PASS = 0;
     private static final int MAX_ACTIONS = 32;
     private static final int EGRESS_REDIRECT = 1;
     private static final int ETH_P_ALL = 0x0003;
@@ -30,7 +35,7 @@ final class KernelTrafficControl implements TrafficControl {
     /** The attribute in which it keeps a policer that was given without the word "action". */
     private static final Map<String, Integer> POLICER = Map.of("u32", 6, "basic", 4, "fw", 2, "bpf", 2);
 
-    private record Entry(String kind, int handle, int parent, int info, NetlinkAttributes options) {}
+    private record Entry(String kind, int handle, int parent, int info, int chain, NetlinkAttributes options) {}
 
     private final Netlink netlink;
 
@@ -75,12 +80,13 @@ final class KernelTrafficControl implements TrafficControl {
                 .putShort(0, (short) entry.info)
                 .order(ByteOrder.BIG_ENDIAN)
                 .getShort(0));
-        if (protocol != ETH_P_ALL && protocol != ETH_P_IP) {
+        if ((protocol != ETH_P_ALL && protocol != ETH_P_IP) || !mayTakeVideo(entry)) {
             return null;
         }
         NetlinkAttributes actions = entry.options.get(ACTIONS.getOrDefault(entry.kind, -1));
         long policeKbps = policeKbps(entry.options.get(POLICER.getOrDefault(entry.kind, -1)));
         int redirectsTo = 0;
+        boolean passes = actions.bytes().limit() == 0;
         for (int order = 0; order <= MAX_ACTIONS; order++) {
             String kind = actions.get(order).get(KIND).text();
             NetlinkAttributes options = actions.get(order).get(OPTIONS);
@@ -88,13 +94,44 @@ final class KernelTrafficControl implements TrafficControl {
                 policeKbps = Math.min(policeKbps, policeKbps(options));
             } else if (kind.equals("mirred") && options.get(2).bytes().getInt(20) == EGRESS_REDIRECT) {
                 redirectsTo = options.get(2).bytes().getInt(24);
+            } else if (kind.equals("gact") && redirectsTo == 0) {
+                passes |= options.get(2).bytes().getInt(8) == ACTION_PASS;
             }
         }
-        boolean acts = actions.bytes().limit() > 0 || policeKbps != NO_RATE;
+        boolean acts = !passes || redirectsTo != 0 || policeKbps != NO_RATE;
         return new Filter(matchesAll(entry), acts, policeKbps, redirectsTo);
     }
 
+    /** False for the headings that the kernel lists among the filters, and for a u32 that links or excludes UDP multicast. */
+    private static boolean mayTakeVideo(Entry filter) {
+        if (!filter.kind.equals("u32")) {
+            return filter.handle != 0;
+        }
+        NetlinkAttributes selector = filter.options.get(U32_SELECTOR);
+        boolean may = (selector.bigEndian(0, 1) & U32_TERMINAL) != 0;
+        for (int key = 16; key < selector.bytes().limit(); key += 16) {
+            long mask = selector.bigEndian(key, 4);
+            long value = selector.bigEndian(key + 4, 4);
+            boolean inIpHeader = isAlwaysTried(filter) && selector.bytes().getInt(key + 12) == 0;
+            may &= !inIpHeader
+                    || switch (selector.bytes().getInt(key + 8)) {
+                        case 8 -> ((value ^ UDP << 16) & mask & 0x00FF_0000L) == 0;
+                        case 16 -> ((value ^ 0xE000_0000L) & mask & 0xF000_0000L) == 0;
+                        default -> true;
+                    };
+        }
+        return may;
+    }
+
+    /** Other chains, and a u32's own hash tables, are reached only from another filter. */
+    private static boolean isAlwaysTried(Entry filter) {
+        return filter.chain == 0 && (!filter.kind.equals("u32") || filter.handle >>> 20 >= U32_FIRST_ROOT_TABLE);
+    }
+
     private static boolean matchesAll(Entry filter) {
+        if (!isAlwaysTried(filter)) {
+            return false;
+        }
         if (!filter.kind.equals("u32")) {
             return filter.kind.equals("matchall");
         }
@@ -137,6 +174,7 @@ final class KernelTrafficControl implements TrafficControl {
                             answer.getInt(8),
                             answer.getInt(12),
                             answer.getInt(16),
+                            has.get(CHAIN).number(),
                             has.get(OPTIONS)));
             if (read != null) {
                 found.add(read);

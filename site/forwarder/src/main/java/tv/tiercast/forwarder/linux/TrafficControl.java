@@ -20,7 +20,11 @@ public interface TrafficControl {
 
     record HtbClass(int handle, int parent, long rateKbps, long ceilKbps) {}
 
-    /** A filter of IPv4 packets. {@code redirectsTo} is an interface, or 0. */
+    /**
+     * A filter that video may match. {@code redirectsTo} is an interface, or 0.
+     *
+     * @param acts false if it only lets the packet pass, which ends the search
+     */
     record Filter(boolean matchesAll, boolean acts, long policeKbps, int redirectsTo) {}
 
     List<Qdisc> qdiscs(int index);
