@@ -22,7 +22,8 @@ final class JoinedGroup {
     private static final int MOST_IN_A_ROW = 256;
 
     /** A socket on the wildcard address also gets what anyone sends to this host's port. Windows allows no other. */
-    private static final boolean BINDS_TO_GROUPS = !System.getProperty("os.name").startsWith("Windows");
+    private static final boolean BINDS_TO_GROUPS =
+            !System.getProperty("os.name").startsWith("Windows");
 
     final GroupAddress address;
     final Demuxer demuxer;

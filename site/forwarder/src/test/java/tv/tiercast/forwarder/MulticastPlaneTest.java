@@ -194,10 +194,19 @@ class MulticastPlaneTest {
     @ValueSource(ints = {2, 20})
     void aJoinWaitsForOneDrainHoweverOthersChangeChannel(int channels) {
         device.leaveMs = 2_000;
-        play(0, place(1, 7, 2_500, REQUESTED).toBuilder().setPriority(Priority.BASIC).build(), zap(10));
+        play(
+                0,
+                place(1, 7, 2_500, REQUESTED).toBuilder()
+                        .setPriority(Priority.BASIC)
+                        .build(),
+                zap(10));
         commit(5_000, zap(11));
         rig.world.runFor(ofMillis(100));
-        commit(5_000, place(1, 8, 2_500, REQUESTED).toBuilder().setPriority(Priority.BASIC).build());
+        commit(
+                5_000,
+                place(1, 8, 2_500, REQUESTED).toBuilder()
+                        .setPriority(Priority.BASIC)
+                        .build());
         List<Moment> moments = device.record("p1");
         for (int change = 2; change < 12; change++) {
             rig.world.runFor(ofMillis(700));
@@ -374,7 +383,9 @@ class MulticastPlaneTest {
     }
 
     private static Change zap(int channel) {
-        return place(4, channel, 2_500, REQUESTED).toBuilder().setPriority(Priority.PREMIUM).build();
+        return place(4, channel, 2_500, REQUESTED).toBuilder()
+                .setPriority(Priority.PREMIUM)
+                .build();
     }
 
     private static Change gone(long viewer) {

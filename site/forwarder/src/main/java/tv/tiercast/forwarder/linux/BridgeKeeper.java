@@ -31,7 +31,7 @@ final class BridgeKeeper implements AutoCloseable {
         this.uplink = uplink;
         this.passed = passed;
         sets = new NftSets(bridge);
-        rules = new NftTable(bridge, uplink, passed);
+        rules = new NftTable(bridge, uplink, passed, sets);
         cure = new RouterPortCure(uplink, survey().queries() && sets.isMissing());
     }
 
@@ -45,18 +45,14 @@ final class BridgeKeeper implements AutoCloseable {
 
     /** The rules come first, so that no query ever leaves by the uplink. */
     void takeOver(BridgeSurvey now) {
-        rules.install(now, sets.upstreamVersion());
+        rules.takeOver(now);
         new BridgeSettings(links, now).steer();
         cure.onAskedFor(flowsOf(table.read(now)));
     }
 
     /** Call it every second. Returns the faults, each with its remedy. */
     List<String> tend(BridgeSurvey now) {
-        if (sets.isMissing()) {
-            rules.install(now, IgmpVersion.UNKNOWN);
-        } else {
-            rules.follow(now);
-        }
+        rules.keep(now);
         new BridgeSettings(links, now).steer();
         Set<Entry> entries = table.read(now);
         table.change(now, missingPasses(now, entries), List.of());
@@ -103,7 +99,7 @@ final class BridgeKeeper implements AutoCloseable {
     private List<Entry> missingPasses(BridgeSurvey now, Set<Entry> entries) {
         return passed.stream()
                 .flatMap(flow -> now.ports().keySet().stream().map(port -> new Entry(port, flow)))
-                .filter(entry -> !entries.contains(entry))
+                .filter(entry -> !entries.contains(entry) || table.fleeting().contains(entry))
                 .toList();
     }
 

@@ -16,6 +16,9 @@ final class BridgeSettings {
     private static final long RESPONSE_INTERVAL = 10;
 
     private static final long KERNELS_RESPONSE_INTERVAL = 1_000;
+    private static final int TV_GROUPS = 65_536;
+    /** A full table turns snooping off for all, so it must hold what every port may report. It is a limit, and takes no memory. */
+    private static final int ROOMY_TABLE = TV_GROUPS + 1_024 * NftTable.MOST_REPORTED;
 
     private final Netlink netlink;
     private final BridgeSurvey bridge;
@@ -35,19 +38,35 @@ final class BridgeSettings {
         setQuerier(true, RESPONSE_INTERVAL);
         bridge.ports().values().forEach(line -> setPort(line, bridge.snoops(), NEVER_A_ROUTER));
         setPort(bridge.uplinkIndex(), true, ALWAYS_A_ROUTER);
+        if (bridge.canSnoop() && bridge.mostGroups() < ROOMY_TABLE) {
+            setMostGroups(ROOMY_TABLE);
+        }
+        if (bridge.canSnoop() && !bridge.snoops()) {
+            setOption(BridgeSurvey.BR_MCAST_SNOOPING, (byte) 1);
+        }
     }
 
-    /** Back to the kernel's defaults. */
+    /** Back to the kernel's defaults, and the manual's size of table. */
     void release() {
         setQuerier(false, KERNELS_RESPONSE_INTERVAL);
         bridge.portSettings().keySet().forEach(port -> setPort(port, true, A_ROUTER_IF_HEARD));
+        if (bridge.mostGroups() == ROOMY_TABLE) {
+            setMostGroups(TV_GROUPS);
+        }
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // the buffer comes from struct()
+    private void setMostGroups(int groups) {
+        setOption(
+                BridgeSurvey.BR_MCAST_HASH_MAX,
+                KernelSocket.struct(Integer.BYTES).putInt(groups).array());
     }
 
     /** The interval goes first, in a request of its own: the kernel reads it as it starts the querier. */
     @SuppressWarnings("ByteBufferBackingArray") // the buffer comes from struct()
     private void setQuerier(boolean queries, long responseInterval) {
-        if (bridge.settings().get(BR_MCAST_QUERY_RESPONSE_INTERVAL).bytes().limit() == 0) {
-            return; // no bridge, or none that can snoop, which the survey names
+        if (!bridge.canSnoop()) {
+            return;
         }
         if (bridge.settings().get(BR_MCAST_QUERY_RESPONSE_INTERVAL).bytes().getLong(0) != responseInterval) {
             setOption(
@@ -69,7 +88,8 @@ final class BridgeSettings {
         netlink.end(info);
         int errno = netlink.send();
         if (errno != 0) {
-            throw new OperationFailedException("the kernel refused to set the bridge's querier (errno " + errno + ")");
+            throw new OperationFailedException(
+                    "the kernel refused to change the bridge's multicast settings (errno " + errno + ")");
         }
     }
 

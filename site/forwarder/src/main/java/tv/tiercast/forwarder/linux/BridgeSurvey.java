@@ -31,7 +31,9 @@ record BridgeSurvey(
     static final int IFLA_LINKINFO = 18;
     static final int INFO_KIND = 1;
     static final int INFO_DATA = 2;
+    static final int BR_MCAST_SNOOPING = 23;
     static final int BR_MCAST_QUERIER = 25;
+    static final int BR_MCAST_HASH_MAX = 27;
 
     /** Past this many groups the kernel turns snooping off. Its default, 4,096, is within reach of a large site. */
     private static final int LEAST_HASH_MAX = 16_384;
@@ -42,8 +44,6 @@ record BridgeSurvey(
     private static final int IFLA_IFNAME = 3;
     private static final int IFLA_MASTER = 10;
     private static final int BR_VLAN_FILTERING = 7;
-    private static final int BR_MCAST_SNOOPING = 23;
-    private static final int BR_MCAST_HASH_MAX = 27;
     private static final int BR_MCAST_IGMP_VERSION = 43;
     private static final int BRPORT_STATE = 1;
     private static final int FORWARDING = 3;
@@ -82,8 +82,17 @@ record BridgeSurvey(
                 .putLong(0);
     }
 
+    /** False if there is no such bridge, which is among the faults. */
+    boolean canSnoop() {
+        return settings.get(BR_MCAST_SNOOPING).bytes().limit() > 0;
+    }
+
     boolean snoops() {
         return settings.get(BR_MCAST_SNOOPING).number() == 1;
+    }
+
+    long mostGroups() {
+        return Integer.toUnsignedLong(settings.get(BR_MCAST_HASH_MAX).number());
     }
 
     boolean queries() {
@@ -127,7 +136,10 @@ record BridgeSurvey(
             require((answer.getInt(8) & IFF_UP) != 0, bridge + " is down", bridge + " up");
             option(has(BR_MCAST_SNOOPING) == 1, "does not snoop", "mcast_snooping 1");
             option(has(BR_MCAST_IGMP_VERSION) == 3, "cannot forward by source", "mcast_igmp_version 3");
-            option(has(BR_MCAST_HASH_MAX) >= LEAST_HASH_MAX, "holds too few groups", "mcast_hash_max 65536");
+            option(
+                    Integer.toUnsignedLong(has(BR_MCAST_HASH_MAX)) >= LEAST_HASH_MAX,
+                    "holds too few groups",
+                    "mcast_hash_max 65536");
             option(has(BR_VLAN_FILTERING) == 0, "filters VLANs", "vlan_filtering 0");
         }
 

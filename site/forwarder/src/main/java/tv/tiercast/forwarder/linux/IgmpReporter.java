@@ -56,8 +56,11 @@ final class IgmpReporter {
         justQueried = false;
     }
 
-    /** The answer to this very query must be in its version. Queries have 8 bytes before version 3. */
-    synchronized void onQuery(int igmpBytes) {
+    /**
+     * The answer to this very query must be in its version. Queries have 8 bytes before version 3. One about a single
+     * group says nothing of the version (RFC 3376, 7.2.1), since any switch on the way may send it.
+     */
+    synchronized void onGeneralQuery(int igmpBytes) {
         if (igmpBytes == 8 ? version != IgmpVersion.V2 : version == IgmpVersion.UNKNOWN) {
             version = igmpBytes == 8 ? IgmpVersion.V2 : IgmpVersion.V3;
             justQueried = true;

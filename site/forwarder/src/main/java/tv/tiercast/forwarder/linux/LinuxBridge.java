@@ -29,7 +29,6 @@ import tv.tiercast.runtime.real.FatalErrors;
 public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinuxBridge.class);
     private static final long SURVEY_EVERY_S = 1;
-    private static final int SURVEYS_PER_PASS_REPORT = 10;
 
     private final String bridge;
     private final Set<Flow> passed;
@@ -51,7 +50,6 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private final Set<Flow> clashes = ConcurrentHashMap.newKeySet();
 
     private Set<Entry> lastEntries = Set.of();
-    private long surveys;
 
     public LinuxBridge(String bridge, String uplink) {
         this(bridge, uplink, Set.of());
@@ -73,7 +71,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
             keeper.close();
             throw new OperationFailedException("the bridge is not ready: " + String.join("; ", survey.faults()));
         }
-        tap = new UplinkTap(survey.uplinkIndex());
+        tap = new UplinkTap(survey.uplinkIndex(), passed);
         table = new MdbTable();
         sets = new NftSets(bridge);
         keeper.takeOver(survey);
@@ -91,7 +89,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
             IgmpVersion version = keeper.upstreamVersion();
             Set<Flow> drawn = keeper.release(survey);
             if (!drawn.isEmpty()) {
-                try (UplinkTap tap = new UplinkTap(survey.uplinkIndex())) {
+                try (UplinkTap tap = new UplinkTap(survey.uplinkIndex(), Set.of())) {
                     tap.reporter.setOwnAddress(addressOf(bridge));
                     tap.reporter.setVersion(version);
                     tap.reporter.leave(drawn, Set.of());
@@ -124,6 +122,11 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
             LOG.debug("cannot read the table of {}", bridge, e);
         }
         return lastEntries;
+    }
+
+    @Override
+    public Set<Entry> fleeting() {
+        return table.fleeting();
     }
 
     @Override
@@ -191,9 +194,8 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         }
         tap.reporter.setOwnAddress(addressOf(bridge));
         tap.reporter.setVersion(keeper.upstreamVersion());
-        if (surveys++ % SURVEYS_PER_PASS_REPORT == 0) {
-            tap.reporter.join(passed, false);
-        }
+        // Nothing counts them, so nothing would show that the upstream switch has forgotten one.
+        tap.reporter.join(passed, false);
     }
 
     private static BridgeKeeper keeperOf(String bridge, String uplink, Set<Flow> passed) {

@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -30,35 +32,85 @@ final class MdbTable implements AutoCloseable {
     private static final int ETH_P_IP = 0x800;
     private static final byte[] REST_OF_IPV4_ENTRY = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ETH_P_IP >> 8, 0, 0, 0};
 
+    private static final class Listing {
+        final Set<Entry> all = new HashSet<>();
+        final Set<Entry> copies = new HashSet<>();
+        final Set<Entry> fleeting = new HashSet<>();
+
+        void add(NetlinkAttributes info, BridgeSurvey bridge) {
+            String port = bridge.ports().inverse().get(info.number());
+            if (port == null || info.bigEndian(24, 2) != ETH_P_IP) {
+                return;
+            }
+            int source = (int) info.after(ENTRY_BYTES).get(ENTRY_SOURCE).bigEndian(0, 4);
+            Entry entry = new Entry(port, new Flow((int) info.bigEndian(8, 4), source));
+            boolean isCopy = (info.bytes().get(5) & STAR_EXCL) != 0;
+            all.add(entry);
+            if (isCopy) {
+                copies.add(entry);
+            }
+            if (isCopy || info.bytes().get(4) != PERMANENT) {
+                fleeting.add(entry);
+            }
+        }
+    }
+
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
 
-    /** @throws OperationFailedException if the kernel does not give the whole table */
+    /** The groups that have source-specific entries, beside which the kernel makes copies. */
+    private final Set<Integer> groupsWithSources = new HashSet<>();
+
+    private Set<Entry> copies = Set.of();
+    private Set<Entry> fleeting = Set.of();
+
+    /**
+     * Leaves out a copy only while its port has the any-source entry that it stands for.
+     *
+     * @throws OperationFailedException if the kernel does not give the whole table
+     */
     Set<Entry> read(BridgeSurvey bridge) {
-        Set<Entry> entries = new HashSet<>();
+        Listing found = new Listing();
         request(RTM_GETMDB, Netlink.DUMP, 0);
         int errno = netlink.send(answer -> {
             if (answer.getInt(4) == bridge.bridgeIndex()) {
                 new NetlinkAttributes(answer)
                         .after(PORT_MESSAGE_BYTES).get(MDB).all(MDB_ENTRY).stream()
                                 .flatMap(group -> group.all(ENTRY_INFO).stream())
-                                .forEach(info -> addTo(entries, info, bridge));
+                                .forEach(info -> found.add(info, bridge));
             }
         });
         if (errno != 0) {
             throw new OperationFailedException("the kernel did not list all entries (errno " + errno + ")");
         }
-        return entries;
+        copies = found.copies;
+        fleeting = found.fleeting;
+        groupsWithSources.clear();
+        found.all.forEach(this::noteSource);
+        found.all.removeAll(copies.stream()
+                .filter(copy -> found.all.contains(anySourceOf(copy)))
+                .collect(toSet()));
+        return found.all;
+    }
+
+    /** The kernel's own entries at the last reading: its copies, and those that a line's IGMP made, which expire. */
+    Set<Entry> fleeting() {
+        return fleeting;
     }
 
     /** Errors are not reported: reading the table shows what failed, whatever the cause. */
     void change(BridgeSurvey bridge, List<Entry> add, List<Entry> remove) {
         for (Entry entry : add) {
-            write(RTM_NEWMDB, Netlink.CREATE_ONLY, bridge, entry);
+            if (fleeting.contains(entry)) {
+                write(RTM_DELMDB, 0, bridge, entry); // before Linux 6.2, nothing is replaced
+            }
+            write(RTM_NEWMDB, Netlink.CREATE_OR_REPLACE, bridge, entry);
+            noteSource(entry);
         }
         for (Entry entry : remove) {
             write(RTM_DELMDB, 0, bridge, entry);
         }
         netlink.send();
+        removeCopiesOf(bridge, remove);
     }
 
     @Override
@@ -66,12 +118,33 @@ final class MdbTable implements AutoCloseable {
         netlink.close();
     }
 
-    private static void addTo(Set<Entry> entries, NetlinkAttributes info, BridgeSurvey bridge) {
-        String port = bridge.ports().inverse().get(info.number());
-        if (port != null && info.bigEndian(24, 2) == ETH_P_IP && (info.bytes().get(5) & STAR_EXCL) == 0) {
-            int source = (int) info.after(ENTRY_BYTES).get(ENTRY_SOURCE).bigEndian(0, 4);
-            entries.add(new Entry(port, new Flow((int) info.bigEndian(8, 4), source)));
+    /** The kernel's copies outlive their any-source entries, and would go on bringing the group. */
+    private void removeCopiesOf(BridgeSurvey bridge, List<Entry> removed) {
+        Set<Entry> copied = removed.stream()
+                .filter(entry -> entry.flow().source() == 0
+                        && groupsWithSources.contains(entry.flow().group()))
+                .collect(toSet());
+        if (!copied.isEmpty()) {
+            try {
+                read(bridge);
+            } catch (OperationFailedException e) {
+                return; // the next whole reading shows them
+            }
+            copies.stream()
+                    .filter(copy -> copied.contains(anySourceOf(copy)))
+                    .forEach(copy -> write(RTM_DELMDB, 0, bridge, copy));
+            netlink.send();
         }
+    }
+
+    private void noteSource(Entry entry) {
+        if (entry.flow().source() != 0) {
+            groupsWithSources.add(entry.flow().group());
+        }
+    }
+
+    private static Entry anySourceOf(Entry entry) {
+        return new Entry(entry.port(), entry.flow().fromAnySource());
     }
 
     private void write(int type, int flags, BridgeSurvey bridge, Entry entry) {

@@ -14,7 +14,7 @@ final class Netlink implements AutoCloseable {
     static final int NETFILTER = 12;
     static final int AF_BRIDGE = 7;
     static final int DUMP = 0x300;
-    static final int CREATE_ONLY = 0x600;
+    static final int CREATE_OR_REPLACE = 0x500;
     static final int EINTR = 4;
 
     /** The kernel's end of the conversation. */

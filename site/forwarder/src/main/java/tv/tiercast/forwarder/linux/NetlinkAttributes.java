@@ -51,8 +51,13 @@ record NetlinkAttributes(ByteBuffer bytes) {
         return value;
     }
 
+    /** Up to the first NUL. */
     String text() {
-        return UTF_8.decode(bytes.slice(0, Math.max(0, bytes.limit() - 1))).toString();
+        int length = 0;
+        while (length < bytes.limit() && bytes.get(length) != 0) {
+            length++;
+        }
+        return UTF_8.decode(bytes.slice(0, length)).toString();
     }
 
     private NetlinkAttributes slice(int at, int size) {

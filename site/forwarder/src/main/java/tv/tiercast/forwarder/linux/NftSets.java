@@ -1,5 +1,8 @@
 package tv.tiercast.forwarder.linux;
 
+import static java.util.stream.Collectors.toSet;
+
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,12 +11,14 @@ import java.util.Map;
 import java.util.Set;
 import tv.tiercast.forwarder.plane.Flow;
 
-/** Reads what the rules of an {@link NftTable} have seen. A table that is missing has seen nothing. One thread uses it. */
+/** Reads an {@link NftTable}, and what its rules have seen. A table that is missing has seen nothing. One thread uses it. */
 final class NftSets implements AutoCloseable {
     /** A group that has left the bridge by this port in the last 3 s. */
     record Served(int group, int portIndex) {}
 
     private static final int GET_TABLE = 10 << 8 | 1;
+    private static final int GET_CHAINS = 10 << 8 | 4;
+    private static final int GET_RULES = 10 << 8 | 7;
     private static final int GET_SET_ELEMENTS = 10 << 8 | 13;
     private static final int NFGEN_BYTES = 4;
     private static final int TABLE_NAME = 1;
@@ -39,6 +44,31 @@ final class NftSets implements AutoCloseable {
     boolean isMissing() {
         request(GET_TABLE, 0);
         return netlink.send() != 0;
+    }
+
+    /** The table, its chains and its rules, in the kernel's words, with the handles that differ for each copy. */
+    List<ByteBuffer> definition() {
+        List<ByteBuffer> parts = new ArrayList<>();
+        for (int type : new int[] {GET_TABLE, GET_CHAINS, GET_RULES}) {
+            request(type, type == GET_TABLE ? 0 : Netlink.DUMP);
+            netlink.send(answer -> {
+                NetlinkAttributes part = new NetlinkAttributes(answer).after(NFGEN_BYTES);
+                if (part.get(TABLE_NAME).text().equals(table)) {
+                    parts.add(part.bytes());
+                }
+            });
+        }
+        return parts;
+    }
+
+    Set<String> lines() {
+        return elements("lines").stream().map(element -> keyOf(element).text()).collect(toSet());
+    }
+
+    Set<Integer> passed() {
+        return elements("passed").stream()
+                .map(element -> (int) keyOf(element).bigEndian(0, 4))
+                .collect(toSet());
     }
 
     Map<Flow, Long> receivedBytes() {

@@ -1,20 +1,30 @@
 package tv.tiercast.forwarder.linux;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.protocol.GroupAddress;
 
 /**
  * The forwarder's nftables table for one bridge. It keeps all IGMP from the bridge: a viewer's report would bypass
  * admission, and a new querier would stop the table for its response interval. It keeps a viewer from sending into its
- * neighbours' groups, and the site from announcing a multicast router upstream, which would be sent every group. What
+ * neighbours' groups, and the site from announcing a multicast router upstream, which would be sent every group. It
+ * limits each port's IPv6 reports, which would fill the bridge's table. What
  * it sees on the way goes into the sets that {@link NftSets} reads.
  */
 final class NftTable {
+    /**
+     * How many IPv6 groups and sources one port can keep in the bridge's table. The rules let it report 64 kB at once and
+     * 1 kB a second, each takes at least 16 bytes, and the kernel forgets it after 260 s.
+     */
+    static final int MOST_REPORTED = 21_000;
+
     private static final String REMOVAL = """
             add table bridge %1$s
             delete table bridge %1$s
@@ -32,8 +42,10 @@ final class NftTable {
               set served { type ipv4_addr . iface_index; flags dynamic, timeout; timeout 3s; size 65535; }
               set queried_V2 { type ifname; flags dynamic, timeout; timeout 260s; size 4; }
               set queried_V3 { type ifname; flags dynamic, timeout; timeout 260s; size 4; }
+              set reporting { type ifname; flags dynamic, timeout; timeout 260s; size 4096; }
               chain entering {
                 type filter hook prerouting priority -200;
+                meta protocol ip6 icmpv6 type { mld-listener-report, mld2-listener-report } goto reported
                 iifname "%2$s" ip protocol igmp goto queried
                 iifname "%2$s" ip daddr 224.0.1.0-239.255.255.255 ip daddr != @passed \
                   update @flows { ip daddr . ip saddr counter }
@@ -41,10 +53,15 @@ final class NftTable {
                 ip daddr 224.0.1.0-239.255.255.255 iifname @lines drop
               }
               chain queried {
+                igmp group != 0 drop
                 igmp type membership-query ip hdrlength 5 ip length 28 update @queried_V2 { iifname } drop
                 igmp type membership-query ip hdrlength 6 ip length 32 update @queried_V2 { iifname } drop
                 igmp type membership-query update @queried_V3 { iifname }
                 drop
+              }
+              chain reported {
+                iifname != "%2$s" iifname != @lines accept
+                update @reporting { iifname limit rate over 1 kbytes/second burst 64 kbytes } drop
               }
               chain leaving {
                 type filter hook postrouting priority 300;
@@ -65,15 +82,20 @@ final class NftTable {
 
     private final String name;
     private final String uplink;
-    private final List<String> passed;
+    private final Set<Integer> passed;
+    private final NftSets kernel;
     /** With those that have vanished, so that a line is guarded from the moment that it returns. */
     private Set<String> lines = Set.of();
 
-    NftTable(String bridge, String uplink, Collection<Flow> passed) {
+    private List<ByteBuffer> installed = List.of();
+    /** As of the last time that the table was intact. A saved copy of it may tell of another switch. */
+    private IgmpVersion heard = IgmpVersion.UNKNOWN;
+
+    NftTable(String bridge, String uplink, Collection<Flow> passed, NftSets kernel) {
         this.name = nameFor(bridge);
         this.uplink = uplink;
-        this.passed =
-                passed.stream().map(flow -> flow.fromAnySource().toString()).toList();
+        this.passed = passed.stream().map(Flow::group).collect(toSet());
+        this.kernel = kernel;
     }
 
     static String nameFor(String bridge) {
@@ -85,27 +107,41 @@ final class NftTable {
         return !port.matches(".*[\"*\\\\].*");
     }
 
-    /** Makes the table anew, in one step, and carries over what is known of the upstream switch. */
-    void install(BridgeSurvey bridge, IgmpVersion heard) {
-        Set<String> next = linesOf(bridge);
-        run((REMOVAL + RULES).formatted(name, uplink)
-                + elements("lines", quoted(next))
-                + elements("passed", passed)
-                + (heard == IgmpVersion.UNKNOWN ? "" : elements("queried_" + heard, quoted(Set.of(uplink)))));
-        lines = next;
+    /** Replaces an earlier forwarder's table, and carries over what that knew of the upstream switch. */
+    void takeOver(BridgeSurvey bridge) {
+        heard = kernel.upstreamVersion();
+        install(bridge);
     }
 
-    /** Brings the lines up to date, in one step. */
-    void follow(BridgeSurvey bridge) {
-        Set<String> next = linesOf(bridge);
-        if (!next.equals(lines)) {
-            run("flush set bridge " + name + " lines\n" + elements("lines", quoted(next)));
-            lines = next;
+    /** Compares the kernel's table with what it should be, since anyone may flush it or load an old copy, and mends it. */
+    void keep(BridgeSurvey bridge) {
+        if (installed.isEmpty()
+                || !kernel.definition().equals(installed)
+                || !kernel.passed().equals(passed)) {
+            install(bridge);
+            return;
+        }
+        heard = kernel.upstreamVersion();
+        lines = linesOf(bridge);
+        if (!kernel.lines().equals(lines)) {
+            run("flush set bridge " + name + " lines\n" + elements("lines", quoted(lines)));
         }
     }
 
     void remove() {
         run(REMOVAL.formatted(name));
+    }
+
+    /** Makes the table anew, in one step. */
+    private void install(BridgeSurvey bridge) {
+        lines = linesOf(bridge);
+        run((REMOVAL + RULES).formatted(name, uplink)
+                + elements("lines", quoted(lines))
+                + elements(
+                        "passed",
+                        passed.stream().map(GroupAddress::formatSource).toList())
+                + (heard == IgmpVersion.UNKNOWN ? "" : elements("queried_" + heard, quoted(Set.of(uplink)))));
+        installed = kernel.definition();
     }
 
     private Set<String> linesOf(BridgeSurvey bridge) {

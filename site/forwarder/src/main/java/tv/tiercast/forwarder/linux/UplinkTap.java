@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Listener;
@@ -17,13 +18,16 @@ final class UplinkTap implements AutoCloseable {
 
     final IgmpReporter reporter;
 
+    private final Set<Flow> passed;
     private final PacketSocket socket;
     private final ByteBuffer packet = ByteBuffer.allocateDirect(1 << 16);
     private final byte[] payload = new byte[packet.capacity()];
     private volatile @Nullable Listener listener;
     private volatile boolean closed;
 
-    UplinkTap(int uplinkIndex) {
+    /** @param passed what is reported in answer to queries, whoever listens */
+    UplinkTap(int uplinkIndex, Set<Flow> passed) {
+        this.passed = passed;
         socket = new PacketSocket(uplinkIndex, PacketFilter.igmpAndRandomAccess());
         reporter = new IgmpReporter(socket);
         Thread thread = new Thread(this::read, "uplink-tap");
@@ -48,23 +52,32 @@ final class UplinkTap implements AutoCloseable {
     private void read() {
         try (socket) {
             while (!closed) {
-                Listener hearer = socket.receive(packet) ? listener : null;
-                if (hearer != null) {
-                    hear(hearer);
+                if (socket.receive(packet)) {
+                    hear(listener);
                 }
             }
         }
     }
 
-    private void hear(Listener hearer) {
+    private void hear(@Nullable Listener hearer) {
         int at = (packet.get(0) & 0xF) * 4;
         int bytes = Math.min(packet.limit(), Short.toUnsignedInt(packet.getShort(2))) - at;
         if (packet.get(9) == IGMP) {
             if (bytes >= IGMP_HEADER_BYTES && packet.get(at) == QUERY) {
-                reporter.onQuery(bytes);
-                hearer.onQuery(packet.getInt(at + 4));
+                int group = packet.getInt(at + 4);
+                if (group == 0) {
+                    reporter.onGeneralQuery(bytes);
+                }
+                reporter.join(
+                        passed.stream()
+                                .filter(flow -> group == 0 || flow.group() == group)
+                                .toList(),
+                        false);
+                if (hearer != null) {
+                    hearer.onQuery(group);
+                }
             }
-        } else if (bytes > UDP_HEADER_BYTES) {
+        } else if (hearer != null && bytes > UDP_HEADER_BYTES) {
             packet.get(at + UDP_HEADER_BYTES, payload, 0, bytes - UDP_HEADER_BYTES);
             if (KeyFrames.startsInDatagram(payload, bytes - UDP_HEADER_BYTES)) {
                 long ageUs = socket.ageUs();

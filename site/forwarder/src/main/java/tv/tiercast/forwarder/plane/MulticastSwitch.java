@@ -22,7 +22,13 @@ public interface MulticastSwitch {
 
     void listen(Listener listener);
 
+    /** All that the switch forwards by, whoever made it. */
     Set<Entry> entries();
+
+    /** Those of the last {@link #entries} that the switch made by itself, and so may drop. Adding one makes it last. */
+    default Set<Entry> fleeting() {
+        return Set.of();
+    }
 
     /** Not atomic, but all additions come before any removal. What fails is missing from {@link #entries}. */
     void change(List<Entry> add, List<Entry> remove);

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,9 +50,13 @@ final class PortEntries {
     List<Entry> mend() {
         inSwitch.clear();
         Set<Entry> present = device.entries();
-        List<Entry> missing = absentFrom(present, screens.keySet());
+        List<Entry> missing = absentFrom(lasting(present), screens.keySet());
         device.change(missing, absentFrom(screens.keySet(), present));
-        return missing.isEmpty() ? missing : absentFrom(device.entries(), new HashSet<>(missing));
+        return missing.isEmpty() ? missing : absentFrom(lasting(device.entries()), new HashSet<>(missing));
+    }
+
+    private Set<Entry> lasting(Set<Entry> present) {
+        return Sets.difference(present, device.fleeting());
     }
 
     private static List<Entry> absentFrom(Set<Entry> table, Set<Entry> entries) {

@@ -3,6 +3,7 @@ package tv.tiercast.forwarder.linux;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.forwarder.linux.TestBridge.run;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -11,6 +12,9 @@ import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,6 +28,9 @@ import tv.tiercast.forwarder.plane.Flow;
 final class BridgedSite implements AutoCloseable {
     static final int HEAD_END = 0xC0000201;
     static final int SECOND_SENDER = 0xC0000202;
+
+    private static final int AF_PACKET = 17;
+    private static final int SOCK_DGRAM = 2;
 
     private final ScheduledExecutorService headEnd = Executors.newSingleThreadScheduledExecutor();
 
@@ -85,6 +92,56 @@ final class BridgedSite implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** As a box that joins ff15::1 and the following groups, sixty in each MLDv2 report. */
+    static void reportIpv6Groups(String device, int groups) throws Exception {
+        List<ByteBuffer> reports = new ArrayList<>();
+        for (int first = 1; first <= groups; first += 60) {
+            ByteBuffer packet = ByteBuffer.allocate(56 + 60 * 20);
+            packet.putInt(6 << 28).putShort((short) (packet.capacity() - 40)).putShort((short) 1);
+            packet.putLong(0xFE80L << 48).putLong(2).putLong(0xFF02L << 48).putLong(0x16);
+            packet.putLong(0x3A00_0502_0000_0100L).putInt(143 << 24).putInt(60);
+            for (int group = first; group < first + 60; group++) {
+                packet.putInt(4 << 24).putLong(0xFF15L << 48).putLong(group);
+            }
+            int pseudoHeader = sum(packet, 8, 40) + packet.capacity() - 48 + 58;
+            packet.putShort(50, checksum(pseudoHeader + sum(packet, 48, packet.capacity())));
+            reports.add(packet);
+        }
+        sendFrames(device, 0x86DD, 0x3333_0000_0016L, reports);
+    }
+
+    static void queryInVersion2(String device, int group, int times) throws Exception {
+        ByteBuffer packet = ByteBuffer.allocate(32).putInt(0x46C00020).putInt(0).putInt(0x01020000);
+        packet.putInt(0).putInt(group).putInt(0x94040000).putInt(0x110A0000).putInt(group);
+        packet.putShort(10, checksum(sum(packet, 0, 24))).putShort(26, checksum(sum(packet, 24, 32)));
+        sendFrames(device, 0x800, 0x0100_5E00_0000L | (group & 0x7FFFFF), Collections.nCopies(times, packet));
+    }
+
+    private static void sendFrames(String device, int type, long toMac, List<ByteBuffer> packets) throws Exception {
+        ByteBuffer to = KernelSocket.struct(20)
+                .putShort((short) AF_PACKET)
+                .put((byte) (type >> 8))
+                .put((byte) type);
+        to.putInt(NetworkInterface.getByName(device).getIndex()).put(11, (byte) 6);
+        to.put(12, Longs.toByteArray(toMac), 2, 6);
+        try (KernelSocket socket = new KernelSocket(AF_PACKET, SOCK_DGRAM, 0)) {
+            ByteBuffer direct = ByteBuffer.allocateDirect(1_500);
+            packets.forEach(packet -> socket.send(direct.clear().put(packet.clear()), to));
+        }
+    }
+
+    private static int sum(ByteBuffer packet, int from, int until) {
+        int sum = 0;
+        for (int at = from; at < until; at += 2) {
+            sum += Short.toUnsignedInt(packet.getShort(at));
+        }
+        return sum;
+    }
+
+    private static short checksum(int sum) {
+        return (short) ~((sum - 1) % 0xFFFF + 1);
     }
 
     /** Whether a packet that this nftables expression matches comes in at the device while the action runs. */
