@@ -136,6 +136,7 @@ final class Fanout implements Holdings {
         }
         for (Handoff due = handoffs.oldest(); due != null && due.endsAtUs() <= nowUs; due = handoffs.oldest()) {
             end(due, changed);
+            plane.onHandoffExpired(traffic.loadKbps(), due.endsAtUs());
         }
         return changed.isEmpty() ? changed : deliver(changed, nowUs);
     }

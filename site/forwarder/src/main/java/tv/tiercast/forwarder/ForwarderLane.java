@@ -97,7 +97,6 @@ final class ForwarderLane {
             return; // the newer link's calls overtook these on the way from another loop
         }
         followLog();
-        long nowUs = clockUs.getAsLong();
         List<byte[]> entries = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
         for (ForwarderCall call : calls) {
@@ -110,7 +109,7 @@ final class ForwarderLane {
                     ByteString note = site.validator().note();
                     answers.add(() -> site.open(link, call.getOpen(), epoch, note));
                 }
-                case WATCH -> site.watch(link, call.getWatch(), nowUs);
+                case WATCH -> site.watch(link, call.getWatch(), nowAt(site));
                 case ATTEND -> {
                     if (site.validator().allowsEpoch(call.getAttend().getEpoch(), wallMs.getAsLong())) {
                         site.colleagues().attend(link, call.getAttend());
@@ -174,7 +173,7 @@ final class ForwarderLane {
                     return;
                 }
                 durability.run();
-                site.onSaved(link, install, accepted, acceptedUs, clockUs.getAsLong());
+                site.onSaved(link, install, accepted, acceptedUs, nowAt(site));
             };
         }
         Rejected rejected = ((InstallValidator.Refused) outcome).rejected();
@@ -190,7 +189,7 @@ final class ForwarderLane {
         if (site.hasNewCapacity()) {
             // After the frames that came with this one, since they may tell that a dip is over.
             loop.execute(() -> {
-                site.followReadings(clockUs.getAsLong());
+                site.followReadings(nowAt(site));
                 outbox.flush();
             });
         }
@@ -249,6 +248,13 @@ final class ForwarderLane {
         outbox.flush();
     }
 
+    /** The time for whatever changes or shows a site's groups. A pause can come anywhere, so overdue handoffs end first. */
+    private long nowAt(ForwardedSite site) {
+        long nowUs = clockUs.getAsLong();
+        site.endDueHandoffs(nowUs);
+        return nowUs;
+    }
+
     private void onTick() {
         sleepWatch.hasJustWoken();
         long nowUs = clockUs.getAsLong();
@@ -257,13 +263,14 @@ final class ForwarderLane {
             vitals = ownVitals.get();
         }
         for (int i = 0; i < sites.size(); i++) {
-            sites.get(i).endDueHandoffs(nowUs);
+            ForwardedSite site = sites.get(i);
+            site.endDueHandoffs(nowUs);
             if (i % TICKS_PER_COUNTERS == tick) {
-                sites.get(i).sendCounters(clockUs, vitals);
+                site.sendCounters(() -> nowAt(site), vitals);
                 // Not at each change, or a cut's fallback would wait behind that sync.
-                if (!sites.get(i).readings().isSaved()) {
+                if (!site.readings().isSaved()) {
                     followLog();
-                    afterSaving(List.of(readingsEntry(sites.get(i))), List.of());
+                    afterSaving(List.of(readingsEntry(site)), List.of());
                 }
             }
         }

@@ -39,6 +39,10 @@ final class Handoffs {
         return List.copyOf(byViewer.values());
     }
 
+    int size() {
+        return byViewer.size();
+    }
+
     int leavers(long group) {
         return leaversByGroup.get(group);
     }

@@ -78,14 +78,18 @@ final class Readouts {
                 .build();
     }
 
+    /** Reading the clock may end overdue handoffs. */
     static Counters.Builder counters(Fanout fanout, LongSupplier clockUs, boolean byGroup) {
         long nowUs;
         long sentBytes;
+        int handoffs;
         int reads = 0;
         do {
             nowUs = clockUs.getAsLong();
+            handoffs = fanout.handoffs().size();
             sentBytes = fanout.plane().sentBytes(nowUs);
-        } while (clockUs.getAsLong() - nowUs > QUICK_READ_US && ++reads < MOST_READS);
+        } while ((clockUs.getAsLong() - nowUs > QUICK_READ_US && ++reads < MOST_READS)
+                || handoffs != fanout.handoffs().size());
         OpenGroups traffic = fanout.traffic();
         Counters.Builder counters =
                 Counters.newBuilder().setAtUs(nowUs).setSentBytes(sentBytes).setLoadKbps(traffic.loadKbps());

@@ -37,6 +37,8 @@ final class FakeSwitch implements MulticastSwitch {
     private final Map<Flow, Long> flowsUntilMs = new HashMap<>();
     private final Map<Flow, Long> bytes = new HashMap<>();
     private final Map<String, List<Moment>> seen = new HashMap<>();
+    private final Map<Entry, Long> endsAtMs = new HashMap<>();
+    private final Set<Entry> entering = new HashSet<>();
     private Listener listener;
 
     FakeSwitch(World world) {
@@ -60,10 +62,20 @@ final class FakeSwitch implements MulticastSwitch {
 
     Set<Integer> gets(String port) {
         Set<Integer> kbps = new HashSet<>();
+        boolean fed = entering.stream().anyMatch(entry -> table.contains(entry) && brings(entry, port));
         table.stream()
-                .filter(entry -> entry.port().equals(port) && flowsUntilMs.containsKey(entry.flow()))
+                .filter(entry -> !fed || world.nowMs() < endsAtMs.getOrDefault(entry, Long.MAX_VALUE))
+                .filter(entry -> brings(entry, port))
                 .forEach(entry -> kbps.add(kbps(entry.flow())));
         return kbps;
+    }
+
+    boolean hasArmedHandoffs() {
+        return !endsAtMs.isEmpty() || !entering.isEmpty();
+    }
+
+    private boolean brings(Entry entry, String port) {
+        return entry.port().equals(port) && flowsUntilMs.containsKey(entry.flow());
     }
 
     /** Channel 8 has its key frames half a second after the others. */
@@ -106,6 +118,24 @@ final class FakeSwitch implements MulticastSwitch {
     public void change(List<Entry> add, List<Entry> remove) {
         table.addAll(add);
         remove.forEach(table::remove);
+    }
+
+    @Override
+    public void armHandoffs(Map<Entry, Long> ending, Collection<Entry> next) {
+        ending.forEach((entry, leftUs) -> endsAtMs.put(entry, world.nowMs() + leftUs / 1_000));
+        entering.addAll(next);
+    }
+
+    @Override
+    public void disarmHandoffs(Collection<Entry> ending, Collection<Entry> next) {
+        ending.forEach(endsAtMs::remove);
+        next.forEach(entering::remove);
+    }
+
+    @Override
+    public void disarmAllHandoffs() {
+        endsAtMs.clear();
+        entering.clear();
     }
 
     @Override

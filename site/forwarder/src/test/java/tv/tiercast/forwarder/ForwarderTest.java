@@ -53,6 +53,29 @@ class ForwarderTest {
     }
 
     @Test
+    void aPausedForwarderEndsOverdueHandoffsFirstAndCountsNothingPastTheirDeadline() {
+        rig.world.runFor(ofMillis(1_200));
+        Counters before = monitor.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters);
+        agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, BUDGET))));
+        long movedUs = monitor.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery)
+                .getAtUs();
+        rig.forwarder.pause();
+        monitor.send(0, ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
+        rig.world.runFor(ofSeconds(5));
+        monitor.events.clear();
+        rig.forwarder.resume();
+        rig.world.runFor(ofMillis(1_200));
+
+        assertThat(monitor.events)
+                .flatMap(event -> event.getDelivery().getHoldingsList())
+                .isNotEmpty()
+                .allMatch(holding -> holding.getHandoffKbpsCount() == 0);
+        Counters after = monitor.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters);
+        long kbitMicros = 4_500 * (movedUs + 1_000_000 - before.getAtUs()) + 2_500 * (after.getAtUs() - movedUs);
+        assertThat(after.getSentBytes() - before.getSentBytes()).isBetween(kbitMicros / 8_000, kbitMicros / 8_000 + 1);
+    }
+
+    @Test
     void aWatcherThatAsksSeesEachRecordOfAnInstall() {
         agent.call(0, ForwarderCall.newBuilder().setWatch(Watch.newBuilder().setDecisions(true)));
         SiteRecord cut = record(0, 2, 500, place(1, 7, 400, BUDGET));

@@ -128,6 +128,37 @@ class MulticastPlaneTest {
         assertThat(at(moments, keyMs + 995)).containsExactly(4_500);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHandoffEndsInTimeWhileTheForwarderIsPausedOrDead(boolean dies) {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long movedMs = rig.world.nowMs();
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        device.keyFrameMs = 1_000_000;
+        Runnable stop = dies ? rig.forwarder::kill : rig.forwarder::pause;
+        Runnable start = dies ? rig.forwarder::restart : rig.forwarder::resume;
+        stop.run();
+        rig.world.runFor(ofMillis(2_200));
+        start.run();
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(at(moments, movedMs + 1_700)).containsOnly(2_500, 4_500);
+        assertThat(moments)
+                .filteredOn(moment -> moment.atMs() >= movedMs + 2_000)
+                .allMatch(moment -> moment.kbps().equals(Set.of(4_500)));
+        assertThat(device.hasArmedHandoffs()).isFalse();
+    }
+
+    @Test
+    void theSwitchEndsNoGroupThatAnotherScreenOfThePortKeeps() {
+        settle(300, place(1, 7, 2_500, REQUESTED), place(3, 7, 2_500, REQUESTED));
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.forwarder.kill();
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(device.gets("p1")).containsOnly(2_500, 4_500);
+    }
+
     @Test
     void aMoveJustAfterARestartWaitsUntilTheKeyFramesAreKnown() {
         List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
@@ -318,6 +349,7 @@ class MulticastPlaneTest {
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
         assertThat(device.loadKbps()).isEqualTo(loadKbps(table));
+        assertThat(device.hasArmedHandoffs()).isFalse();
         table.forEach(
                 (viewer, place) -> assertThat(device.gets(ports.get(viewer))).containsExactly(place.getKbps()));
     }

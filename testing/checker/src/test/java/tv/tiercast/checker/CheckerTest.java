@@ -127,14 +127,24 @@ class CheckerTest {
     }
 
     @Test
+    void aForwarderThatWakesEndsOverdueHandoffsBeforeAllElse() {
+        Story ends = inHandoff(400)
+                .fault(Fault.Kind.PAUSE, Fault.Target.FORWARDER, "", 3)
+                .at(4);
+        assertThat(ends.shows(ends.delivery(), holds(4, 2, 400, OWN_LINK).setNumber(2))
+                        .broken())
+                .doesNotContain("handoff");
+
+        Story goesOn = inHandoff(400)
+                .fault(Fault.Kind.PAUSE, Fault.Target.FORWARDER, "", 3)
+                .at(4);
+        assertThat(goesOn.shows(goesOn.delivery()).broken()).containsExactly("handoff");
+    }
+
+    @Test
     void aHandoffIsShortCountedAndSingle() {
         assertThat(inHandoff(400).at(2.9).broken()).isEmpty();
         assertThat(inHandoff(400).at(3.1).broken()).containsExactly("handoff");
-        assertThat(inHandoff(400)
-                        .fault(Fault.Kind.PAUSE, Fault.Target.FORWARDER, "", 3)
-                        .at(5)
-                        .broken())
-                .isEmpty();
         assertThat(inHandoff(1_500).broken()).containsOnly("handoff");
         assertThat(twoViewers()
                         .measures(4, 400)

@@ -36,6 +36,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private final BridgeKeeper keeper;
     private final MdbTable table;
     private final NftSets sets;
+    private final HandoffSets handoffs;
     private final UplinkTap tap;
     /** A survey of a thousand ports takes milliseconds, which a cut must not wait for. */
     private final ScheduledExecutorService surveyor =
@@ -74,6 +75,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         tap = new UplinkTap(survey.uplinkIndex(), passed);
         table = new MdbTable();
         sets = new NftSets(bridge);
+        handoffs = new HandoffSets(bridge);
         keeper.takeOver(survey);
         tendUplink();
         surveyor.scheduleWithFixedDelay(this::surveyAgain, SURVEY_EVERY_S, SURVEY_EVERY_S, SECONDS);
@@ -135,6 +137,21 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     }
 
     @Override
+    public void armHandoffs(Map<Entry, Long> ending, Collection<Entry> entering) {
+        handoffs.arm(ending, entering);
+    }
+
+    @Override
+    public void disarmHandoffs(Collection<Entry> ending, Collection<Entry> entering) {
+        handoffs.disarm(ending, entering);
+    }
+
+    @Override
+    public void disarmAllHandoffs() {
+        handoffs.disarmAll();
+    }
+
+    @Override
     public void join(Collection<Flow> flows) {
         keeper.cure.onAskedFor(flows);
         tap.reporter.join(flows, false);
@@ -167,6 +184,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         surveyor.shutdownNow();
         tap.close();
         sets.close();
+        handoffs.close();
         table.close();
         keeper.close();
     }

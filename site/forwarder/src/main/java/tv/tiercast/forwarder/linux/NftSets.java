@@ -10,24 +10,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 
 /** Reads an {@link NftTable}, and what its rules have seen. A table that is missing has seen nothing. One thread uses it. */
 final class NftSets implements AutoCloseable {
     /** A group that has left the bridge by this port in the last 3 s. */
     record Served(int group, int portIndex) {}
 
+    static final int TABLE_NAME = 1;
+    static final int LIST_SET = 2;
+    static final int LIST_ELEMENTS = 3;
+    static final int LIST_ELEMENT = 1;
+    static final int ELEMENT_KEY = 1;
+    static final int DATA_VALUE = 1;
+    static final int NAME_BYTES = 16;
+
     private static final int GET_TABLE = 10 << 8 | 1;
     private static final int GET_CHAINS = 10 << 8 | 4;
     private static final int GET_RULES = 10 << 8 | 7;
     private static final int GET_SET_ELEMENTS = 10 << 8 | 13;
     private static final int NFGEN_BYTES = 4;
-    private static final int TABLE_NAME = 1;
-    private static final int LIST_SET = 2;
-    private static final int LIST_ELEMENTS = 3;
-    private static final int LIST_ELEMENT = 1;
-    private static final int ELEMENT_KEY = 1;
     private static final int ELEMENT_EXPR = 7;
-    private static final int DATA_VALUE = 1;
     private static final int EXPR_DATA = 2;
     private static final int COUNTER_BYTES = 1;
     private static final int COUNTER_PACKETS = 2;
@@ -69,6 +72,15 @@ final class NftSets implements AutoCloseable {
         return elements("passed").stream()
                 .map(element -> (int) keyOf(element).bigEndian(0, 4))
                 .collect(toSet());
+    }
+
+    /** One of the {@link HandoffSets}. */
+    List<Entry> entries(String set) {
+        return elements(set).stream()
+                .map(NftSets::keyOf)
+                .map(key -> new Entry(key.text(), new Flow((int) key.bigEndian(NAME_BYTES, 4), (int)
+                        key.bigEndian(NAME_BYTES + 4, 4))))
+                .toList();
     }
 
     Map<Flow, Long> receivedBytes() {

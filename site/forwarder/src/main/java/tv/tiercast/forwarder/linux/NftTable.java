@@ -3,6 +3,7 @@ package tv.tiercast.forwarder.linux;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.net.InetAddresses;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
@@ -15,7 +16,7 @@ import tv.tiercast.protocol.GroupAddress;
  * The forwarder's nftables table for one bridge. It keeps all IGMP from the bridge: a viewer's report would bypass
  * admission, and a new querier would stop the table for its response interval. It keeps a viewer from sending into its
  * neighbours' groups, and the site from announcing a multicast router upstream, which would be sent every group. It
- * limits each port's IPv6 reports, which would fill the bridge's table. What
+ * limits each port's IPv6 reports, which would fill the bridge's table, and it ends overdue handoffs. What
  * it sees on the way goes into the sets that {@link NftSets} reads.
  */
 final class NftTable {
@@ -32,7 +33,8 @@ final class NftTable {
 
     /**
      * A query of IGMPv2 has 8 bytes after its IP header. The bridge's own queries skip the postrouting hook. ICMPv6 type
-     * 151 is a multicast router advertisement.
+     * 151 is a multicast router advertisement. The {@link HandoffSets} hold a port, a group and a source, which is 0.0.0.0
+     * for any.
      */
     private static final String RULES = """
             table bridge %1$s {
@@ -43,6 +45,10 @@ final class NftTable {
               set queried_V2 { type ifname; flags dynamic, timeout; timeout 260s; size 4; }
               set queried_V3 { type ifname; flags dynamic, timeout; timeout 260s; size 4; }
               set reporting { type ifname; flags dynamic, timeout; timeout 260s; size 4096; }
+              set ending { type ifname . ipv4_addr . ipv4_addr; }
+              set entering { type ifname . ipv4_addr . ipv4_addr; }
+              set overlapping { type ifname . ipv4_addr . ipv4_addr; flags timeout; timeout 2s; }
+              set fed { type ifname; flags dynamic, timeout; timeout 1s; size 4096; }
               chain entering {
                 type filter hook prerouting priority -200;
                 meta protocol ip6 icmpv6 type { mld-listener-report, mld2-listener-report } goto reported
@@ -66,7 +72,19 @@ final class NftTable {
               chain leaving {
                 type filter hook postrouting priority 300;
                 oifname "%2$s" goto upstream
-                oifname @lines ip daddr 224.0.1.0-239.255.255.255 update @served { ip daddr . oif }
+                oifname @lines ip daddr 224.0.1.0-239.255.255.255 goto delivering
+              }
+              chain delivering {
+                jump handing_off
+                update @served { ip daddr . oif }
+              }
+              chain handing_off {
+                oifname . ip daddr . ip saddr @entering update @fed { oifname } return
+                oifname . ip daddr . ip saddr & 0.0.0.0 @entering update @fed { oifname } return
+                oifname != @fed return
+                oifname . ip daddr . ip saddr @ending oifname . ip daddr . ip saddr != @overlapping drop
+                oifname . ip daddr . ip saddr & 0.0.0.0 @ending \
+                  oifname . ip daddr . ip saddr & 0.0.0.0 != @overlapping drop
               }
               chain querying {
                 type filter hook output priority -200;
@@ -107,10 +125,10 @@ final class NftTable {
         return !port.matches(".*[\"*\\\\].*");
     }
 
-    /** Replaces an earlier forwarder's table, and carries over what that knew of the upstream switch. */
+    /** Replaces an earlier forwarder's table, and carries over what that knew of the upstream switch. Its handoffs stay ended. */
     void takeOver(BridgeSurvey bridge) {
         heard = kernel.upstreamVersion();
-        install(bridge);
+        install(bridge, carriedOver(HandoffSets.ENDING) + carriedOver(HandoffSets.ENTERING));
     }
 
     /** Compares the kernel's table with what it should be, since anyone may flush it or load an old copy, and mends it. */
@@ -118,7 +136,7 @@ final class NftTable {
         if (installed.isEmpty()
                 || !kernel.definition().equals(installed)
                 || !kernel.passed().equals(passed)) {
-            install(bridge);
+            install(bridge, "");
             return;
         }
         heard = kernel.upstreamVersion();
@@ -133,15 +151,30 @@ final class NftTable {
     }
 
     /** Makes the table anew, in one step. */
-    private void install(BridgeSurvey bridge) {
+    private void install(BridgeSurvey bridge, String handoffs) {
         lines = linesOf(bridge);
         run((REMOVAL + RULES).formatted(name, uplink)
+                + handoffs
                 + elements("lines", quoted(lines))
                 + elements(
                         "passed",
                         passed.stream().map(GroupAddress::formatSource).toList())
                 + (heard == IgmpVersion.UNKNOWN ? "" : elements("queried_" + heard, quoted(Set.of(uplink)))));
         installed = kernel.definition();
+    }
+
+    private String carriedOver(String set) {
+        return elements(
+                set,
+                kernel.entries(set).stream()
+                        .filter(entry -> canName(entry.port()))
+                        .map(entry -> "\"%s\" . %s . %s"
+                                .formatted(
+                                        entry.port(),
+                                        entry.flow().fromAnySource(),
+                                        InetAddresses.fromInteger(entry.flow().source())
+                                                .getHostAddress()))
+                        .toList());
     }
 
     private Set<String> linesOf(BridgeSurvey bridge) {

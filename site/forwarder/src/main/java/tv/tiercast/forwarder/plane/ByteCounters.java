@@ -23,6 +23,12 @@ public final class ByteCounters implements DataPlane {
     }
 
     @Override
+    public void onHandoffExpired(long remainingKbps, long atUs) {
+        countUntil(Math.max(atUs, countedUntilUs));
+        loadKbps = remainingKbps;
+    }
+
+    @Override
     public boolean steersVideo() {
         return false;
     }

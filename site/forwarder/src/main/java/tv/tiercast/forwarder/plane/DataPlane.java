@@ -20,6 +20,9 @@ public interface DataPlane {
     /** The longest that a handoff may last. */
     long handoffUs();
 
+    /** A handoff ran out at this past time, which left this load. A call of {@link #deliver} follows. */
+    default void onHandoffExpired(long loadKbps, long atUs) {}
+
     /** The viewers that have stopped needing their handoffs since the last call. */
     default LongList takeFinishedHandoffs() {
         return LongLists.emptyList();

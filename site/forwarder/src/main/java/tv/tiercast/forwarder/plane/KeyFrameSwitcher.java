@@ -16,8 +16,10 @@ import tv.tiercast.forwarder.plane.Tuners.Tuner;
 
 /** Chooses the moment of each move, since a picture can pass from one tier to another only at a key frame. */
 final class KeyFrameSwitcher {
-    /** With a tick of the lane, this leaves 200 ms of the 2 s for a late timer. */
     static final long HANDOFF_US = 1_700_000;
+
+    /** The switch's own deadline. It comes after the lane's next tick, and within the 2 s. */
+    private static final long SWITCH_ENDS_HANDOFF_US = 1_900_000;
 
     /** Time for the viewer to hear of its move, with one repeat, and to open a socket. */
     private static final long TELLING_US = 100_000;
@@ -197,7 +199,9 @@ final class KeyFrameSwitcher {
     }
 
     private void move(Tuner tuner, Seat seat, boolean isCut, long nowUs) {
-        Feed from = tuner.shown();
+        boolean endedBySwitch =
+                tuner.stage == Stage.BOTH && nowUs >= tuner.bothUntilUs && upstream.isJoined(tuner.feed.flow());
+        Feed from = endedBySwitch ? tuner.feed : tuner.shown();
         Feed to = seat.feed();
         if (from.flow().equals(to.flow())) {
             tuners.set(tuner, Stage.SETTLED, to, to);
@@ -218,6 +222,7 @@ final class KeyFrameSwitcher {
         // A handoff pays for the group of its last place, which one that was still waiting has never had.
         if (hasOld && seat.handoff() && from.equals(tuner.feed) && likelyUs + TAIL_US < nowUs + HANDOFF_US) {
             tuner.dueUs = Long.MAX_VALUE;
+            tuner.bothUntilUs = nowUs + SWITCH_ENDS_HANDOFF_US;
             tuners.set(tuner, Stage.BOTH, from, to);
             return;
         }

@@ -86,6 +86,15 @@ public final class MulticastDrill implements Holdings {
         public void change(List<Entry> add, List<Entry> remove) {}
 
         @Override
+        public void armHandoffs(Map<Entry, Long> ending, Collection<Entry> entering) {}
+
+        @Override
+        public void disarmHandoffs(Collection<Entry> ending, Collection<Entry> entering) {}
+
+        @Override
+        public void disarmAllHandoffs() {}
+
+        @Override
         public void join(Collection<Flow> flows) {}
 
         @Override

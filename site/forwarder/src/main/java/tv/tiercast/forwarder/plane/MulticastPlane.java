@@ -34,6 +34,7 @@ public final class MulticastPlane implements DataPlane {
     private final UpstreamAudit audit;
     private final PortEntries entries;
     private final Tuners tuners;
+    private final HandoffDeadlines deadlines;
     private final KeyFrameSwitcher switcher;
     private final LongList beforeStart = new LongArrayList();
     private @Nullable Holdings holdings;
@@ -52,6 +53,7 @@ public final class MulticastPlane implements DataPlane {
         audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
         entries = new PortEntries(device);
         tuners = new Tuners(upstream, entries);
+        deadlines = new HandoffDeadlines(device, tuners, entries);
         switcher = new KeyFrameSwitcher(tuners, upstream);
     }
 
@@ -106,6 +108,7 @@ public final class MulticastPlane implements DataPlane {
         }
         step();
         entries.mend();
+        device.disarmAllHandoffs();
         audit.answer(0, clockUs.getAsLong());
         switcher.onListening(clockUs.getAsLong());
         device.listen(new UplinkListener());
@@ -126,7 +129,7 @@ public final class MulticastPlane implements DataPlane {
         upstream.leaveUnwanted(nowUs);
         List<Flow> admitted = upstream.admit(roomKbps, nowUs);
         long nextUs = switcher.finishOpenings(roomKbps);
-        entries.flush();
+        deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
     }
@@ -144,6 +147,7 @@ public final class MulticastPlane implements DataPlane {
         long nowUs = clockUs.getAsLong();
         tuners.setPorts(ports.get());
         step();
+        deadlines.repeat(clockUs.getAsLong());
         switcher.tend(nowUs);
         audit.run(nowUs);
         List<String> faults = new ArrayList<>(device.faults());

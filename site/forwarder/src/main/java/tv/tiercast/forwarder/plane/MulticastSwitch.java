@@ -33,6 +33,19 @@ public interface MulticastSwitch {
     /** Not atomic, but all additions come before any removal. What fails is missing from {@link #entries}. */
     void change(List<Entry> add, List<Entry> remove);
 
+    /**
+     * Has the switch end handoffs by itself, should the forwarder stop. Once its time is up, an ending entry brings nothing
+     * for as long as an entering one brings its port something.
+     *
+     * @param ending with the microseconds that each has left
+     */
+    void armHandoffs(Map<Entry, Long> ending, Collection<Entry> entering);
+
+    void disarmHandoffs(Collection<Entry> ending, Collection<Entry> entering);
+
+    /** Also those of an earlier forwarder. */
+    void disarmAllHandoffs();
+
     /** Asks the upstream switch for these flows. The message may be lost. */
     void join(Collection<Flow> flows);
 

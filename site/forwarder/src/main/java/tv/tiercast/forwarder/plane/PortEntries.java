@@ -34,6 +34,10 @@ final class PortEntries {
         }
     }
 
+    int screens(Entry entry) {
+        return screens.getInt(entry);
+    }
+
     void flush() {
         List<Entry> add = new ArrayList<>();
         List<Entry> remove = new ArrayList<>();

@@ -37,6 +37,9 @@ final class Tuners {
         long toldUs;
 
         long dueUs;
+        /** When the switch ends its handoff, if the forwarder has not. */
+        long bothUntilUs;
+
         boolean hasKeyFrame;
         boolean putOff;
         /** It waits, but no key frame has been seen from which to tell for how long. */

@@ -8,6 +8,7 @@ import static tv.tiercast.forwarder.linux.BridgedSite.gets;
 import static tv.tiercast.forwarder.linux.BridgedSite.sh;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ class KernelStateIT {
                 "theKernelsOwnEntriesAreSeenAndReplaced",
                 "oneLineCannotTurnSnoopingOff",
                 "changedRulesAreMended",
+                "theKernelEndsAHandoffOnceTheNewGroupFlows",
                 "queriesAboutOneGroupAreAnsweredAndChangeNoVersion"
             })
     void holds(String story) throws Exception {
@@ -120,6 +122,38 @@ class KernelStateIT {
                         }))
                         .isFalse();
                 await("the passed group", () -> gets("v0", OTHER));
+            }
+        }
+
+        /** p0 moves between flows with a source and p1 between flows without. */
+        static void theKernelEndsAHandoffOnceTheNewGroupFlows(BridgedSite site) throws Exception {
+            Flow third = new Flow(0xEF010103, HEAD_END);
+            Flow fourth = new Flow(0xEF010104, HEAD_END);
+            site.send(third);
+            List<Entry> old = List.of(new Entry("p0", TIER), new Entry("p1", third.fromAnySource()));
+            List<Entry> next = List.of(new Entry("p0", OTHER), new Entry("p1", fourth.fromAnySource()));
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                bridge.armHandoffs(Map.of(old.get(0), 60_000_000L, old.get(1), 1_000L), next);
+                bridge.change(old, List.of());
+                bridge.change(next, List.of());
+                await("both groups", () -> {
+                    bridge.join(List.of(TIER, OTHER, third, fourth));
+                    return gets("v0", OTHER) && gets("v0", TIER);
+                });
+                await("the old group, as the new one is silent", () -> gets("v1", third));
+                bridge.armHandoffs(Map.of(old.get(0), 300_000L), List.of());
+            }
+            site.send(fourth);
+            await("the new group", () -> gets("v1", fourth));
+            Thread.sleep(300);
+            assertThat(gets("v0", TIER) || gets("v1", third)).isFalse();
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                await("the new groups", () -> gets("v0", OTHER) && gets("v1", fourth));
+                assertThat(gets("v0", TIER) || gets("v1", third)).isFalse();
+                bridge.disarmHandoffs(List.of(old.get(0), new Entry("p0", fourth)), List.of());
+                await("a group that is wanted again", () -> gets("v0", TIER));
+                bridge.disarmAllHandoffs();
+                await("the other", () -> gets("v1", third));
             }
         }
 

@@ -5,6 +5,7 @@ import static tv.tiercast.checker.replay.Promise.HANDOFF;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.replay.DeliveryStep;
@@ -12,6 +13,7 @@ import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedTable;
 import tv.tiercast.checker.replay.ReplayedViewer;
+import tv.tiercast.protocol.forwarder.Counters;
 
 /** A viewer holds two groups only during a handoff of at most 2 s, and both count against the budget. */
 final class HandoffRule implements PromiseRule {
@@ -26,11 +28,20 @@ final class HandoffRule implements PromiseRule {
 
     @Override
     public void onTime(long atUs) {
+        reportOverdue(atUs, fromUs -> runningUs(fromUs, atUs));
+    }
+
+    @Override
+    public void onCounters(Counters counters, long atUs) {
+        reportOverdue(atUs, fromUs -> atUs - fromUs);
+    }
+
+    private void reportOverdue(long atUs, LongUnaryOperator lengthSince) {
         Iterator<Map.Entry<ReplayedViewer, Long>> oldestFirst =
                 sinceUs.entrySet().iterator();
         while (oldestFirst.hasNext()) {
             Map.Entry<ReplayedViewer, Long> handoff = oldestFirst.next();
-            long lengthUs = runningUs(handoff.getValue(), atUs);
+            long lengthUs = lengthSince.applyAsLong(handoff.getValue());
             if (lengthUs <= LONGEST_US) {
                 return;
             }
@@ -51,6 +62,7 @@ final class HandoffRule implements PromiseRule {
                 site.report(HANDOFF, move.viewer(), step.atUs(), "it holds " + (move.handoffs() + 1) + " groups");
             }
         }
+        reportOverdue(step.atUs(), fromUs -> step.atUs() - fromUs);
         ReplayedTable table = site.table();
         if (table.loadKbps() > table.budgetKbps() && table.assignedKbps() <= table.budgetKbps()) {
             site.report(
@@ -67,7 +79,7 @@ final class HandoffRule implements PromiseRule {
         sinceUs.clear();
     }
 
-    /** A paused forwarder is down: it delivers no groups, let alone two. */
+    /** A paused forwarder cannot tell that a handoff has ended. The first thing that it says afterwards must. */
     private long runningUs(long fromUs, long untilUs) {
         long runningUs = untilUs - fromUs;
         if (runningUs > LONGEST_US) {
