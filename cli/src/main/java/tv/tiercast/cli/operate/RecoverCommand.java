@@ -28,9 +28,9 @@ final class RecoverCommand extends MembershipCommand {
             "Sites give their assignments and budgets back, and nobody loses the picture. A budget that was declared"
                     + " shortly before, or while the survivor was out of touch, is lost if its site never heard of it.";
     private static final String DIRECTORY_LOSS =
-            "Sites also give back their uplinks, priority overrides and what was revoked or retired, and running agents"
-                    + " the channels. Other changes of that time are lost: new API tokens, changes to the controllers,"
-                    + " audit entries, and whatever no site had heard of. Check them afterwards.";
+            "Sites also give back the channels, their uplinks and priority overrides, and what was revoked or retired."
+                    + " Other changes of that time are lost: new API tokens, changes to the controllers, audit entries,"
+                    + " and whatever no site had heard of. Check them afterwards.";
 
     @Option(names = "--accept-loss", description = "Give up whatever the remaining copies lack.")
     private boolean accepted;

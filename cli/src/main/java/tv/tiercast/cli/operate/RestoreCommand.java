@@ -22,7 +22,7 @@ import tv.tiercast.controller.operator.Settings;
             "Creates a controller's data folder from a backup, after the loss of the cluster's disks.",
             "",
             "Stop every controller first. Run this for each of them, with the same backup and options, then start"
-                    + " them. Each site hands back its ledger and its own settings, and running agents the channels."
+                    + " them. Each site hands back its ledger, its own settings and the channels."
         })
 public final class RestoreCommand implements Runnable {
     @Parameters(paramLabel = "FILE", description = "What 'tiercast backup' wrote.")

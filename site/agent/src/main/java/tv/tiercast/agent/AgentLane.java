@@ -28,6 +28,7 @@ import tv.tiercast.agent.viewer.ViewerUdpPort;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -126,6 +127,16 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     @Override
     public void onConfig(NetworkConfig config) {
         ladders.set(config);
+    }
+
+    @Override
+    public void onKeptCatalog(SealedCatalog catalog) {
+        forwarder.keep(catalog);
+    }
+
+    @Override
+    public void onSavedCatalog(SealedCatalog catalog) {
+        controllers.onSavedCatalog(catalog);
     }
 
     @Override

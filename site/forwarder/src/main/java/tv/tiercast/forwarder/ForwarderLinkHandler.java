@@ -15,6 +15,7 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Identity.Role;
@@ -38,6 +39,7 @@ final class ForwarderLinkHandler implements LinkHandler {
     private final List<ForwarderLane> lanes;
     private final Pulses pulses;
     private final SavedRevocations revocations;
+    private final CatalogKeeper catalog;
     private final LongSupplier clockUs;
     private final Map<Link, Heartbeat> heartbeats = new ConcurrentHashMap<>();
 
@@ -47,12 +49,14 @@ final class ForwarderLinkHandler implements LinkHandler {
             List<ForwarderLane> lanes,
             Pulses pulses,
             SavedRevocations revocations,
+            CatalogKeeper catalog,
             LongSupplier clockUs) {
         this.hosted = hosted;
         this.fence = fence;
         this.lanes = lanes;
         this.pulses = pulses;
         this.revocations = revocations;
+        this.catalog = catalog;
         this.clockUs = clockUs;
     }
 
@@ -100,6 +104,9 @@ final class ForwarderLinkHandler implements LinkHandler {
                 return;
             }
             revocations.onHeard(parsed.getRevocationsList());
+            if (parsed.hasCatalog() && link.peer().role() == Role.AGENT) {
+                onCatalog(link, parsed.getCatalog());
+            }
             dispatch(link, parsed.getCallsList());
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("Closing the link from {}: {}", link.peer().name(), e.getMessage());
@@ -115,6 +122,14 @@ final class ForwarderLinkHandler implements LinkHandler {
             pulses.onClose(link);
             fence.onClose(link);
             lanes.forEach(lane -> lane.loop().execute(() -> lane.onClose(link)));
+        }
+    }
+
+    private void onCatalog(Link agent, SavedCatalog agents) {
+        if (agents.getSealed().isEmpty()) {
+            send(agent, FromForwarder.newBuilder().setCatalog(catalog.answer(agents)));
+        } else {
+            catalog.take(agents);
         }
     }
 

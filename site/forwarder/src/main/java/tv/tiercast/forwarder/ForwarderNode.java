@@ -89,6 +89,7 @@ public final class ForwarderNode {
                                 lanes,
                                 pulses,
                                 new SavedRevocations(platform, folder.disk()),
+                                new CatalogKeeper(platform, folder.disk()),
                                 clockUs));
     }
 

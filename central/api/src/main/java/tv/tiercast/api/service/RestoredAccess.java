@@ -51,7 +51,7 @@ public final class RestoredAccess {
                 "These API tokens are restored, and no later one will work: " + names(restored)
                         + ". One that was revoked since the backup stops again as soon as a site has reported.",
                 "Each site hands back its viewers, budgets, uplink and priority overrides, and what it knows of retired"
-                        + " ticket keys and revoked certificates. Running agents hand back later channels, devices and policy.",
+                        + " ticket keys, revoked certificates, and later channels, devices and policy.",
                 "A later change that no site had heard of is lost. Once 'tiercast status' lists no site as unreported,"
                         + " compare the network with 'tiercast config diff', and repeat any budget that was still pending.");
     }

@@ -32,7 +32,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     int id = UNKNOWN;
     boolean takesFallbacks = true;
     long topologyVersion = UNKNOWN;
-    long configVersion = UNKNOWN;
+    /** The last frame with a configuration. */
+    ControllerFrame config = ControllerFrame.getDefaultInstance();
+
     long stallEndedMs;
     long openedMs;
     private long presenceMs;
@@ -122,7 +124,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         presenceMs = 0;
         shards.clear();
         topologyVersion = UNKNOWN;
-        configVersion = UNKNOWN;
+        config = ControllerFrame.getDefaultInstance();
         controllers.review();
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
@@ -21,6 +22,9 @@ public final class Controllers {
         void onSiteMessage(ControllerLink from, ToSite message);
 
         void onConfig(NetworkConfig config);
+
+        /** The catalog to keep for controllers that lose it. */
+        void onKeptCatalog(SealedCatalog catalog);
 
         void onRoutesChanged();
     }
@@ -68,6 +72,12 @@ public final class Controllers {
         }
     }
 
+    /** Takes the catalog that an earlier agent left with the forwarder. */
+    public void onSavedCatalog(SealedCatalog saved) {
+        catalog.onSaved(saved);
+        compareCatalogs(links);
+    }
+
     void onFrame(ControllerLink from, ControllerFrame frame) {
         // The newest among those in reach wins, not the newest ever seen: a restored cluster counts from lower.
         if (frame.hasTopology()) {
@@ -77,12 +87,11 @@ public final class Controllers {
             }
         }
         if (frame.hasConfig()) {
-            from.configVersion = frame.getConfig().getVersion();
-            boolean newest = links.stream().allMatch(link -> link.configVersion <= from.configVersion);
-            if (newest) {
+            from.config = frame.toBuilder().clearMessages().build();
+            if (hasNewestConfig(from)) {
                 listener.onConfig(frame.getConfig());
             }
-            catalog.onFrame(frame, newest, from::handBack);
+            compareCatalogs(List.of(from));
         }
         shards.forEach(ShardRoute::listen);
         for (ToSite message : frame.getMessagesList()) {
@@ -92,6 +101,20 @@ public final class Controllers {
             shards.forEach(shard -> shard.heard(from, from.heardMs()));
             review();
         }
+    }
+
+    private boolean hasNewestConfig(ControllerLink from) {
+        long version = from.config.getConfig().getVersion();
+        return links.stream().allMatch(link -> link.config.getConfig().getVersion() <= version);
+    }
+
+    private void compareCatalogs(List<ControllerLink> with) {
+        for (ControllerLink link : with) {
+            if (link.config.hasConfig()) {
+                catalog.onFrame(link.config, hasNewestConfig(link), link::handBack);
+            }
+        }
+        listener.onKeptCatalog(catalog.get());
     }
 
     private void onDatagram(byte[] data, int length) {

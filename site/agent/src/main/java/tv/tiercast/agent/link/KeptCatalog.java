@@ -12,6 +12,14 @@ import tv.tiercast.protocol.site.SealedCatalog;
 final class KeptCatalog {
     private SealedCatalog kept = SealedCatalog.getDefaultInstance();
 
+    SealedCatalog get() {
+        return kept;
+    }
+
+    void onSaved(SealedCatalog saved) {
+        kept = saved.getConfig().getVersion() > kept.getConfig().getVersion() ? saved : kept;
+    }
+
     /** @param newest whether no controller in reach has sent a later configuration */
     void onFrame(ControllerFrame frame, boolean newest, Consumer<SealedCatalog> handBack) {
         NetworkConfig sent = frame.hasRestoredFrom()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.simulator.World;
 
@@ -35,6 +36,9 @@ class HearingTest implements ForwarderLink.Listener {
         world.runFor(Duration.ofMillis(ms));
         hearing.look(shard, forwarder, clock.tick());
     }
+
+    @Override
+    public void onSavedCatalog(SealedCatalog catalog) {}
 
     @Override
     public void onForwarderLink(boolean up) {}

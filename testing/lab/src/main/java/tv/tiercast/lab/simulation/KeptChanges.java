@@ -51,16 +51,14 @@ final class KeptChanges {
         return next.equals(settings) ? settings : withKey(next, SettingsEdits.nextTicketKeyId(settings));
     }
 
-    /** @param catalogKept whether an agent has run since the changes, as none keeps the catalog on a disk */
-    List<String> missingFrom(Settings last, boolean catalogKept) {
+    List<String> missingFrom(Settings last) {
         List<String> missing = new ArrayList<>();
         NetworkConfig config = last.getConfig();
         if (!config.getSitesList().equals(later.getSitesList())) {
             missing.add("the sites' uplinks");
         }
-        if (catalogKept
-                && !(config.getChannelsList().equals(later.getChannelsList())
-                        && config.getPolicy().equals(later.getPolicy()))) {
+        if (!config.getChannelsList().equals(later.getChannelsList())
+                || !config.getPolicy().equals(later.getPolicy())) {
             missing.add("the catalog");
         }
         List<Integer> keys = SettingsEdits.ticketKeyIds(last);

@@ -29,7 +29,6 @@ final class Losses {
     private final SettingsWatch watch;
     private @Nullable Backup backup;
     private @Nullable KeptChanges changes;
-    private List<Object> agentsAtChanges = List.of();
     private boolean prepared;
 
     Losses(World world, SimFleet fleet, SimSeat seat, Chores chores, RunLog log, SettingsWatch watch) {
@@ -49,12 +48,7 @@ final class Losses {
                 kept::beforeBackup,
                 () -> later(() -> {
                     backUp();
-                    change(
-                            kept::afterBackup,
-                            () -> later(() -> {
-                                agentsAtChanges = fleet.runningAgents();
-                                prepared = true;
-                            }));
+                    change(kept::afterBackup, () -> later(() -> prepared = true));
                 }));
     }
 
@@ -106,10 +100,7 @@ final class Losses {
 
     /** What is wrong with the settings once the faults are long over. */
     List<String> flaws() {
-        List<Object> running = fleet.runningAgents();
-        return changes == null
-                ? List.of()
-                : changes.missingFrom(watch.newest(), agentsAtChanges.stream().anyMatch(running::contains));
+        return changes == null ? List.of() : changes.missingFrom(watch.newest());
     }
 
     private void carryOn() {

@@ -107,15 +107,6 @@ final class SimFleet {
         return lostHistory;
     }
 
-    /** Each is another object after a restart. */
-    List<Object> runningAgents() {
-        return agents.stream()
-                .map(agent -> agent.host.machine())
-                .filter(Machine::isRunning)
-                .<Object>map(machine -> machine.program(AgentNode.class))
-                .toList();
-    }
-
     List<SimHost> founders() {
         return controllers.subList(0, scenario.controllers());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
@@ -18,6 +19,27 @@ class RestoreTest {
             events:
               - {at_s: 4, do: kill, node: %s, for_s: %d}
             """;
+
+    @Test
+    void whatChangedSinceTheBackupComesBackThoughEveryNodeOfTheSitesHasRestarted() {
+        String scenario = """
+                duration_s: 10
+                agents_per_site: 1
+                sites: {count: 2, viewers: 10}
+                events:
+                  - {at_s: 2, do: kill, node: agent-of-site-0, for_s: 1}
+                  - {at_s: 2, do: kill, node: agent-of-site-1, for_s: 1}
+                  - {at_s: 2, do: kill, node: forwarder-of-site-0, for_s: 3}
+                  - {at_s: 2, do: kill, node: forwarder-of-site-1, for_s: 3}
+                """;
+        for (Twist.Kind loss : List.of(Twist.Kind.RESTORE, Twist.Kind.RECOVERY)) {
+            List<Twist> twists = List.of(new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 0), new Twist(loss, 1, 3, 3));
+            Plot plot = new Plot(1, scenario, 2, LadderShape.BUILT_IN, twists);
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                    .as("%s", loss)
+                    .isEmpty();
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"forwarder-of-site-0", "agent-of-site-0"})

@@ -1,0 +1,55 @@
+package tv.tiercast.forwarder;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Suppliers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.runtime.Disk;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.storage.SnapshotFile;
+
+/** A file beside the tables, whose contents agents can bring again. Nothing waits for it, and it is written on a loop of its own. */
+final class SideFile {
+    private static final Logger LOG = LoggerFactory.getLogger(SideFile.class);
+    private static final long RETRY_S = 5;
+
+    private final Disk disk;
+    private final String name;
+    private final Supplier<Loop> writer;
+
+    SideFile(Platform platform, Disk disk, String name) {
+        this.disk = disk;
+        this.name = name;
+        this.writer = Suppliers.memoize(() -> platform.newLoop(name));
+    }
+
+    /** Empty if it is missing or damaged. */
+    List<byte[]> read() {
+        try {
+            return SnapshotFile.read(disk, name).orElse(List.of());
+        } catch (IOException e) {
+            LOG.warn("Starting without the {}, until an agent connects: {}", name, e.getMessage());
+            return List.of();
+        }
+    }
+
+    /** Saves whatever the contents are by then, and tries until it can. */
+    void saveSoon(Supplier<List<ByteBuffer>> contents) {
+        writer.get().execute(() -> save(contents));
+    }
+
+    private void save(Supplier<List<ByteBuffer>> contents) {
+        try {
+            SnapshotFile.write(disk, name, contents.get());
+        } catch (IOException e) {
+            LOG.warn("Cannot save the {} yet: {}", name, e.getMessage());
+            writer.get().schedule(RETRY_S, SECONDS, () -> save(contents));
+        }
+    }
+}
