@@ -33,7 +33,7 @@ These lost on reading, and were not built.
 | Give every agent the whole settings, encrypted | It is by far the simplest, and would bring back new tokens and master keys too. But any old backup and one site's certificate would then yield today's master keys, so rotating them would be worthless. |
 | Seal under a secret that never changes | No backup of 0.4.0 has one. Sealing under retired master keys as well needs nothing new in the backup. A retired key is believed only while the cluster is taking things back. |
 | Always adopt the site's ledger in a new generation | The survivor may be ahead of the site. Its own ledger is kept when it has the site's last record. |
-| Make a ledger's version leap at an adoption | The site would get a snapshot, which needs a mend. Stamps make a reused version harmless between nodes, and a viewer hears only what its site has installed. |
+| Make a ledger's version leap at every adoption | The site would get a snapshot, which needs a mend. Stamps make a reused version harmless between nodes. It leaps only [where the site may have lost records too](bug-restored-site-numbers-from-one-again.md). |
 | Flag the declarations that were made for an unreported site | The flag would go into a backup, and be wrong at the next restore. `AdoptedBudget` compares the times at which declarations were made. So it relies on the cluster's clock being roughly right across the loss. |
 
 ## What went wrong on the way
@@ -56,3 +56,7 @@ The operator repeats only the budgets that were never `in_force`. All else must 
 - After a recovery every site sends its ledger, even in shards that lost nothing, and takes no request until it has. A site whose forwarder is down waits for it.
 - A change to any site's entry sends every site its keys again. An owner also claims again whenever a link to a controller opens.
 - After a restore or a recovery, versions of the configuration have eleven digits.
+
+## Two small things beside it
+
+Both were a tester's leads. A backup now leaves out controllers that were declared gone, for which the restored cluster would have waited. `cluster recover` repeats its word every 5 s while copies are still lost, since a controller may miss it.

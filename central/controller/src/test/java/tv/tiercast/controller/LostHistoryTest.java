@@ -100,6 +100,44 @@ class LostHistoryTest {
         assertThat(cluster.ledger(0, 0).size()).isEqualTo(11);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSiteThatHasLostItsTableTooGivesNoViewerANumberThatItMayHaveHeard(boolean hasOldTable) {
+        Ledger old = new Ledger(agent.ledger);
+        join(11, 12, 13, 14, 15, 16);
+        agent.machine.kill();
+        TestAgent next = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        next.machine.pause();
+        next.ledger = hasOldTable ? old : new Ledger(0);
+        next.restsOnDisk = true;
+        cluster.found(Generations.restored(TestCluster.firstSettings()));
+        next.machine.resume();
+        cluster.await("the new owner", next::owns);
+        next.request(16, 2);
+        cluster.await("a join", () -> next.ledger.contains(16));
+        assertThat(next.ledger.number(next.ledger.slotOf(16))).isGreaterThan(agent.ledger.version());
+        assertThat(next.ledger.size()).isEqualTo(hasOldTable ? 11 : 1);
+    }
+
+    @Test
+    void aDiskFromAnEarlierRestoreOfTheSameBackupIsShutOut() {
+        Settings restored = Generations.restored(TestCluster.firstSettings());
+        cluster.found(restored);
+        IntStream.range(10, 20).forEach(site -> cluster.configure(network -> network.addSites(TestCluster.site(site))));
+        SimDisk.Copy abandoned = disks().get(2);
+        cluster.found(restored);
+        cluster.configure(network -> network.addSites(TestCluster.site(9)));
+        Settings confirmed = cluster.operator(0).settings();
+
+        cluster.controllers.get(2).kill();
+        cluster.controllers.get(2).disk().restore(abandoned);
+        cluster.start(2);
+        cluster.run(5_000);
+        assertThat(cluster.operator(0).settings().getConfig()).isEqualTo(confirmed.getConfig());
+        assertThat(cluster.isReady(2)).isFalse();
+        join(11);
+    }
+
     @Test
     void aBackupWhoseDeclarationsWouldNotFitTheSettingsIsRestored() {
         agent.machine.kill();

@@ -55,6 +55,7 @@ final class TestAgent implements LinkHandler {
     boolean relays;
     boolean standby;
     boolean tableUnread;
+    boolean restsOnDisk;
     Long capacityKbps;
     /** What else its digests say of the link. */
     Digest aboutLink = Digest.getDefaultInstance();
@@ -200,7 +201,7 @@ final class TestAgent implements LinkHandler {
         boolean owned = owns();
         fenced |= owned && message.getFencedBy().getEpoch() > ledger.owner().getEpoch();
         if (message.getWantSnapshot() && offersLedger) {
-            send(header().setAdopt(ledger.snapshot()));
+            send(header().setAdopt(ledger.snapshot()).setAdoptRestsOnDisk(restsOnDisk));
         }
         long before = ledger.version();
         if (message.hasSnapshot() && message.getSnapshot().getVersion() > before) {

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -24,6 +26,7 @@ import tv.tiercast.runtime.SiteSet;
             "It first says what may be lost, and changes nothing without --accept-loss."
         })
 final class RecoverCommand extends MembershipCommand {
+    private static final Duration TELL_AGAIN = Duration.ofSeconds(5);
     private static final String SHARD_LOSS =
             "Sites give their assignments and budgets back, and nobody loses the picture. A budget that was declared"
                     + " shortly before, or while the survivor was out of touch, is lost if its site never heard of it.";
@@ -59,6 +62,15 @@ final class RecoverCommand extends MembershipCommand {
                     + " controller with it. Otherwise repeat this command with --accept-loss");
         }
         client.call(Endpoints.RECOVER, Empty.getDefaultInstance());
+        // A controller that was out of touch just then, or has restarted since, must be told again.
+        Stopwatch told = Stopwatch.createStarted();
+        await(client, now -> {
+            if (now.getLostCopiesCount() > 0 && told.elapsed().compareTo(TELL_AGAIN) >= 0) {
+                client.call(Endpoints.RECOVER, Empty.getDefaultInstance());
+                told.reset().start();
+            }
+            return now.getLostCopiesCount() > 0 ? "Waiting for the remaining copies to be elected" : null;
+        });
         awaitServing(client);
     }
 

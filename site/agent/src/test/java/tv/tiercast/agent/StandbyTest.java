@@ -264,13 +264,14 @@ class StandbyTest {
 
     @Test
     void ofTwoStandbysOneTakesOverAtATime() {
-        rig.startStandby("third", Address.loopback(7502));
+        Machine third = rig.startStandby("third", Address.loopback(7502));
         rig.run(3_000);
         rig.agent.kill();
         rig.run(3_000);
         assertThat(epoch()).isEqualTo(2);
 
-        standby.kill();
+        // Which of the two goes first is a matter of chance.
+        (rig.controllers.ledger.owner().getViewerAddress().equals(STANDBY.toString()) ? standby : third).kill();
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
         assertThat(epoch()).isEqualTo(3);
     }

@@ -85,6 +85,7 @@ public final class MembershipCalls {
                 .setFormat(JsonFiles.FORMAT)
                 .setWallMs(System.currentTimeMillis())
                 .addAllControllers(directory.members().stream()
+                        .filter(member -> !directory.gone().contains(member.id()))
                         .map(MemberAddresses::toMessage)
                         .toList())
                 .setShards(directory.shardCount())

@@ -19,7 +19,7 @@ final class LedgerAdoption {
 
     private final SiteLog log;
     private final SiteHost host;
-    private @Nullable SiteSnapshot offered;
+    private @Nullable FromSite offered;
     private long aheadVersion;
     private long aheadStamp;
     private long aheadUntilMs = Long.MIN_VALUE;
@@ -42,7 +42,7 @@ final class LedgerAdoption {
             aheadUntilMs = host.nowMs() + AHEAD_FOR_MS;
         }
         if (message.hasAdopt() && message.getAdopt().getSite() == log.ledger().site()) {
-            onOffer(origin, message.getAdopt(), speaksForSite);
+            onOffer(origin, message, speaksForSite);
         } else if (origin.link() != null && (host.nowMs() >= nextAskMs || message.hasAttach())) {
             // Every claimant is asked, since only the one that is next in line may answer.
             // It must not use up the owner's turn, whose messages claim nothing.
@@ -68,13 +68,16 @@ final class LedgerAdoption {
         return offered != null;
     }
 
-    /** The site's own ledger, if it is still wanted. It is handed out once. */
+    /** The message with the site's own ledger, if that is still wanted. It is handed out once. */
     @Nullable
-    SiteSnapshot takeOffered() {
-        SiteSnapshot snapshot = offered;
+    FromSite takeOffer() {
+        FromSite offer = offered;
         offered = null;
-        return snapshot != null && isWanted(snapshot.getVersion(), snapshot.getStamp()) && !lacksSettings()
-                ? snapshot
+        return offer != null
+                        && isWanted(
+                                offer.getAdopt().getVersion(), offer.getAdopt().getStamp())
+                        && !lacksSettings()
+                ? offer
                 : null;
     }
 
@@ -85,14 +88,15 @@ final class LedgerAdoption {
                 && log.lineage.stampAt(snapshot.getVersion()) != Lineage.UNKNOWN;
     }
 
-    private void onOffer(ReplicatedSite.Origin origin, SiteSnapshot snapshot, boolean speaksForSite) {
+    private void onOffer(ReplicatedSite.Origin origin, FromSite offer, boolean speaksForSite) {
+        SiteSnapshot snapshot = offer.getAdopt();
         long epoch = log.ledger().owner().getEpoch();
         if (!isPossible(snapshot.getOwner().getEpoch(), epoch)
                 || !isPossible(snapshot.getVersion(), log.ledger().version())) {
             reply(origin, ToSite.newBuilder().setError("the ledger's epoch or version is out of range"));
         } else if (speaksForSite || snapshot.getOwner().getEpoch() >= epoch) {
             // Any other was overtaken on its way: a later owner has gone on from our ledger.
-            offered = snapshot;
+            offered = offer;
         }
     }
 

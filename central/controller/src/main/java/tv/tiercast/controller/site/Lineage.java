@@ -26,9 +26,12 @@ final class Lineage {
         image.addAllStamps(stamps).addAllStampedFrom(firstVersions);
     }
 
-    void clear() {
-        stamps.clear();
-        firstVersions.clear();
+    /** Takes an adopted ledger's last record. Of what came before it nothing is known, unless it is one of ours. */
+    void goOnFrom(long version, long stamp) {
+        int kept = stampAt(version) == stamp ? spansThrough(version) : 0;
+        stamps.size(kept);
+        firstVersions.size(kept);
+        add(version, stamp);
     }
 
     /** Notes the ledger's last record. */
@@ -45,12 +48,8 @@ final class Lineage {
 
     /** For a version past the ledger's, this is the stamp that its leader would give it. */
     long stampAt(long version) {
-        for (int i = stamps.size() - 1; i >= 0; i--) {
-            if (firstVersions.getLong(i) <= version) {
-                return stamps.getLong(i);
-            }
-        }
-        return UNKNOWN;
+        int spans = spansThrough(version);
+        return spans == 0 ? UNKNOWN : stamps.getLong(spans - 1);
     }
 
     /** Whether nothing shows that a site with this record is on another history. It may still be further along this one. */
@@ -62,5 +61,13 @@ final class Lineage {
     /** Whether the site surely is on another history. Past our ledger, a new stamp may be that of the next leader. */
     boolean isLeftBy(long version, long stamp, Ledger ledger) {
         return !agreesWith(version, stamp) && (version <= ledger.version() || stamps.contains(stamp));
+    }
+
+    private int spansThrough(long version) {
+        int spans = stamps.size();
+        while (spans > 0 && firstVersions.getLong(spans - 1) > version) {
+            spans--;
+        }
+        return spans;
     }
 }

@@ -22,6 +22,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.replication.Replica;
@@ -153,14 +154,16 @@ public final class SiteLead {
 
     private @Nullable LogStep nextStep(List<SiteRequest> requests, long wallMs, long commitMs) {
         try {
-            SiteSnapshot offered = site.adoption.takeOffered();
-            if (offered != null) {
-                return launch(
-                        asReport(site.adoption.isPartOfOurs(offered) ? step(emptyRecord()) : adopt(offered, wallMs)));
+            FromSite offer = site.adoption.takeOffer();
+            if (offer != null) {
+                SiteSnapshot own = offer.getAdopt();
+                LogStep step = site.adoption.isPartOfOurs(own) ? step(emptyRecord()) : adopt(own, wallMs);
+                return launch(asReport(step, offer.getAdoptRestsOnDisk()));
             }
             Owner owner = site.claims.nextOwner();
             if (owner != null) {
-                return launch(asReport(step(emptyRecord().setOwner(owner))));
+                // An unreported site is granted only if it has no table at all.
+                return launch(asReport(step(emptyRecord().setOwner(owner)), true));
             }
             SiteRecord.Builder record = site.isUnreported() ? planDeclarations() : plan(requests, wallMs, commitMs);
             return record == null ? null : launch(step(record));
@@ -336,13 +339,28 @@ public final class SiteLead {
         return new LogStep(whole, step.record());
     }
 
-    /** With this step the site's state is known, if it was not. */
-    private @Nullable LogStep asReport(@Nullable LogStep step) {
+    /**
+     * With this step the site's state is known, if it was not.
+     *
+     * @param leaps viewers may have heard numbers that no disk remembers, and would ignore any lower ones
+     */
+    private @Nullable LogStep asReport(@Nullable LogStep step, boolean leaps) {
         if (step == null || !site.isUnreported()) {
             return step;
         }
         long generation = host.node().fleet().originOf(site.id()).getAwaitedIn();
-        return new LogStep(step.encoded().toBuilder().setGeneration(generation).build(), step.record());
+        SiteStep.Builder report = step.encoded().toBuilder().setGeneration(generation);
+        SiteRecord record = step.record();
+        if (leaps && record.getVersion() <= generation) {
+            SiteSnapshot before = report.hasAdopted()
+                    ? report.getAdopted()
+                    : inFlight.ledger().snapshot();
+            record = record.toBuilder().setVersion(generation + 1).build();
+            report.setLeaptFrom(before.getVersion())
+                    .setAdopted(before.toBuilder().setVersion(generation))
+                    .setRecord(record.toByteString());
+        }
+        return new LogStep(report.build(), record);
     }
 
     private SiteRecord.Builder emptyRecord() {

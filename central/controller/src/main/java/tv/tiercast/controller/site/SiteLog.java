@@ -64,8 +64,11 @@ public final class SiteLog {
         if (step.hasAdopted()) {
             tail.keepNewest(0);
             history.adopt(step.getAdopted());
-            lineage.clear();
-            lineage.add(step.getAdopted().getVersion(), step.getAdopted().getStamp());
+            long from = step.hasLeaptFrom()
+                    ? step.getLeaptFrom()
+                    : step.getAdopted().getVersion();
+            lineage.goOnFrom(from, step.getAdopted().getStamp());
+            lineage.add(from + 1, record.getStamp());
             mendId = 0;
         }
         lineage.add(record.getVersion(), record.getStamp());

@@ -3,6 +3,7 @@ package tv.tiercast.replication.mesh;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -177,6 +178,11 @@ final class InboundLinks implements LinkHandler {
         }
         if (caller.getCluster() != self.getCluster()) {
             return "it belongs to another cluster, or was created with other members, shards or settings";
+        }
+        if (Mesh.areTwins(caller.getBornWallMs(), handler.bornWallMs())) {
+            return "its cluster was restored or created on " + Instant.ofEpochMilli(handler.bornWallMs())
+                    + ", and this one on " + Instant.ofEpochMilli(caller.getBornWallMs())
+                    + ". Start the controller whose disk is out of date with an empty folder and --peer";
         }
         return caller.getTo() == self.getFrom() ? "" : "it is controller " + self.getFrom() + ", not " + caller.getTo();
     }

@@ -74,6 +74,11 @@ public final class Mesh {
         lanes.get(PULSE_LANE).every(FailureDetector.TICK_MS, MILLISECONDS, this::pulse);
     }
 
+    /** Whether two controllers whose clusters were created alike belong to different ones all the same. */
+    public static boolean areTwins(long bornWallMs, long otherBornWallMs) {
+        return bornWallMs != otherBornWallMs && bornWallMs != 0 && otherBornWallMs != 0;
+    }
+
     /** The loop of a shard; the control loop for a negative one. */
     public Loop loopOf(int shard) {
         if (shard < 0) {
@@ -166,6 +171,7 @@ public final class Mesh {
     private OutboundLink dial(Address address, Hello hello, Runnable onOpened, BiConsumer<Link, Notice> onNotice) {
         Supplier<Hello> dated = () -> hello.toBuilder()
                 .setDirectoryVersion(handler.directoryVersion())
+                .setBornWallMs(handler.bornWallMs())
                 .build();
         return new OutboundLink(route(address), lanes.get(hello.getLane()), dated, onOpened, onNotice)
                 .start(platform.network());

@@ -30,6 +30,9 @@ public interface MeshHandler {
 
     long directoryVersion();
 
+    /** When the cluster first changed its directory; 0 if that is not known here. */
+    long bornWallMs();
+
     /** Asked for every 100 ms, on one loop, with the time so far that the process has stood still. Empty if it would mislead. */
     Optional<Load> measureLoad(long nowNanos, long stalledNanos);
 

@@ -311,7 +311,8 @@ public final class ClusterNode implements Cluster {
     private void onPeersDirectory(DirectoryState theirs) {
         Directory own = roster.directory();
         boolean theyAreAlone = theirs.getKeepers().getIdsCount() == 1;
-        if (own.version() != 0 && theirs.getCluster() != roster.state().getCluster()) {
+        if ((own.version() != 0 && theirs.getCluster() != roster.state().getCluster())
+                || Mesh.areTwins(theirs.getBornWallMs(), roster.state().getBornWallMs())) {
             LOG.error("A peer belongs to another cluster, or was created with other members, shards or settings");
         } else if (keeper != null && keeper.leads() && Roster.hasOneKeeper(own) && !theyAreAlone) {
             if (!discarding) {
@@ -408,7 +409,7 @@ public final class ClusterNode implements Cluster {
         } else if (message.hasProposeDirectory()) {
             loop().execute(() -> {
                 if (keeper != null) {
-                    keeper.onOffer(message.getProposeDirectory());
+                    keeper.onOffer(dated(message.getProposeDirectory()));
                 }
             });
         } else if (message.hasConfirmQuestion()) {
@@ -418,6 +419,13 @@ public final class ClusterNode implements Cluster {
         } else {
             shards.deliver(from, message);
         }
+    }
+
+    /** A lone keeper may be a founder on an old disk, which must still be able to hear of the real cluster. */
+    private DirectoryState dated(DirectoryState next) {
+        return next.getBornWallMs() == 0 && next.getKeepers().getIdsCount() > 1
+                ? next.toBuilder().setBornWallMs(platform.wallMs()).build()
+                : next;
     }
 
     private void prove(int asker, long question) {
@@ -505,6 +513,11 @@ public final class ClusterNode implements Cluster {
         @Override
         public long directoryVersion() {
             return roster.directory().version();
+        }
+
+        @Override
+        public long bornWallMs() {
+            return roster.state().getBornWallMs();
         }
 
         @Override

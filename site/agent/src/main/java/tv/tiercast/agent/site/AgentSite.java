@@ -155,7 +155,7 @@ public final class AgentSite implements Standing {
         }
         if (message.getWantSnapshot() && shard().isLedThrough(from)) {
             ownerDetector.onAnswer(nowMs);
-            offer.onAsked(from, nowMs);
+            offer.onAsked(from, backlog.trust(), nowMs);
         }
         wake();
     }
@@ -403,6 +403,7 @@ public final class AgentSite implements Standing {
             adopter.send(leaderClient
                     .header(lane.clock().nowMs())
                     .setAdopt(backlog.newest().snapshot())
+                    .setAdoptRestsOnDisk(backlog.trust().restsOnDisk())
                     .setKeptKeys(keyring.kept())
                     .build());
         }

@@ -2,6 +2,7 @@ package tv.tiercast.agent.site;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.Installer;
+import tv.tiercast.agent.gate.TableTrust;
 import tv.tiercast.agent.link.ControllerLink;
 
 /**
@@ -23,8 +24,10 @@ final class LedgerOffer {
     }
 
     /** The leader asks again for as long as it lacks the ledger, so a question that comes at a bad time is dropped. */
-    void onAsked(ControllerLink leader, long nowMs) {
-        if (installer.inStep() && (ownership.owned() || ownerDetector.cause(nowMs) != null)) {
+    void onAsked(ControllerLink leader, TableTrust trust, long nowMs) {
+        if (installer.inStep()
+                && trust != TableTrust.AWAITING_STANDBY
+                && (ownership.owned() || ownerDetector.cause(nowMs) != null)) {
             adopter = leader;
             epoch = ownership.owned() ? ownership.epoch() : ownership.highestEpoch() + 1;
             installer.readTable(epoch);
