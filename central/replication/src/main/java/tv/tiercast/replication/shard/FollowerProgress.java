@@ -138,7 +138,8 @@ final class FollowerProgress {
         if (isSendingSnapshot() || lacksNothing) {
             answeredMs = shard.nowMs();
         }
-        probeDue |= shard.nowMs() - answeredMs > ANSWER_MS;
+        // An answer waits for up to two syncs, and until a probe has its own nothing is sent ahead.
+        probeDue |= shard.nowMs() - answeredMs > ANSWER_MS + 2 * Math.min(writeMs, ANSWER_MS);
         probeIfDue();
     }
 
