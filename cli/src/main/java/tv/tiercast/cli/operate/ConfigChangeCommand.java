@@ -14,12 +14,12 @@ import tv.tiercast.runtime.OperationFailedException;
 abstract class ConfigChangeCommand extends ClientCommand {
     private static final int SHOWN_CHANGES = 40;
 
-    @Option(names = "--every-site", description = WhatIfCommand.EVERY_SITE)
+    @Option(names = "--every-site", hidden = true)
+    @SuppressWarnings("unused") // scripts may still give it
     private boolean everySite;
 
     ConfigPreview preview(OperatorClient client, ConfigChange.Builder change) {
-        return client.call(
-                Endpoints.CONFIG_PREVIEW, change.setEverySite(everySite).build());
+        return client.call(Endpoints.CONFIG_PREVIEW, change.setEverySite(true).build());
     }
 
     static void print(ConfigPreview preview, Screen screen) {

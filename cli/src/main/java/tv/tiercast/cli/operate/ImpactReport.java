@@ -38,10 +38,6 @@ final class ImpactReport {
             screen.line("The need is an estimate: " + Screen.count(total.getUnmeasured())
                     + " of the viewers have no fresh measurement.");
         }
-        if (impact.getSitesReplanned() < impact.getSites()) {
-            screen.line("These totals are estimated from " + impact.getSitesReplanned()
-                    + " of the sites; --every-site replans them all.");
-        }
         if (total.getMoved() > 0) {
             printDetail(impact, screen);
         }

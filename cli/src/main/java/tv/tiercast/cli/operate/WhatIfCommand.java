@@ -18,12 +18,11 @@ import tv.tiercast.api.wire.Endpoints;
         footerHeading = "%nExamples:%n",
         footer = {"  tiercast whatif 3 250", "  tiercast whatif --region north 30%%"})
 public final class WhatIfCommand extends ClientCommand {
-    static final String EVERY_SITE = "Replan every site concerned, however long it takes, in place of a sample.";
-
     @Mixin
     private BudgetFigure figure;
 
-    @Option(names = "--every-site", description = EVERY_SITE)
+    @Option(names = "--every-site", hidden = true)
+    @SuppressWarnings("unused") // scripts may still give it
     private boolean everySite;
 
     @Option(
@@ -37,7 +36,7 @@ public final class WhatIfCommand extends ClientCommand {
     int run(OperatorClient client) {
         WhatIfRequest request = WhatIfRequest.newBuilder()
                 .addBudgets(figure.entry())
-                .setEverySite(everySite)
+                .setEverySite(true)
                 .setSource(source == null ? "" : source)
                 .build();
         return show(client.call(Endpoints.WHAT_IF, request), ImpactReport::print);

@@ -81,12 +81,7 @@ public final class ConfigCalls {
         return ConfigPreview.newBuilder()
                 .setBaseVersion(present.config().getVersion())
                 .addAllChanges(NetworkDiff.between(present.config(), next.config()))
-                .setImpact(replanner.impact(
-                        present,
-                        affected,
-                        sameLineup ? present.lineup() : next.lineup(),
-                        budget,
-                        change.getEverySite()))
+                .setImpact(replanner.impact(present, affected, sameLineup ? present.lineup() : next.lineup(), budget))
                 .build();
     }
 

@@ -2,17 +2,13 @@ package tv.tiercast.api.service;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import tv.tiercast.api.model.Impact;
@@ -32,8 +28,6 @@ import tv.tiercast.runtime.SiteSet;
  * of the sites on the calling thread, one at a time, so shards and viewers do not notice.
  */
 public final class Replanner {
-    private static final long TIME_ALLOWED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int ALWAYS_REPLANNED = 30;
     private static final int COPIES_AHEAD = 8;
     private static final Comparator<SiteImpact> WORST_FIRST = Comparator.comparingLong(SiteImpact::getParked)
             .thenComparingLong(SiteImpact::getLowered)
@@ -85,37 +79,23 @@ public final class Replanner {
                     ? declaredKbps
                     : Math.min(declaredKbps, index.site(site).getUplinkKbps());
         };
-        Impact impact = impact(index, figures.keySet(), index.lineup(), budget, request.getEverySite());
-        // A site outside the sample is judged by its figure alone.
-        impact.getBySiteList().forEach(site -> figures.put(site.getSite(), OptionalLong.of(site.getBudgetKbps())));
-        int[] aboveNormal = figures.entrySet().stream()
-                .filter(figure -> figure.getValue().orElse(0) > Budgets.baseKbps(index.site(figure.getKey())))
-                .mapToInt(Map.Entry::getKey)
-                .toArray();
+        Impact impact = impact(index, figures.keySet(), index.lineup(), budget);
+        SiteSet aboveNormal = SiteSet.of(impact.getBySiteList().stream()
+                .filter(site -> site.getBudgetKbps() > Budgets.baseKbps(index.site(site.getSite())))
+                .mapToInt(SiteImpact::getSite));
         return impact.toBuilder()
-                .setAboveNormal(
-                        aboveNormal.length == 0
-                                ? ""
-                                : SiteSet.of(Arrays.stream(aboveNormal)).toString())
+                .setAboveNormal(aboveNormal.size() == 0 ? "" : aboveNormal.toString())
                 .build();
     }
 
-    /** Replans the sites in a shuffled order, until time is up unless {@code everySite}, and scales the totals up. */
-    Impact impact(SiteIndex index, Set<Integer> sites, Lineup lineup, NextBudget budget, boolean everySite) {
+    /** Replans every one of the sites: a sample would miss the one at which viewers are parked. */
+    Impact impact(SiteIndex index, Set<Integer> sites, Lineup lineup, NextBudget budget) {
         List<SiteSummary> order = new ArrayList<>(fleet.view().sites());
         order.removeIf(site -> !sites.contains(site.getSite()));
-        order.sort(Comparator.comparingInt(SiteSummary::getSite));
-        Collections.shuffle(order, new Random(0));
-        // Sites with an audience come first: the others have nothing to move.
-        order.sort(Comparator.comparing(site -> site.getViewers() == 0));
-        long startNanos = System.nanoTime();
         List<SiteReplan> done = new ArrayList<>();
         Iterator<SiteSummary> toCopy = order.iterator();
         Queue<Supplier<ShardQueries.Answer>> copies = new ArrayDeque<>();
         for (SiteSummary site : order) {
-            if (!everySite && done.size() >= ALWAYS_REPLANNED && System.nanoTime() - startNanos > TIME_ALLOWED_NANOS) {
-                break;
-            }
             while (copies.size() < COPIES_AHEAD && toCopy.hasNext()) {
                 copies.add(shards.copy(toCopy.next().getSite(), false));
             }
@@ -126,46 +106,40 @@ public final class Replanner {
             }
             done.add(new SiteReplan(site, copy.reply().getCopy(), index.lineup(), lineup, budget));
         }
-        return summarise(done, order);
+        return summarise(done);
     }
 
-    private static Impact summarise(List<SiteReplan> done, List<SiteSummary> all) {
+    private static Impact summarise(List<SiteReplan> done) {
         List<SiteImpact> sites =
                 done.stream().map(SiteReplan::impact).sorted(WORST_FIRST).toList();
-        double scale = (double) Math.max(1, viewers(all)) / (double) Math.max(1, viewers(all.subList(0, done.size())));
-        double siteScale = (double) all.size() / Math.max(1, done.size());
         Impact.Builder impact = Impact.newBuilder()
-                .setSites(all.size())
+                .setSites(done.size())
                 .setSitesReplanned(done.size())
                 .addAllBySite(sites);
         impact.getTotalBuilder()
-                .setViewers(sum(sites, SiteImpact::getViewers, scale))
-                .setMoved(sum(sites, SiteImpact::getMoved, scale))
-                .setLowered(sum(sites, SiteImpact::getLowered, scale))
-                .setRaised(sum(sites, SiteImpact::getRaised, scale))
-                .setParked(sum(sites, SiteImpact::getParked, scale))
-                .setBudgetKbps(sum(sites, SiteImpact::getBudgetKbps, siteScale))
-                .setBudgetNowKbps(sum(sites, SiteImpact::getBudgetNowKbps, siteScale))
-                .setUnmeasured(sum(sites, SiteImpact::getUnmeasured, scale))
-                .setCommittedNowKbps(sum(sites, SiteImpact::getCommittedNowKbps, scale))
-                .setCommittedKbps(sum(sites, SiteImpact::getCommittedKbps, scale))
-                .setNeedKbps(sum(sites, SiteImpact::getNeedKbps, scale));
+                .setViewers(sum(sites, SiteImpact::getViewers))
+                .setMoved(sum(sites, SiteImpact::getMoved))
+                .setLowered(sum(sites, SiteImpact::getLowered))
+                .setRaised(sum(sites, SiteImpact::getRaised))
+                .setParked(sum(sites, SiteImpact::getParked))
+                .setBudgetKbps(sum(sites, SiteImpact::getBudgetKbps))
+                .setBudgetNowKbps(sum(sites, SiteImpact::getBudgetNowKbps))
+                .setUnmeasured(sum(sites, SiteImpact::getUnmeasured))
+                .setCommittedNowKbps(sum(sites, SiteImpact::getCommittedNowKbps))
+                .setCommittedKbps(sum(sites, SiteImpact::getCommittedKbps))
+                .setNeedKbps(sum(sites, SiteImpact::getNeedKbps));
         for (int each = 0; each < Priorities.COUNT; each++) {
             int rank = each;
             impact.addByPriorityBuilder()
                     .setPriority(Priorities.ofRank(rank))
-                    .setViewers(sum(done, site -> site.viewers(rank), scale))
-                    .setLowered(sum(done, site -> site.lowered(rank), scale))
-                    .setParked(sum(done, site -> site.parked(rank), scale));
+                    .setViewers(sum(done, site -> site.viewers(rank)))
+                    .setLowered(sum(done, site -> site.lowered(rank)))
+                    .setParked(sum(done, site -> site.parked(rank)));
         }
         return impact.build();
     }
 
-    private static long viewers(List<SiteSummary> sites) {
-        return sum(sites, SiteSummary::getViewers, 1);
-    }
-
-    private static <T> long sum(List<T> items, ToLongFunction<T> figure, double scale) {
-        return Math.round((double) items.stream().mapToLong(figure).sum() * scale);
+    private static <T> long sum(List<T> items, ToLongFunction<T> figure) {
+        return items.stream().mapToLong(figure).sum();
     }
 }
