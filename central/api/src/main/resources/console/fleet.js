@@ -7,9 +7,9 @@ import {applied, condition, CONDITIONS, count, percent, rate, siteName} from './
 import {siteMap} from './site-map.js';
 
 const ROWS_AT_A_TIME = 50;
-const SITE_LIST = /^\d+(-\d+)?(,\d+(-\d+)?)*$/;
+const SITE_LIST = /^\d+(-\d+(\/\d+)?)?(,\d+(-\d+(\/\d+)?)?)*$/;
 
-/** `chosen` is a list of sites such as "3,10-19", to start the filter with. */
+/** `chosen` is a list of sites such as "3,10-19,100-199/4", to start the filter with. Names that contain it do not match. */
 export function fleetPage(caller, chosen = '') {
   const alarms = el('div', {class: 'alarms'});
   const tiles = el('div', {class: 'tiles'});
@@ -29,9 +29,10 @@ export function fleetPage(caller, chosen = '') {
 
   function showList() {
     const wanted = filter.value.trim().toLowerCase();
-    const ranges = SITE_LIST.test(wanted) ? wanted.split(',').map(range => range.split('-').map(Number)) : [];
-    const matching = sites.filter(site => ranges.some(([first, last = first]) => first <= site.site && site.site <= last)
-      || [site.name, site.region, CONDITIONS[site.condition][0]].some(text => text.toLowerCase().includes(wanted)));
+    const ranges = SITE_LIST.test(wanted) ? wanted.split(',').map(range => range.split(/[-/]/).map(Number)) : [];
+    const isListed = ({site}) => ranges.some(([first, last = first, step = 1]) => first <= site && site <= last && (site - first) % step === 0);
+    const isNamed = site => [site.name, site.region, CONDITIONS[site.condition][0]].some(text => text.toLowerCase().includes(wanted));
+    const matching = sites.filter(chosen && wanted === chosen ? isListed : site => isListed(site) || isNamed(site));
     show(list, matching.length ? siteTable(matching.slice(0, rows)) : el('p', {class: 'muted'}, 'No sites.'));
     more.hidden = matching.length <= rows;
   }

@@ -11,7 +11,7 @@ import {viewerPage} from './viewer.js';
 const PAGES = [
   [/^#\/site\/(\d+)$/, sitePage],
   [/^#\/viewer\/(\d+)(?:\/(\d+))?$/, viewerPage],
-  [/^#\/sites\/([\d,-]+)$/, fleetPage],
+  [/^#\/sites\/([\d,/-]+)$/, fleetPage],
   [/^#\/controllers$/, controllersPage],
   [/^#\/audit$/, auditPage],
   [/^/, fleetPage],

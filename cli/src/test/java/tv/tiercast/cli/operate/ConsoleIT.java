@@ -168,6 +168,9 @@ class ConsoleIT {
         browser.click(".alarm a[href='#/sites/1,3']");
         LocalCluster.eventually(
                 () -> assertThat(count(browser, "#sites tbody tr")).isEqualTo(2));
+        browser.script("location.hash = '#/sites/0-3/3'");
+        browser.shows("#sites tbody tr", "harbour");
+        assertThat(count(browser, "#sites tbody tr")).as("every third site").isEqualTo(2);
         cluster.tiercast.run("budget", "1,3", "--withdraw");
     }
 

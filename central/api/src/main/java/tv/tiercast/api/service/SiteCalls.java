@@ -52,7 +52,7 @@ public final class SiteCalls {
                 .setController(answer.controller())
                 .setVersion(state.getVersion())
                 .setInstalledVersion(state.getInstalledVersion())
-                .setBudgetPending(state.getBudgetPending())
+                .setBudgetPending(state.getBudgetPending() || state.getAgent().isEmpty() || state.getUnreported())
                 .setAgent(state.getAgent())
                 .setSentBytes(state.getSentBytes())
                 .setBudget(copy.getLedger().getBudget())

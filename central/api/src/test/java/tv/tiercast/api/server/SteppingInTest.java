@@ -108,6 +108,17 @@ class SteppingInTest {
     }
 
     @Test
+    void aBudgetIsPendingAtASiteThatNoAgentHasClaimed() {
+        cut("early", 1);
+        assertThat(cluster.get("/v1/sites/0").json().get("budget_pending").asBoolean())
+                .isTrue();
+        cluster.call(
+                "POST",
+                "/v1/budgets",
+                "{'source': 'early', 'sequence': 2, 'budgets': [{'site': 0, 'withdraw': true}]}");
+    }
+
+    @Test
     void aPreviewNamesTheSitesThatWouldGoAboveNormal() {
         JsonNode impact = cluster.call(
                         "POST", "/v1/whatif", "{'source': 'noc', 'budgets': [{'sites': '0-1', 'kbps': 900000}]}")
