@@ -13,17 +13,26 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.DiskFile;
 import tv.tiercast.runtime.Folders;
 import tv.tiercast.runtime.OperationFailedException;
 
-/** A folder of the file system, locked while it is open. */
+/**
+ * A folder of the file system, locked while it is open. Its files hold ticket keys, so only their owner may read them.
+ * The folder's own mode is left alone, since a slip may have named one that others need.
+ */
 final class RealDisk implements Disk, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(RealDisk.class);
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rw-------");
     private static final String LOCK = ".lock";
     private static final int SCRATCH_BYTES = 64 << 10;
 
@@ -51,9 +60,23 @@ final class RealDisk implements Disk, Closeable {
 
     @Override
     public DiskFile open(String name) throws IOException {
-        FileChannel channel = FileChannel.open(folder.resolve(name), CREATE, READ, WRITE);
+        Path file = folder.resolve(name);
+        FileChannel channel =
+                FileChannel.open(file, Set.of(CREATE, READ, WRITE), PosixFilePermissions.asFileAttribute(OWNER_ONLY));
         open.add(channel);
+        closeToOthers(file);
         return new OpenFile(name, channel);
+    }
+
+    /** For a file that was copied here, or that an earlier release made. */
+    private static void closeToOthers(Path file) {
+        try {
+            if (!OWNER_ONLY.containsAll(Files.getPosixFilePermissions(file))) {
+                Files.setPosixFilePermissions(file, OWNER_ONLY);
+            }
+        } catch (IOException e) {
+            LOG.warn("{} may hold keys, and cannot be closed to other users: {}", file, e.toString());
+        }
     }
 
     @Override
@@ -70,6 +93,7 @@ final class RealDisk implements Disk, Closeable {
     @Override
     public void rename(String from, String to) throws IOException {
         Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        closeToOthers(folder.resolve(to)); // a file may be set aside unread
     }
 
     @Override
