@@ -13,6 +13,7 @@ import tv.tiercast.cli.Warnings;
 import tv.tiercast.config.table.CatalogTable;
 import tv.tiercast.config.table.ViewerTable;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkFilter;
@@ -87,6 +88,6 @@ public final class PlanCommand implements Runnable {
                 network.addChannels(channel.config());
             }
         }
-        return Lineup.of(network.build());
+        return Lineup.of(CodecRule.settle(network.build()));
     }
 }

@@ -36,6 +36,29 @@ class OfflineCommandsTest {
     }
 
     @Test
+    void planKeepsADeviceToOneCodecAsALiveSiteDoes() throws IOException {
+        Path catalog = Files.writeString(folder.resolve("channels.csv"), """
+                channel,kbps,height,fps,codec
+                news,800,360,25,h264
+                news,2500,720,25,h264
+                news,4500,1080,50,hevc
+                """);
+        Path viewers = Files.writeString(folder.resolve("viewers.csv"), """
+                viewer,channel,device,priority,bandwidth_kbps,loss_percent
+                anna,news,tv,standard,50000,0
+                """);
+
+        assertThat(run("plan", viewers.toString(), "--catalog", catalog.toString(), "--budget-mbps", "50", "--json"))
+                .isZero();
+
+        assertThat(new ObjectMapper()
+                        .readTree(out.toString())
+                        .at("/viewers/0/options")
+                        .findValuesAsText("kbps"))
+                .containsExactly("800", "2500");
+    }
+
+    @Test
     void aParkedViewerHasNoRateAndNoScore() throws IOException {
         JsonNode plan = plan("0.399");
 
