@@ -1,5 +1,6 @@
 package tv.tiercast.cli.operate;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import tv.tiercast.api.model.TokenList;
 import tv.tiercast.api.model.TokenName;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
+import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.keys.SecretFiles;
 
 @Command(
         name = "access",
@@ -80,11 +83,21 @@ public final class AccessCommand {
         int run(OperatorClient client) {
             Token request =
                     Token.newBuilder().setName(name).setRole(powers.role()).build();
-            Token made = client.call(Endpoints.TOKEN_ADD, request);
             if (profile == null) {
-                return show(made, (token, screen) -> screen.line(token.getToken()));
+                return show(
+                        client.call(Endpoints.TOKEN_ADD, request), (token, screen) -> screen.line(token.getToken()));
             }
-            ClientProfile.load(cluster.file()).withToken(made.getToken()).save(profile);
+            SecretFiles.requireWritable(profile);
+            ClientProfile own = ClientProfile.load(cluster.file()).distrusting(client.call(Endpoints.REVOCATIONS));
+            Token made = client.call(Endpoints.TOKEN_ADD, request);
+            try {
+                own.withToken(made.getToken()).save(profile);
+            } catch (UncheckedIOException e) {
+                throw new OperationFailedException(
+                        "the token was made, but is lost; revoke it with 'tiercast access revoke " + name + "'. "
+                                + profile + " cannot be written: " + e.getMessage(),
+                        e);
+            }
             return show(request, (token, screen) -> screen.line("Wrote " + profile));
         }
     }

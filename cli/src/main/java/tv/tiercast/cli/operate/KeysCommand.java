@@ -2,6 +2,7 @@ package tv.tiercast.cli.operate;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,11 +14,11 @@ import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.cli.Screen;
+import tv.tiercast.cli.Warnings;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
-import tv.tiercast.runtime.keys.Credentials;
 
 @Command(
         name = "keys",
@@ -115,23 +116,26 @@ public final class KeysCommand {
                             description = "How long the certificates last.")
                     int days) {
         ClusterKeys keys = ClusterKeys.open(folder);
-        (names == null ? keys.nodes() : names).forEach(name -> say(keys.renew(name, days) + "  renewed"));
+        List<String> chosen = names != null
+                ? names
+                : keys.nodes(new Warnings(spec)).stream().map(Identity::name).toList();
+        chosen.forEach(name -> say(keys.renew(name, days) + "  renewed"));
     }
 
     @Command(name = "list", description = "Lists the nodes' certificates, and when they expire.")
     void list(@Parameters(paramLabel = "DIR", description = FOLDER) Path folder) {
-        List<Credentials> nodes = ClusterKeys.open(folder).nodes().stream()
-                .map(name -> Credentials.load(folder.resolve(name)))
-                .toList();
+        ClusterKeys keys = ClusterKeys.open(folder);
+        Warnings warnings = new Warnings(spec);
+        List<Identity> nodes = keys.nodes(warnings);
+        nodes.stream()
+                .map(node -> keys.damage(node.name()))
+                .filter(Objects::nonNull)
+                .forEach(warnings);
         say(new Screen()
                 .table(
                         "NAME|ROLE|SITES|EXPIRES",
                         nodes,
-                        node -> List.of(
-                                node.identity().name(),
-                                Screen.words(node.identity().role()),
-                                node.identity().sites(),
-                                node.notAfter()))
+                        node -> List.of(node.name(), Screen.words(node.role()), node.sites(), node.expires()))
                 .toString()
                 .stripTrailing());
     }

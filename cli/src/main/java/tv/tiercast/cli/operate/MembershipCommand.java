@@ -89,10 +89,7 @@ abstract class MembershipCommand extends ClientCommand {
         if (!members.contains(member)) {
             client.call(Endpoints.CONTROLLER_ADD, MemberAddresses.toMessage(member));
         }
-        Path folder = keys.controllerKeys(member.id());
-        if (!Files.exists(folder)) {
-            keys.enrolController(member);
-        }
+        Path folder = keys.enrolController(member);
         keys.listInProfiles(members(updateProfile(client)));
         String peers = living.stream()
                 .filter(other -> !other.equals(member))

@@ -1,6 +1,7 @@
 package tv.tiercast.cli.operate;
 
 import com.google.common.primitives.Ints;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -10,9 +11,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.RevocationList;
 import tv.tiercast.api.model.SignedRevocation;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.keys.Revocation;
 
 @Command(
@@ -40,7 +43,8 @@ final class RevokeCertificateCommand extends ClientCommand {
     @Override
     OperatorClient connect() {
         ClientProfile all = ClientProfile.load(cluster.file());
-        Integer controller = name.startsWith("controller-") ? Ints.tryParse(name.replace("controller-", "")) : null;
+        Integer controller =
+                name.startsWith("controller-") ? Ints.tryParse(name.replaceAll("controller-|/", "")) : null;
         return new OperatorClient(
                 controller == null || all.contents().getControllersCount() == 1 ? all : all.without(controller));
     }
@@ -48,16 +52,40 @@ final class RevokeCertificateCommand extends ClientCommand {
     @Override
     int run(OperatorClient client) {
         Path folder = keys != null ? keys : cluster.file().toAbsolutePath().resolveSibling("");
-        Revocation revocation = ClusterKeys.open(folder).revoke(name, keepNewest);
+        ClusterKeys clusterKeys = ClusterKeys.open(folder);
+        Revocation revocation = clusterKeys.revoke(name, keepNewest);
         SignedRevocation request =
                 SignedRevocation.newBuilder().setRevocation(revocation.toText()).build();
-        return show(client.call(Endpoints.REVOCATION_ADD, request), (all, screen) -> {
+        RevocationList revoked = client.call(Endpoints.REVOCATION_ADD, request);
+        clusterKeys.profiles().forEach(file -> noteIn(file, revoked));
+        noteIn(cluster.file(), revoked);
+        return show(revoked, (all, screen) -> {
             screen.line("Revoked the certificates of " + name + " issued before " + revocation.issuedBefore() + ".");
             if (!keepNewest) {
                 screen.line("To bring it back: tiercast keys renew " + folder + " " + name);
             }
             screen.line("A thief of any key but a monitor's can have read ticket keys: rotate those too.");
+            if (revocation.name().startsWith("controller-")) {
+                screen.line(
+                        "This profile and those in " + folder + " send it no more tokens. Replace all other profiles"
+                                + " with 'tiercast access grant NAME --profile FILE', and revoke the old tokens.");
+            }
         });
+    }
+
+    private static void noteIn(Path file, RevocationList revoked) {
+        ClientProfile profile = ClientProfile.load(file);
+        ClientProfile warned = profile.distrusting(revoked);
+        try {
+            if (!warned.equals(profile)) {
+                warned.save(file);
+            }
+        } catch (UncheckedIOException e) {
+            throw new OperationFailedException(
+                    "the certificates are revoked, but " + file + " still trusts them, as it cannot be written: "
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     @Command(name = "revocations", description = "Lists the nodes whose earlier certificates are revoked.")

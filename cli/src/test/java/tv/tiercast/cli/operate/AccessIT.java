@@ -24,6 +24,9 @@ class AccessIT {
             Distribution tiercast = cluster.tiercast;
             try (ViewerCrowd crowd = new ViewerCrowd(cluster)) {
                 crowd.gather();
+                tiercast.start("access", "grant", "billing", "--profile", cluster.keys)
+                        .ends(2)
+                        .says("is a folder");
                 tiercast.run("access", "grant", "billing", "--subscriber-system", "--profile", "billing.json");
                 tiercast.start("backup", "stolen.json", "--cluster", "billing.json")
                         .ends(1)

@@ -4,9 +4,15 @@ import com.google.common.net.InetAddresses;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Profile;
 import tv.tiercast.api.model.ProfileController;
+import tv.tiercast.api.model.RevocationList;
+import tv.tiercast.api.model.RevokedName;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
@@ -73,6 +79,19 @@ public record ClientProfile(Profile contents) {
 
     public ClientProfile withToken(String token) {
         return new ClientProfile(contents.toBuilder().setToken(token).build());
+    }
+
+    /** Adds the revocations of controllers to those that it has. No other node is ever sent a token. */
+    public ClientProfile distrusting(RevocationList revocations) {
+        Map<String, Long> beforeMsByName = Stream.of(contents.getDistrusted(), revocations)
+                .flatMap(list -> list.getRevokedList().stream())
+                .filter(revoked -> revoked.getName().startsWith("controller-"))
+                .collect(Collectors.toMap(
+                        RevokedName::getName, RevokedName::getIssuedBeforeWallMs, Math::max, TreeMap::new));
+        Profile.Builder next = contents.toBuilder().clearDistrusted();
+        beforeMsByName.forEach((name, wallMs) ->
+                next.getDistrustedBuilder().addRevokedBuilder().setName(name).setIssuedBeforeWallMs(wallMs));
+        return new ClientProfile(next.build());
     }
 
     public ClientProfile without(int controller) {

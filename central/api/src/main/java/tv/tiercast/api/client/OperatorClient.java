@@ -73,7 +73,7 @@ public final class OperatorClient implements AutoCloseable {
     private volatile int preferred;
 
     public OperatorClient(ClientProfile profile) {
-        SSLSocketFactory sockets = Trust.only(profile.contents().getCa()).getSocketFactory();
+        SSLSocketFactory sockets = Trust.only(profile.contents()).getSocketFactory();
         profile.contents()
                 .getControllersList()
                 .forEach(listed -> controllers.add(new Connection(

@@ -1,20 +1,29 @@
 package tv.tiercast.api.setup;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.model.Founding;
 import tv.tiercast.api.model.Role;
@@ -29,6 +38,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.keys.Certificates;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
 import tv.tiercast.runtime.keys.Revocation;
@@ -50,6 +60,7 @@ public final class ClusterKeys {
     static final String FOUNDING = "founding.json";
 
     private static final String AUTHORITY = "ca";
+    private static final String LOCK = ".keys-lock";
 
     private final Path folder;
     private final Pki pki;
@@ -82,7 +93,8 @@ public final class ClusterKeys {
         List<TicketKey> masters = List.of(MasterKeys.generate(1, new SecureRandom()::nextLong));
         MasterKeys.write(folder.resolve(MasterKeys.FILE_NAME), masters);
         for (Member member : controllers) {
-            Path own = keys.enrolController(member);
+            Path own = keys.enrol(
+                    Identity.Role.CONTROLLER, controllerName(member.id()), SiteSet.ALL, MemberAddresses.hosts(member));
             JsonFiles.write(own.resolve(FOUNDING), founding.build());
             MasterKeys.write(own.resolve(MasterKeys.FILE_NAME), masters);
         }
@@ -93,8 +105,15 @@ public final class ClusterKeys {
         return folder.resolve(controllerName(id));
     }
 
+    /** A controller that has whole keys keeps them. */
     public Path enrolController(Member member) {
-        return enrol(Identity.Role.CONTROLLER, controllerName(member.id()), SiteSet.ALL, MemberAddresses.hosts(member));
+        String name = controllerName(member.id());
+        return locked(() -> damage(name) == null
+                ? folder.resolve(name)
+                : issue(
+                        new Identity(Identity.Role.CONTROLLER, name, SiteSet.ALL),
+                        MemberAddresses.hosts(member),
+                        DEFAULT_DAYS));
     }
 
     /** Returns the folder to give that node as {@code --keys}. */
@@ -107,16 +126,16 @@ public final class ClusterKeys {
             throw new BadInputException("a node's name is 1 to 64 letters, digits, '.', '_' or '-', starts with a"
                     + " letter or digit, and is not '" + AUTHORITY + "'; '" + identity.name() + "' will not do");
         }
-        Path out = folder.resolve(identity.name());
-        pki.issue(identity, hosts, days, out);
-        return out;
+        return locked(() -> issue(identity, hosts, days));
     }
 
-    /** Gives a node a new key and certificate, with the role, sites and hosts that it had. */
+    /** Gives a node a new key and certificate, with the role, sites and hosts that it had. Its old key may be missing. */
     public Path renew(String name, int days) {
-        Credentials old = Credentials.load(folder.resolve(name));
-        awaitSecondAfter(old.identity().issued());
-        return enrol(old.identity(), hostsOf(old), days);
+        return locked(() -> {
+            Identity old = identity(name);
+            awaitSecondAfter(old.issued());
+            return issue(old, hostsOf(Credentials.certificateIn(folder.resolve(name))), days);
+        });
     }
 
     /**
@@ -125,28 +144,41 @@ public final class ClusterKeys {
      * @param keepNewest also spare the one that is in this folder
      */
     public Revocation revoke(String name, boolean keepNewest) {
-        if (!nodes().contains(name)) {
-            throw new BadInputException(folder + " has no node named '" + name + "'; 'tiercast keys list' names them");
-        }
-        Instant newest = Credentials.load(folder.resolve(name)).identity().issued();
+        Identity node = identity(name);
+        Instant newest = node.issued();
         if (keepNewest) {
-            return pki.revoke(name, newest);
+            // After half a renewal, the certificate in the folder is the very one that was to go.
+            String damage = damage(name);
+            if (damage != null) {
+                throw new BadInputException(damage);
+            }
+            return pki.revoke(node.name(), newest);
         }
         Instant last = Comparators.max(newest, Instant.now().truncatedTo(ChronoUnit.SECONDS));
         awaitSecondAfter(last);
-        return pki.revoke(name, last.plusSeconds(1));
+        return pki.revoke(node.name(), last.plusSeconds(1));
     }
 
-    /** The names of the enrolled nodes, controllers included. */
-    public List<String> nodes() {
-        try (Stream<Path> children = Files.list(folder)) {
-            return children.filter(child -> Files.exists(child.resolve(Credentials.AUTHORITY)))
-                    .map(child -> child.getFileName().toString())
-                    .filter(name -> !name.equals(AUTHORITY))
-                    .sorted()
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /** The enrolled nodes, controllers included. Any other folder of keys, such as a copy, is left out with a warning. */
+    public List<Identity> nodes(Consumer<String> warnings) {
+        List<Identity> nodes = new ArrayList<>();
+        for (String name : keyFolders()) {
+            try {
+                nodes.add(identity(name));
+            } catch (BadInputException e) {
+                warnings.accept("left out: " + e.getMessage());
+            }
+        }
+        return nodes;
+    }
+
+    /** Why a node could not start with its folder, or null if it could. */
+    public @Nullable String damage(String name) {
+        try {
+            Credentials.load(folder.resolve(name));
+            return null;
+        } catch (BadInputException e) {
+            return e.getMessage() + "; 'tiercast keys renew " + folder + " " + name + "' makes new keys";
         }
     }
 
@@ -158,12 +190,60 @@ public final class ClusterKeys {
         return folder.resolve("read-only.json");
     }
 
-    /** Keeps this folder's profiles, where they still are, pointing at the cluster's controllers. */
+    /** Those of this folder's profiles that are still there. */
+    public List<Path> profiles() {
+        return Stream.of(profile(), readOnlyProfile()).filter(Files::exists).toList();
+    }
+
+    /** Keeps this folder's profiles pointing at the cluster's controllers. */
     public void listInProfiles(List<Member> controllers) {
-        Stream.of(profile(), readOnlyProfile())
-                .filter(Files::exists)
+        profiles()
                 .forEach(file ->
                         ClientProfile.load(file).withControllers(controllers).save(file));
+    }
+
+    /** A folder is a node's only under the name on its certificate, which is the name that links and revocations go by. */
+    private Identity identity(String name) {
+        Path own = folder.resolve(name);
+        if (!Files.isDirectory(own)) {
+            throw new BadInputException(folder + " has no node named '" + name + "'; 'tiercast keys list' names them");
+        }
+        Identity identity = Certificates.identityOf(Credentials.certificateIn(own));
+        if (!own.normalize().equals(folder.resolve(identity.name()).normalize())) {
+            throw new BadInputException(
+                    own + " is no node of its own: it holds a certificate of '" + identity.name() + "'");
+        }
+        return identity;
+    }
+
+    private List<String> keyFolders() {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.filter(child -> Files.exists(child.resolve(Credentials.AUTHORITY)))
+                    .map(child -> child.getFileName().toString())
+                    .filter(name -> !name.equals(AUTHORITY) && !name.startsWith("."))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path issue(Identity identity, List<String> hosts, int days) {
+        Path out = folder.resolve(identity.name());
+        pki.issue(identity, hosts, days, out);
+        return out;
+    }
+
+    /** Two writers at once could leave the key of one beside the certificate of the other. */
+    private Path locked(Supplier<Path> writer) {
+        synchronized (ClusterKeys.class) { // a file lock keeps out only other processes
+            try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
+                lock.lock();
+                return writer.get();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     private TokenHash newProfile(Path file, List<Member> controllers, String name, Role role) {
@@ -187,10 +267,10 @@ public final class ClusterKeys {
         return "controller-" + id;
     }
 
-    private static List<String> hostsOf(Credentials credentials) {
+    private static List<String> hostsOf(X509Certificate certificate) {
         Set<Integer> dnsAndIp = Set.of(2, 7);
         try {
-            return credentials.material().certificate().getSubjectAlternativeNames().stream()
+            return certificate.getSubjectAlternativeNames().stream()
                     .filter(name -> dnsAndIp.contains(name.get(0)))
                     .map(name -> name.get(1).toString())
                     .toList();

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.client.ClientProfile;
@@ -40,7 +41,9 @@ class SetupTest {
                 .isEqualTo("rw-------");
         assertThat(Files.readString(keys.controllerKeys(0).resolve(ClusterKeys.FOUNDING)))
                 .doesNotContain(profile.contents().getToken());
-        assertThat(keys.nodes()).containsExactly("controller-0", "controller-1", "controller-2");
+        assertThat(keys.nodes(Assertions::fail))
+                .extracting(Identity::name)
+                .containsExactly("controller-0", "controller-1", "controller-2");
     }
 
     @Test

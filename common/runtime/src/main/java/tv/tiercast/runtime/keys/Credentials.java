@@ -56,6 +56,11 @@ public final class Credentials {
         return new Credentials(folder);
     }
 
+    /** A folder's certificate, whether or not its key is there. */
+    public static X509Certificate certificateIn(Path folder) {
+        return Certificates.read(folder.resolve(CERTIFICATE)).get(0);
+    }
+
     /** For a client with no certificate of its own. */
     public static SSLContext trusting(Path authorityPem) {
         return context(null, Certificates.read(authorityPem));
@@ -128,7 +133,7 @@ public final class Credentials {
     private static Material read(Path folder) {
         Material keys = new Material(
                 Certificates.readKey(folder.resolve(KEY)),
-                Certificates.read(folder.resolve(CERTIFICATE)).get(0),
+                certificateIn(folder),
                 Certificates.read(folder.resolve(AUTHORITY)));
         if (!keyMatches(keys)) {
             throw new BadInputException(folder + ": " + KEY + " is not the key of " + CERTIFICATE);

@@ -1,5 +1,6 @@
 package tv.tiercast.runtime.keys;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -123,9 +124,12 @@ public final class Pki {
                             Extension.subjectAlternativeName,
                             false,
                             new GeneralNames(names.toArray(GeneralName[]::new)));
-            SecretFiles.write(out.resolve(Credentials.AUTHORITY), Files.readString(authorityFile()));
-            SecretFiles.write(out.resolve(Credentials.KEY), pem(pair.getPrivate()));
-            SecretFiles.write(out.resolve(Credentials.CERTIFICATE), sign(builder, key));
+            SecretFiles.writeAll(
+                    out,
+                    ImmutableMap.of(
+                            Credentials.AUTHORITY, Files.readString(authorityFile()),
+                            Credentials.KEY, pem(pair.getPrivate()),
+                            Credentials.CERTIFICATE, sign(builder, key)));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("this JDK cannot make P-256 certificates", e);
         } catch (IOException e) {

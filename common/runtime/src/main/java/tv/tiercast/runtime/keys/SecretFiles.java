@@ -1,12 +1,16 @@
 package tv.tiercast.runtime.keys;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.Objects;
+import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Folders;
 
 /** Writes files that only their owner may read. */
@@ -16,18 +20,61 @@ public final class SecretFiles {
     /** Replaces the file in one step, creating its folder if need be. It is durable once this returns. */
     public static void write(Path file, String text) {
         try {
-            Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-            Folders.createDurably(folder);
-            Path draft = Files.createTempFile(folder, ".new", ""); // mode 0600
+            Path draft = newDraft(file);
             try {
                 Files.writeString(draft, text, StandardOpenOption.SYNC);
                 Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             } finally {
                 Files.deleteIfExists(draft);
             }
-            Folders.sync(folder);
+            Folders.sync(folderOf(file));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /**
+     * Writes files that belong together. A new folder appears whole or not at all. In one that exists, nothing is
+     * replaced until all of them are on the disk. The caller keeps other writers out.
+     */
+    static void writeAll(Path folder, Map<String, String> textByName) {
+        try {
+            Path parent = folderOf(folder);
+            boolean exists = Files.exists(folder);
+            Path draft = (exists ? folder : parent).resolve(".new-" + folder.getFileName());
+            textByName.forEach((name, text) -> write(draft.resolve(name), text));
+            if (exists) {
+                for (String name : textByName.keySet()) {
+                    Files.move(draft.resolve(name), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+                }
+                MoreFiles.deleteRecursively(draft, RecursiveDeleteOption.ALLOW_INSECURE);
+            } else {
+                Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+            }
+            Folders.sync(exists ? folder : parent);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Refuses a path to which {@link #write} could not write, before a secret is made that would then be lost. */
+    public static void requireWritable(Path file) {
+        if (Files.isDirectory(file)) {
+            throw new BadInputException(file + " is a folder");
+        }
+        try {
+            Files.delete(newDraft(file));
+        } catch (IOException e) {
+            throw new BadInputException(file + " cannot be written: " + e, e);
+        }
+    }
+
+    private static Path newDraft(Path file) throws IOException {
+        Folders.createDurably(folderOf(file));
+        return Files.createTempFile(folderOf(file), ".new", ""); // mode 0600
+    }
+
+    private static Path folderOf(Path file) {
+        return Objects.requireNonNull(file.toAbsolutePath().getParent());
     }
 }

@@ -3,11 +3,13 @@ package tv.tiercast.runtime.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -42,5 +44,23 @@ class SecretFilesTest {
         assertThatThrownBy(() -> SecretFiles.write(taken, "secret")).isInstanceOf(UncheckedIOException.class);
 
         assertThat(root.toFile().list()).containsExactly("backup");
+    }
+
+    @Test
+    void filesThatBelongTogetherAreWrittenAllOrNotAtAll() throws IOException {
+        Path node = root.resolve("node");
+        Map<String, String> secondFails = ImmutableMap.of("key", "second", "x".repeat(300), "a name too long");
+
+        assertThatThrownBy(() -> SecretFiles.writeAll(node, secondFails)).isInstanceOf(UncheckedIOException.class);
+        assertThat(node).doesNotExist();
+
+        SecretFiles.writeAll(node, Map.of("key", "first"));
+        assertThatThrownBy(() -> SecretFiles.writeAll(node, secondFails)).isInstanceOf(UncheckedIOException.class);
+        assertThat(node.resolve("key")).hasContent("first");
+
+        SecretFiles.writeAll(node, Map.of("key", "third"));
+        assertThat(node.resolve("key")).hasContent("third");
+        assertThat(root.toFile().list()).containsExactly("node");
+        assertThat(node.toFile().list()).containsExactly("key");
     }
 }

@@ -1,0 +1,110 @@
+package tv.tiercast.api.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.model.RevocationList;
+import tv.tiercast.api.setup.ClusterKeys;
+import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.MemberAddresses;
+import tv.tiercast.replication.Member;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.keys.Credentials;
+
+/** A server at a controller's address notes the tokens that it is sent. */
+class TrustTest {
+    private final List<String> tokens = new CopyOnWriteArrayList<>();
+    private HttpsServer server;
+    private ClusterKeys keys;
+
+    @BeforeEach
+    void create(@TempDir Path folder) throws IOException {
+        server = HttpsServer.create(new InetSocketAddress(Address.LOOPBACK, 0), 0);
+        String addresses = Address.LOOPBACK + ":1,2," + server.getAddress().getPort();
+        Member member = MemberAddresses.parse(0, addresses);
+        keys = ClusterKeys.create(folder, List.of(member));
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void aRevokedControllerGetsNoTokenAndARenewedOneDoes() throws IOException {
+        long issuedMs = serveWith(keys.controllerKeys(0)).issued().toEpochMilli();
+        ClientProfile profile = ClientProfile.load(keys.profile());
+        profile.distrusting(revoked("controller-0", issuedMs + 1000))
+                .distrusting(revoked("controller-0", issuedMs))
+                .save(keys.profile());
+
+        assertThatThrownBy(() -> call(ClientProfile.load(keys.profile()))).hasMessageContaining("is revoked");
+        assertThat(tokens).isEmpty();
+
+        call(profile.distrusting(revoked("controller-0", issuedMs))
+                .distrusting(revoked("controller-1", Long.MAX_VALUE)));
+        assertThat(tokens).containsExactly("Bearer " + profile.contents().getToken());
+    }
+
+    @Test
+    void anAgentOnAControllersHostGetsNoToken() {
+        serveWith(keys.enrol(Identity.Role.AGENT, "north", SiteSet.ALL, List.of(Address.LOOPBACK)));
+
+        assertThatThrownBy(() -> call(ClientProfile.load(keys.profile()))).hasMessageContaining("is not a controller");
+        assertThat(tokens).isEmpty();
+    }
+
+    @Test
+    void aControllerOfAnotherHostGetsNoToken() {
+        serveWith(keys.enrolController(MemberAddresses.parse(1, "elsewhere:7400")));
+
+        assertThatThrownBy(() -> call(ClientProfile.load(keys.profile())))
+                .hasMessageContaining("no controller could answer");
+        assertThat(tokens).isEmpty();
+    }
+
+    @Test
+    void earlierReleasesCanReadAProfileUntilAControllerIsRevoked() throws IOException {
+        ClientProfile.load(keys.profile()).distrusting(revoked("north", 1000)).save(keys.profile());
+
+        assertThat(Files.readString(keys.profile())).doesNotContain("distrusted");
+    }
+
+    private Identity serveWith(Path folder) {
+        Credentials credentials = Credentials.load(folder);
+        server.setHttpsConfigurator(new HttpsConfigurator(credentials.sslContext()));
+        server.createContext("/", exchange -> {
+            tokens.addAll(exchange.getRequestHeaders().getOrDefault("Authorization", List.of()));
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        server.start();
+        return credentials.identity();
+    }
+
+    private static void call(ClientProfile profile) {
+        try (OperatorClient client = new OperatorClient(profile)) {
+            client.call(Endpoints.TOKENS);
+        }
+    }
+
+    private static RevocationList revoked(String name, long beforeMs) {
+        RevocationList.Builder list = RevocationList.newBuilder();
+        list.addRevokedBuilder().setName(name).setIssuedBeforeWallMs(beforeMs);
+        return list.build();
+    }
+}
