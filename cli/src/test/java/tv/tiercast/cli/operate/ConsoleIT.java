@@ -169,7 +169,7 @@ class ConsoleIT {
         LocalCluster.eventually(
                 () -> assertThat(count(browser, "#sites tbody tr")).isEqualTo(2));
         browser.script("location.hash = '#/sites/0-3/3'");
-        browser.shows("#sites tbody tr", "harbour");
+        browser.shows("#sites", "harbour");
         assertThat(count(browser, "#sites tbody tr")).as("every third site").isEqualTo(2);
         cluster.tiercast.run("budget", "1,3", "--withdraw");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class TrustTest {
 
     @BeforeEach
     void create(@TempDir Path folder) throws IOException {
-        server = HttpsServer.create(new InetSocketAddress(Address.LOOPBACK, 0), 0);
+        server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         String addresses = Address.LOOPBACK + ":1,2," + server.getAddress().getPort();
         Member member = MemberAddresses.parse(0, addresses);
         keys = ClusterKeys.create(folder, List.of(member));

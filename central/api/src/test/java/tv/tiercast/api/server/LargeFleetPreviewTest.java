@@ -9,10 +9,10 @@ import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.ConfigChange;
 import tv.tiercast.api.model.WhatIfRequest;
-import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.runtime.Address;
 
 class LargeFleetPreviewTest {
     private static final int SITES = 1000;
@@ -25,12 +25,8 @@ class LargeFleetPreviewTest {
                         .setId(id)
                         .setUplinkKbps(1_000_000)
                         .setTvShare(0.8));
-        NetworkConfig network = fleet.build();
-        try (ThreeControllers cluster = new ThreeControllers(folder);
+        try (ThreeControllers cluster = new ThreeControllers(folder, Address.LOOPBACK, fleet.build());
                 OperatorClient client = new OperatorClient(cluster.profile())) {
-            cluster.start(
-                    folder.resolve("large"),
-                    (id, data) -> ClusterInit.init(cluster.keys.controllerKeys(id), data, 3, network));
             ConfigChange change =
                     ConfigChange.newBuilder().setConfig(fleet.removeChannels(1)).build();
             WhatIfRequest.Builder cut = WhatIfRequest.newBuilder();

@@ -61,6 +61,10 @@ final class ThreeControllers implements AutoCloseable {
     }
 
     ThreeControllers(Path folder, String host) throws Exception {
+        this(folder, host, NetworkFile.read(Path.of("../../examples/network/network.yaml")));
+    }
+
+    ThreeControllers(Path folder, String host, NetworkConfig network) throws Exception {
         List<ServerSocket> held = new ArrayList<>();
         for (int i = 0; i < 9; i++) {
             held.add(new ServerSocket(0, 1, InetAddress.getByName(host)));
@@ -69,7 +73,6 @@ final class ThreeControllers implements AutoCloseable {
         IntStream.range(0, 3)
                 .forEach(id -> members.add(new Member(id, port.apply(id), port.apply(id + 3), port.apply(id + 6))));
         keys = ClusterKeys.create(folder.resolve("keys"), members);
-        NetworkConfig network = NetworkFile.read(Path.of("../../examples/network/network.yaml"));
         for (ServerSocket socket : held) {
             socket.close();
         }
