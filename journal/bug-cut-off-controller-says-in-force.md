@@ -11,6 +11,6 @@ A refusal for lack of room waits for that too. `superseded` does not, since it s
 
 Asking only whether the replica has a quorum would not do. A leader believes that for up to half a second after it is cut off, and a follower that is catching up passes through the old state with one.
 
-**Test.** `DeclarationTest.aControllerThatIsCutOffDoesNotConfirmARepeatOfOneThatWasLifted`, for a leader and a follower.
+**Test.** `DeclarationTest.aControllerThatIsCutOffDoesNotConfirmARepeatOfOneThatWasLifted`. Its follower's case fails without the fix. Its leader's case passes either way.
 
 **Cost.** A repeat, and the slower of two hedged copies, take one more commit and need a quorum.
