@@ -79,7 +79,7 @@ class AuditIT {
             assertThat(cluster.call(Endpoints.AUDIT, NOTHING).getEntriesList().stream()
                             .map(AuditEntry::getDetail)
                             .filter(detail -> detail.startsWith(PREFIX))
-                            .map(detail -> detail.substring(0, detail.indexOf(' '))))
+                            .map(detail -> detail.replaceFirst("[ :].*", "")))
                     .containsExactlyInAnyOrderElementsOf(inEffect)
                     .containsAll(confirmed);
         });
