@@ -132,7 +132,7 @@ class AuditIT {
         for (int id = 0; id < 3; id++) {
             restore(cluster, backup, id, "--keep=spare", "--revoke=stolen")
                     .ends(0)
-                    .says("Priority overrides");
+                    .says("hands back its viewers, budgets, uplink and priority overrides");
         }
         cluster.startControllers(0, 1, 2);
         eventually(() -> {
