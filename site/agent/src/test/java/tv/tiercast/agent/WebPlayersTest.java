@@ -267,7 +267,7 @@ class WebPlayersTest {
     void anAgentWithoutItsTableSaysNeitherThatAMemberHasNothingNorThatItsTicketIsOfNoUse() {
         settled("/v1/tune", TUNE);
         site.stopForwarder();
-        origin = "http://" + site.launchAgent(WebSettings.PLAIN);
+        origin = "http://" + site.launchAgent(WebSettings.PLAIN).address();
         Predicate<Reply> hasKeys = reply -> !reply.body.path("error").asText().matches(".*(key|not served).*");
 
         expect(503, "table", awaitReply("/v1/assignment", hasKeys));

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.WebGateway;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.forwarder.ForwarderNode;
@@ -55,15 +56,18 @@ final class WebSite implements AutoCloseable {
                 .address();
     }
 
-    /** Returns once the agent owns the site and has its keys. */
+    /** Returns once the agent owns the site, and has its keys and its table. */
     Address startAgent(WebSettings web) {
-        Address address = launchAgent(web);
+        Entrance lane = launchAgent(web);
+        Address address = lane.address();
         await(cluster -> cluster.ledger.owner().getViewerAddress().equals(address.toString())
                 && cluster.measurements.isFresh(cluster.ledger.owner().getClockId(), cluster.siteNowMs()));
+        await(cluster -> CompletableFuture.supplyAsync(() -> lane.serves(SITE), lane.loop())
+                .join());
         return address;
     }
 
-    Address launchAgent(WebSettings web) {
+    Entrance launchAgent(WebSettings web) {
         RealPlatform platform = platform(Role.AGENT);
         AgentNode agent = new AgentNode(
                 platform,
@@ -72,7 +76,7 @@ final class WebSite implements AutoCloseable {
                         List.of(new LaneSettings(AgentRig.SITES, freeForTcpAndUdp(), forwarder)),
                         StartingRole.TAKE_OVER));
         WebGateway.start(platform, agent.entrances(), web);
-        return agent.viewerAddresses().get(0);
+        return agent.entrances().get(0);
     }
 
     void stopForwarder() {
