@@ -2,6 +2,7 @@
 """A Tiercast viewer in the standard library alone. It follows docs/viewer-protocol.md."""
 
 import argparse
+import contextlib
 import ipaddress
 import secrets
 import select
@@ -22,7 +23,7 @@ REASONS.update(enumerate(
     "ticket_expired".split(), 20))
 REASONS.update({40: "no_address", 41: "id_in_use"})
 MOST_STANDBYS = 4
-RESYNC_S = 120
+RESYNC_S, LOOK_UP_EVERY_S = 120, 20
 HELLO_EVERY_S = 0.1
 CHECK_IN_EVERY_S, CHECK_IN_RETRY_S, OVERDUE_PAUSE_S = 22, 2, 0.1
 
@@ -50,6 +51,7 @@ class Viewer:
         self.on_assignment = on_assignment
         self.agent, self.standbys = address(agent), [address(standby)] if standby else []
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
+        self.agent_name, self.look_up_at = agent, now() + LOOK_UP_EVERY_S
         self.at_stand_in = False
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
         self.checked_in: set[int] = set()  # the ids of those that have answered the open check-in
@@ -79,6 +81,10 @@ class Viewer:
                     pass  # a malformed datagram is dropped, like a lost one
 
     def send_what_is_due(self):
+        if now() >= self.look_up_at:  # reports get no reply, so nothing else would show that the name has moved
+            self.look_up_at = now() + LOOK_UP_EVERY_S
+            with contextlib.suppress(OSError):
+                self.agent = address(self.agent_name)
         if self.clock_id is None or now() - self.welcomed_at > RESYNC_S:
             self.greet()
         if self.clock_id is not None and self.channel is not None and not self.request:
@@ -140,14 +146,14 @@ class Viewer:
         if ANSWER in message:
             self.settle(message[ANSWER])
         if REDIRECT in message and message[REDIRECT].get(2, 0) >= self.epoch + (0 if self.at_stand_in else 1):
-            self.move_to(address(message[REDIRECT].get(1, b"").decode()), message[REDIRECT][2])
+            self.move_to(message[REDIRECT].get(1, b"").decode(), message[REDIRECT][2])
         if STANDBY in message:
             self.hear_standby(message[STANDBY], repeated(parse(body)[STANDBY], 5))
 
     def hear_standby(self, standby, others):
-        where, nonce = address(standby.get(1, b"").decode()), standby.get(3, 0)
+        where, nonce = standby.get(1, b"").decode(), standby.get(3, 0)
         if not nonce and standby.get(2) != self.standby_id:
-            self.stand_by_at([where] + [address(other.decode()) for other in others], standby.get(2))
+            self.stand_by_at([address(where)] + [address(other.decode()) for other in others], standby.get(2))
         elif nonce and nonce == self.check_in_nonce:
             self.checked_in.add(standby.get(2, 0))
             if len(self.checked_in) >= len(self.standbys):
@@ -159,7 +165,8 @@ class Viewer:
         self.standbys = [agent for agent in agents if agent != self.agent][:MOST_STANDBYS]
         self.standby_id, self.check_in_nonce, self.check_in_at = notice_id, 0, 0
 
-    def move_to(self, agent, epoch, stand_in=False):
+    def move_to(self, name, epoch, stand_in=False):
+        agent, self.agent_name = address(name), name
         left, self.agent, self.epoch, self.at_stand_in, self.hello = self.agent, agent, epoch, stand_in, None
         if left != agent:
             self.stand_by_at(self.standbys + [left], 0)  # it may come back as a standby
@@ -183,10 +190,8 @@ class Viewer:
         self.send_to(self.agent, message)
 
     def send_to(self, agent, message):
-        try:
+        with contextlib.suppress(OSError):  # a box may have no address for a while; the datagram is as good as lost
             self.socket.sendto(self.ticket.seal(message), agent)
-        except OSError:
-            pass  # a box may have no address or route for a while, and the datagram is then as good as lost
 
 
 def address(text):

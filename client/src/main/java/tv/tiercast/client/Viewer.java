@@ -3,6 +3,7 @@ package tv.tiercast.client;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.net.InetAddresses;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import tv.tiercast.runtime.SleepWatch;
 public final class Viewer {
     private static final int MAX_CHANNEL = 65_535;
     private static final int MAX_DEVICE_CHARS = 64;
+    private static final long LOOK_UP_EVERY_S = 10;
     private static final Answer SUPERSEDED = Answer.newBuilder()
             .setOutcome(Answer.Outcome.REFUSED)
             .setReason(Reason.SUPERSEDED)
@@ -52,6 +54,10 @@ public final class Viewer {
 
     private volatile boolean stopped;
     private Address agentName;
+    /** Made when first needed. A look-up may block for seconds. */
+    private @Nullable Loop lookUps;
+
+    private boolean lookingUp;
     private KnownAgents agents;
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
@@ -101,6 +107,7 @@ public final class Viewer {
                 .bind(localAddressFor(first), loop, (from, data, length) -> session.onDatagram(data, length, nowUs()));
         loop.execute(this::report);
         loop.every(1, SECONDS, this::report);
+        loop.every(LOOK_UP_EVERY_S, SECONDS, this::lookUpAgent);
         platform.onStop(this::abandon);
     }
 
@@ -182,6 +189,23 @@ public final class Viewer {
         if (length > 0) {
             port.send(agents.agent(), buffer, length);
         }
+    }
+
+    /** Reports get no reply, so nothing else would show that the agent's name has moved to another address. */
+    private void lookUpAgent() {
+        Address name = agentName;
+        if (lookingUp || InetAddresses.isInetAddress(name.host())) {
+            return;
+        }
+        lookingUp = true;
+        lookUps = lookUps != null ? lookUps : platform.newLoop("look-ups");
+        lookUps.execute(() -> {
+            InetSocketAddress found = resolver.apply(name);
+            loop.execute(() -> {
+                lookingUp = false;
+                agents = name.equals(agentName) ? agents.movedTo(found) : agents;
+            });
+        });
     }
 
     private long nowUs() {

@@ -56,6 +56,27 @@ class ViewerTest {
     }
 
     @Test
+    void aViewerThatOnlyReportsFollowsItsAgentsNameToANewAddress() {
+        InetSocketAddress[] named = {AGENT.resolve()};
+        Viewer watcher = new Viewer(
+                world.machine("box").boot(),
+                new Address("agent.example", 7500),
+                null,
+                TICKET,
+                "tv",
+                place -> {},
+                name -> named[0]);
+        world.runUntil("the join", Duration.ofSeconds(1), watcher.tune(5)::isDone);
+        List<InetSocketAddress> senders = new ArrayList<>();
+        Address next = Address.loopback(7501);
+        agent.network().bind(next, agent.newLoop("next"), (from, data, length) -> senders.add(from));
+        named[0] = next.resolve();
+        world.runFor(Duration.ofSeconds(12));
+
+        assertThat(senders).isNotEmpty();
+    }
+
+    @Test
     void aSurferCostsTwoRequestsAndEndsOnItsLastChannelDespiteLoss() {
         world.network().setDatagramFaults(new DatagramFaults(0.3, 0.2, 0.2, Duration.ofMillis(200)));
         List<CompletableFuture<Answer>> answers = new ArrayList<>();
