@@ -39,6 +39,30 @@ class RequestsTest {
     }
 
     @Test
+    void aRequestFromAClockThatWasSetBackGetsAFinalAnswer() {
+        Player viewer = rig.watching(1, 5);
+        for (int turn = 0; turn < 12; turn++) {
+            viewer.tune(6 + turn % 2);
+        }
+        Answer last = viewer.settled;
+        long earlierId = last.getId() - 2_000_000;
+        viewer.sendSealed(FromViewer.newBuilder()
+                .setClockId(last.getMadeUnder())
+                .setRequest(Request.newBuilder()
+                        .setMadeUnder(last.getMadeUnder())
+                        .setId(earlierId)
+                        .setChannel(9)
+                        .setDevice("tv"))
+                .build());
+        rig.run(100);
+
+        assertThat(viewer.answers)
+                .filteredOn(answer -> answer.getId() == earlierId)
+                .extracting(Answer::getReason)
+                .containsExactly(Reason.SUPERSEDED);
+    }
+
+    @Test
     void ofAHundredRequestsWithRoomForOneExactlyOneWins() {
         rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(JOIN_KBPS)));
         rig.world.network().setDatagramFaults(new SimNetwork.DatagramFaults(0.1, 0.2, 0.2, Duration.ofMillis(300)));

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.Answer;
@@ -7,6 +8,8 @@ import tv.tiercast.protocol.viewer.Answer;
 /** One viewer's requests under this agent's clock: the unsettled ones, and the last few final answers. */
 final class RequestHistory {
     static final int REMEMBERED = 8;
+    private static final int MOST_LISTED_IDS = 64;
+    private static final long[] NO_IDS = {};
     private static final Answer[] NONE = {};
     private static final int[] NO_WISHES = {};
 
@@ -32,6 +35,9 @@ final class RequestHistory {
     boolean hasWatched;
 
     long newestId;
+    /** The recent ids whose answers are no longer kept. Of older ones, only the highest is known. */
+    private long[] listedIds = NO_IDS;
+
     private long forgottenId;
     private Answer[] answers = NONE;
     /** What each answer's request was for. */
@@ -72,7 +78,7 @@ final class RequestHistory {
 
     /** Whether this id may have had an answer that is no longer kept. */
     boolean mayHaveForgotten(long id) {
-        return id <= forgottenId;
+        return id <= forgottenId || Longs.contains(listedIds, id);
     }
 
     void remember(PendingRequest ask, Answer answer) {
@@ -80,12 +86,23 @@ final class RequestHistory {
             answers = Arrays.copyOf(answers, answers.length + 1);
             wishes = Arrays.copyOf(wishes, answers.length);
         } else {
-            forgottenId = Math.max(forgottenId, answers[0].getId());
+            forget(answers[0].getId());
             System.arraycopy(answers, 1, answers, 0, REMEMBERED - 1);
             System.arraycopy(wishes, 1, wishes, 0, REMEMBERED - 1);
         }
         answers[answers.length - 1] = answer;
         wishes[answers.length - 1] = ask.wish();
+    }
+
+    /** A viewer whose clock is set back makes a new request among these ids, and must get a final answer to it. */
+    private void forget(long id) {
+        long[] ids = Longs.concat(listedIds, new long[] {id});
+        int first = 0;
+        while (first < ids.length
+                && (ids.length - first > MOST_LISTED_IDS || ids[first] < newestId - RequestDesk.MAX_AGE_MS * 1_000)) {
+            forgottenId = Math.max(forgottenId, ids[first++]);
+        }
+        listedIds = first == ids.length ? NO_IDS : Arrays.copyOfRange(ids, first, ids.length);
     }
 
     void clear() {
@@ -94,6 +111,7 @@ final class RequestHistory {
         inherited = null;
         newestId = 0;
         forgottenId = 0;
+        listedIds = NO_IDS;
         answers = NONE;
         wishes = NO_WISHES;
     }
