@@ -25,6 +25,7 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Identify;
+import tv.tiercast.testing.KnownBug;
 
 class DatagramsTest {
     private final AgentRig rig = new AgentRig();
@@ -197,6 +198,34 @@ class DatagramsTest {
 
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
         assertThat(viewer.tune(0).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    @KnownBug("a restarted agent no longer knows a retired key, so the member's session expires")
+    void aMemberWhoseKeyIsRetiredWatchesOnThroughARestart() {
+        rig.controllers.masters = List.of(MasterKeys.generate(2, rig.world.random()::nextLong));
+        rig.run(35_000);
+        rig.agent.restart();
+        rig.run(300_000);
+
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    @KnownBug("a copy of a report that overtakes it draws the viewer's assignments away until its next report")
+    void aRacedCopyOfAReportDivertsNothing() {
+        viewer.reporting = false;
+        rig.run(1_000);
+        viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0);
+        byte[] report = Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
+        stranger.sendRaw(report);
+        rig.run(5);
+        viewer.sendRaw(report);
+        rig.run(5);
+        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.run(500);
+
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
     }
 
     private void replayAndExpectNothing() {
