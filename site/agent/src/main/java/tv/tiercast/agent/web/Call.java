@@ -1,5 +1,7 @@
 package tv.tiercast.agent.web;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.viewer.TierInUse;
@@ -15,13 +17,25 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cm
         this(wish, reading, false, null);
     }
 
+    boolean hasUndatedReading() {
+        return reading != null && reading.clockId() == 0;
+    }
+
+    /** The same call, known only to have been sent after this {@link System#nanoTime}. */
+    Call sentAfter(long nanos) {
+        if (reading == null || !hasUndatedReading()) {
+            return this;
+        }
+        return new Call(wish, new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos), checksIn, unmeasured);
+    }
+
     boolean leaves() {
         return wish != null && wish.channel() == 0;
     }
 
     static Call of(Cmcd.Finding finding) {
         return finding instanceof Throughput measured
-                ? new Call(null, new Reading(measured::reportOn, 0, measured.ageMs()))
+                ? new Call(null, new Reading(measured::reportOn, 0, measured.ageMs(), System.nanoTime()))
                 : new Call(null, null, false, (Cmcd.Unmeasured) finding);
     }
 
@@ -36,11 +50,16 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cm
      * A measurement.
      *
      * @param reportOnTier given the tier that the viewer holds
-     * @param clockId the clock of the report's own date; 0 to date it {@code ageMs} before its arrival
+     * @param clockId the clock of the report's own date; 0 to date it {@code ageMs} before {@code sentNanos}
+     * @param sentNanos the earliest {@link System#nanoTime} at which it can have been sent; else that of its arrival
      */
-    record Reading(Function<TierInUse, Report> reportOnTier, long clockId, long ageMs) {
+    record Reading(Function<TierInUse, Report> reportOnTier, long clockId, long ageMs, long sentNanos) {
         Reading(Report report, long clockId, long ageMs) {
-            this(tier -> report, clockId, ageMs);
+            this(tier -> report, clockId, ageMs, System.nanoTime());
+        }
+
+        long ageNowMs() {
+            return ageMs + NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
         }
     }
 }

@@ -33,6 +33,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     private final WebProtocolAdapter door;
     private final String scheme;
     private @Nullable HttpExchange exchange;
+    /** Without pipelining, no request is sent before its connection opens, or before the last response. */
+    private long idleSinceNanos = System.nanoTime();
 
     HttpCalls(WebProtocolAdapter door, String scheme) {
         this.door = door;
@@ -84,7 +86,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         }
         Call call = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/")
                 ? cmcd(request, query)
-                : route(path, request);
+                : route(path, request).sentAfter(idleSinceNanos);
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Ticket ticket = ticket(request, query);
@@ -186,6 +188,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private void respond(ChannelHandlerContext context, FullHttpResponse response) {
         exchange = null;
+        idleSinceNanos = System.nanoTime();
         context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 }

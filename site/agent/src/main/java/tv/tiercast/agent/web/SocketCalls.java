@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
@@ -21,6 +22,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
 
     private final WebProtocolAdapter door;
     private final Channel channel;
+    private final SocketPings pings;
     private WebProtocolAdapter.@Nullable Visit visit;
     private boolean proxied;
     private boolean welcomeOwed;
@@ -35,10 +37,15 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     SocketCalls(WebProtocolAdapter door, Channel channel) {
         this.door = door;
         this.channel = channel;
+        this.pings = new SocketPings(channel);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        if (frame instanceof PongWebSocketFrame) {
+            pings.onPong(frame.content());
+            return;
+        }
         String type = null;
         try {
             countMessage();
@@ -59,6 +66,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof HandshakeComplete handshake) {
             proxied = handshake.requestHeaders().contains(WebProtocolAdapter.PROXY_HEADER);
+            pings.ping();
         }
         context.fireUserEventTriggered(event);
     }
@@ -156,7 +164,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         };
         // A player that reports, and has not said what it holds, may believe in an assignment from an earlier socket.
         boolean mayHoldOne = !heldStated && type.equals("report");
-        door.call(visit, call, Math.max(heldNumber, mayHoldOne ? 1 : 0));
+        door.call(visit, pings.date(call), Math.max(heldNumber, mayHoldOne ? 1 : 0));
     }
 
     private void greet(ObjectNode message) {

@@ -45,6 +45,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
 
     private static final WebSocketServerProtocolConfig SOCKET = WebSocketServerProtocolConfig.newBuilder()
             .websocketPath("/v1/socket")
+            .dropPongFrames(false)
             .maxFramePayloadLength(MAX_MESSAGE_BYTES)
             .build();
 

@@ -218,7 +218,7 @@ final class WebProtocolAdapter {
             message.setClockId(reading.clockId());
         } else if (reading != null && report != null) {
             report = report.toBuilder()
-                    .setMeasuredMs(Math.max(0, nowUs / 1_000 - reading.ageMs()))
+                    .setMeasuredMs(Math.max(0, nowUs / 1_000 - reading.ageNowMs()))
                     .build();
         }
         Call.Wish wish = call.wish();
