@@ -141,7 +141,7 @@ class AuditIT {
                             "token add: leaver", "incomplete: ", "budget: later", "restore: from the backup of")
                     .containsOnlyOnce("restore: ");
             assertThat(cluster.call(Endpoints.REVOCATIONS, NOTHING).toString()).contains("monitor");
-            assertThat(trail(cluster)).containsOnlyOnce("token revoke: leaver, as it had been since the backup");
+            assertThat(trail(cluster)).containsOnlyOnce("token revoke: leaver, as the sites had it");
         });
         assertThat(cluster.call(Endpoints.TOKENS, NOTHING).toString())
                 .contains("spare")
