@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.IntConsumer;
 
 /** How many viewers of a site, and of each of its channels, report loss at one moment. */
-final class LossCensus {
+public final class LossCensus {
     /** Fewer than this may well be a coincidence. */
-    private static final int MIN_LOSSY = 3;
+    public static final int MIN_LOSSY = 3;
 
     private static final long VIEWER = 1;
     private static final long LOSSY = 1L << 32;

@@ -6,6 +6,7 @@ import java.util.Optional;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.core.link.LossCensus;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
@@ -17,8 +18,9 @@ import tv.tiercast.protocol.vitals.LossSpell;
  *
  * @param concerns of the site's agent and forwarder
  * @param siteAheadMs site time, less the time of day
+ * @param ownedSinceWallMs the site's agent knows of no shared loss before this
  */
-record Blame(SiteSummary site, List<Concern> concerns, long siteAheadMs) {
+record Blame(SiteSummary site, List<Concern> concerns, long siteAheadMs, long ownedSinceWallMs) {
     /** A report covers the second before it, and a move follows up to four reports. */
     private static final long MOVE_FOLLOWS_MS = 6_000;
     /** Vitals are up to 2 s old, and a spell is listed only once it has lasted. */
@@ -28,7 +30,11 @@ record Blame(SiteSummary site, List<Concern> concerns, long siteAheadMs) {
         List<Concern> concerns = copy.getState().getVitalsList().stream()
                 .flatMap(node -> node.getConcernsList().stream())
                 .toList();
-        return new Blame(site, concerns, copy.getSiteNowMs() - wallMs);
+        return new Blame(
+                site,
+                concerns,
+                copy.getSiteNowMs() - wallMs,
+                copy.getState().getOwner().getSinceWallMs());
     }
 
     static boolean isForLink(ViewerEvent event) {
@@ -49,8 +55,8 @@ record Blame(SiteSummary site, List<Concern> concerns, long siteAheadMs) {
                         : "loss in its channel's feed, which most of that channel's viewers shared");
     }
 
-    /** Why the site cannot tell that a poor measurement is the viewer's doing. */
-    Optional<String> doubt() {
+    /** Why the site cannot tell that a poor measurement of this time was the viewer's doing. */
+    Optional<String> doubt(long wallMs) {
         if (site.getSimulated()) {
             return Optional.of("its site's forwarder steers no video, so that may be all that it has measured");
         }
@@ -59,6 +65,13 @@ record Blame(SiteSummary site, List<Concern> concerns, long siteAheadMs) {
         }
         if (concerns.stream().anyMatch(concern -> concern.getName().equals(Concerns.MONITOR_SILENT))) {
             return Optional.of("its site's link monitor is silent, so the uplink may be the cause");
+        }
+        if (site.getViewers() < LossCensus.MIN_LOSSY) {
+            return Optional.of("its site has too few viewers to tell one line's trouble from the uplink's");
+        }
+        if (wallMs < ownedSinceWallMs) {
+            return Optional.of(
+                    "its site's agent has started or changed since, and cannot tell whether others shared that");
         }
         return Optional.empty();
     }
@@ -69,6 +82,6 @@ record Blame(SiteSummary site, List<Concern> concerns, long siteAheadMs) {
             return Optional.empty();
         }
         return (down ? upstream(event.getChannel(), event.getWallMs()) : Optional.<String>empty())
-                .or(() -> doubt().map(unused -> "what its player reported"));
+                .or(() -> doubt(event.getWallMs()).map(unused -> "what its player reported"));
     }
 }

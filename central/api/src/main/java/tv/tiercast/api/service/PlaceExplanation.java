@@ -48,9 +48,7 @@ record PlaceExplanation(
                         ? "It is at its goal. A higher tier would only cost more uplink."
                         : "Its picture is " + (fit.score() < POOR_SCORE ? "poor" : "below the minimum") + " ("
                                 + score(fit.score()) + " against " + score(minScore) + "), " + limit(fit, minScore)
-                                + (isThin()
-                                                || upstream().isPresent()
-                                                || blame.doubt().isPresent()
+                                + (isThin() || upstream().isPresent() || doubt().isPresent()
                                         ? ""
                                         : " More budget would not help.");
             case BUDGET -> below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. " + budget() + ".";
@@ -88,13 +86,13 @@ record PlaceExplanation(
         }
         boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
         boolean heldDown = LinkState.has(link, LinkState.HELD_DOWN);
-        if (blame.doubt().isPresent() && (lossy || heldDown || !(isThin() || LinkState.has(link, LinkState.TRIAL)))) {
+        if (doubt().isPresent() && (lossy || heldDown || !(isThin() || LinkState.has(link, LinkState.TRIAL)))) {
             String reported = lossy
                     ? "reports loss"
                     : heldDown
                             ? "reported trouble, and a hold-down keeps it off higher tiers for now"
                             : "reports room for no tier above " + LinkState.ceilingKbps(link) + " kbit/s";
-            return "because its player " + reported + ". But " + blame.doubt().get() + ".";
+            return "because its player " + reported + ". But " + doubt().get() + ".";
         }
         if (lossy) {
             return "because its own line loses packets.";
@@ -114,6 +112,11 @@ record PlaceExplanation(
     private Optional<String> upstream() {
         int channel = ledger.channel(slot);
         return blame.upstream(channel, wallMs).or(() -> blame.upstream(channel, loweredWallMs));
+    }
+
+    /** A hold-down rests on what was measured when the viewer was lowered. */
+    private Optional<String> doubt() {
+        return blame.doubt(LinkState.has(link, LinkState.HELD_DOWN) && loweredWallMs != 0 ? loweredWallMs : wallMs);
     }
 
     private boolean isThin() {

@@ -23,10 +23,12 @@ import tv.tiercast.protocol.vitals.Concern;
 class PlaceExplanationTest {
     private static final long NOW_MS = 1_000_000;
     private static final long LOWERED_MS = 900_000;
+    private static final SiteSummary SITE =
+            SiteSummary.newBuilder().setViewers(3).build();
     private static final int HELD = LinkState.of(400, 0, LinkState.HELD_DOWN);
     private static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
 
-    private Blame blame = new Blame(SiteSummary.getDefaultInstance(), List.of(), 0);
+    private Blame blame = new Blame(SITE, List.of(), 0, 0);
     private final Lineup lineup = Lineup.builtIn();
     private final Ladder ladder = requireNonNull(lineup.ladder(1));
 
@@ -106,23 +108,21 @@ class PlaceExplanationTest {
 
     @Test
     void noLineIsBlamedWhereTheSiteCannotKnow() {
-        SiteSummary real = SiteSummary.getDefaultInstance();
+        SiteSummary real = SITE;
         Map<String, Blame> cases = Map.of(
-                "steers no video", new Blame(real.toBuilder().setSimulated(true).build(), List.of(), 0),
+                "steers no video",
+                new Blame(real.toBuilder().setSimulated(true).build(), List.of(), 0, 0),
                 "monitor is silent",
-                        new Blame(
-                                real,
-                                List.of(Concern.newBuilder()
-                                        .setName("monitor_silent")
-                                        .build()),
-                                0),
+                new Blame(
+                        real,
+                        List.of(Concern.newBuilder().setName("monitor_silent").build()),
+                        0,
+                        0),
                 "more than they declare",
-                        new Blame(
-                                real,
-                                List.of(Concern.newBuilder()
-                                        .setName("over_rate")
-                                        .build()),
-                                0));
+                new Blame(
+                        real, List.of(Concern.newBuilder().setName("over_rate").build()), 0, 0),
+                "too few viewers",
+                new Blame(real.toBuilder().setViewers(2).build(), List.of(), 0, 0));
         cases.forEach((cause, each) -> {
             blame = each;
             for (int link : List.of(HELD, LinkState.of(400, 0), LinkState.of(400, 60_000, LinkState.LOSSY))) {
@@ -133,6 +133,20 @@ class PlaceExplanationTest {
         });
     }
 
+    @Test
+    void aNewOwnerBlamesNoLineForWhatCameBeforeIt() {
+        blame = new Blame(SITE, List.of(), 0, LOWERED_MS + 1);
+        ViewerEvent.Builder move =
+                ViewerEvent.newBuilder().setChannel(1).setKbps(400).setReason(Reason.OWN_LINK);
+
+        assertThat(words(100_000, "tv", 400, HELD))
+                .contains("has started or changed since")
+                .doesNotContain("own line");
+        assertThat(Explanations.event(move.setWallMs(LOWERED_MS).build(), null, "one", blame))
+                .doesNotContain("own link");
+        assertThat(words(100_000, "tv", 400, LinkState.of(400, 0))).contains("own line is too slow");
+    }
+
     private void shared(int channel, long fromWallMs, long untilWallMs) {
         long aheadMs = -500_000;
         Concern.Builder concern = Concern.newBuilder();
@@ -140,7 +154,7 @@ class PlaceExplanationTest {
                 .setChannel(channel)
                 .setFromMs(fromWallMs + aheadMs)
                 .setUntilMs(untilWallMs + aheadMs);
-        blame = new Blame(SiteSummary.getDefaultInstance(), List.of(concern.build()), aheadMs);
+        blame = new Blame(SITE, List.of(concern.build()), aheadMs, 0);
     }
 
     private String words(long budgetKbps, String device, int kbps, int link) {
