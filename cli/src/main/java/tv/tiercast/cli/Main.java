@@ -1,6 +1,5 @@
 package tv.tiercast.cli;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -71,7 +70,8 @@ public final class Main {
     /** Neither a writer nor {@code System.out} throws for a full disk, and each hides the other's failure. */
     private static int runAndFlush(CommandLine.ParseResult parsed) {
         int status = new CommandLine.RunLast().execute(parsed);
-        CommandLine command = Iterables.getLast(parsed.asCommandLineList());
+        CommandLine command =
+                parsed.asCommandLineList().get(parsed.asCommandLineList().size() - 1);
         if (status == 0 && (command.getOut().checkError() || System.out.checkError())) {
             complain(command, "the command was carried out, but its output could not be written");
             return 1;

@@ -2,6 +2,7 @@ package tv.tiercast.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,13 +18,19 @@ import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkGuard;
+import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 
 /** What controllers gather for {@code status} and {@code why}. */
@@ -39,6 +46,65 @@ class StatusDataTest {
         assertThat(heard.getDiskFreeBytes()).isBetween(1L, 50L << 20);
         assertThat(heard.getVersion()).isEqualTo(Release.VERSION).matches("\\d+\\.\\d+.*");
         assertThat(heard.getConcernsList()).extracting(Concern::getName).containsExactly("fan");
+    }
+
+    @Test
+    void aControllerNamesAnAgentWhoseCertificateHasExpired() {
+        LinkGuard guard = cluster.guardOf(2);
+        Identity own = new Identity(Identity.Role.CONTROLLER, "controller-2", SiteSet.ALL);
+        Instant end = Instant.EPOCH.plusSeconds(1);
+        Identity north = new Identity(Identity.Role.AGENT, "north", SiteSet.ALL, "7", Instant.EPOCH, end);
+        guard.admit(new MuteLink(north), own, north, end);
+        guard.sweep(own, end.plusSeconds(1));
+        cluster.run(2000);
+
+        assertThat(cluster.operator(0)
+                        .vitals()
+                        .getOrDefault(2, NodeVitals.getDefaultInstance())
+                        .getConcernsList())
+                .extracting(concern -> concern.getName() + ": " + concern.getDetail())
+                .singleElement()
+                .asString()
+                .contains("certificate: agent north", "expired at");
+    }
+
+    @Test
+    void theLedgerRemembersAStandbyAndATakeoverOverTheOwnersRestarts() {
+        TestAgent first = cluster.audience(0, 1);
+        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        standby.standby = true;
+        standby.address = "there:1";
+        cluster.run(1000);
+        first.machine.kill();
+        cluster.await("the takeover", standby::owns);
+        Owner successor = standby.ledger.owner();
+
+        for (int restart = 0; restart < 2; restart++) {
+            standby = standby.restarted();
+            cluster.await("the claim", standby::owns);
+        }
+
+        Owner owner = standby.ledger.owner();
+        assertThat(owner.getHadSecondAgent()).isTrue();
+        assertThat(owner.getReplaced()).isEmpty();
+        assertThat(owner.getEarlierReplaced()).isNotEmpty().isEqualTo(successor.getReplaced());
+        assertThat(owner.getEarlierSinceWallMs()).isEqualTo(successor.getSinceWallMs());
+    }
+
+    @Test
+    void aLoneAgentsRestartIsNoSecondAgentButAStandbyThatHasDiedIs() {
+        TestAgent agent = cluster.audience(0, 1).restarted();
+        cluster.await("the claim", agent::owns);
+        assertThat(agent.ledger.owner().getHadSecondAgent()).isFalse();
+
+        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        standby.standby = true;
+        standby.address = "there:1";
+        cluster.run(1000);
+        standby.machine.kill();
+        agent = agent.restarted();
+        cluster.await("the claim", agent::owns);
+        assertThat(agent.ledger.owner().getHadSecondAgent()).isTrue();
     }
 
     @Test
@@ -196,5 +262,23 @@ class StatusDataTest {
             cluster.run(20);
             assertThat(cluster.state(0, 1).getKeysVersion()).isEqualTo(version);
         }
+    }
+
+    private record MuteLink(Identity peer) implements Link {
+        @Override
+        public void send(byte[] frame) {}
+
+        @Override
+        public long queuedBytes() {
+            return 0;
+        }
+
+        @Override
+        public Loop loop() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void close() {}
     }
 }

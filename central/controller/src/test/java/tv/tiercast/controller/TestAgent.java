@@ -54,6 +54,7 @@ final class TestAgent implements LinkHandler {
     boolean offersLedger = true;
     boolean relays;
     boolean standby;
+    String address = "here:1";
     boolean tableUnread;
     boolean restsOnDisk;
     Long capacityKbps;
@@ -71,10 +72,13 @@ final class TestAgent implements LinkHandler {
     private boolean fenced;
 
     TestAgent(World world, int site, SiteSet certified) {
-        String name = "agent-" + world.machines().size();
+        this(machineIn(world, certified), site);
+    }
+
+    private TestAgent(Machine machine, int site) {
         this.site = site;
         this.ledger = new Ledger(site);
-        this.machine = world.machine(name, new Identity(Identity.Role.AGENT, name, certified));
+        this.machine = machine;
         Platform platform = machine.boot();
         this.clockId = platform.randomLong();
         this.loop = platform.newLoop("lane");
@@ -82,6 +86,19 @@ final class TestAgent implements LinkHandler {
             new Redialer(platform.network(), TestCluster.member(id).siteAddress(), loop, 1000, this);
         }
         loop.every(250, MILLISECONDS, this::beat);
+    }
+
+    private static Machine machineIn(World world, SiteSet certified) {
+        String name = "agent-" + world.machines().size();
+        return world.machine(name, new Identity(Identity.Role.AGENT, name, certified));
+    }
+
+    /** Kills it, and starts another with its certificate and address. */
+    TestAgent restarted() {
+        machine.kill();
+        TestAgent again = new TestAgent(machine, site);
+        again.address = address;
+        return again;
     }
 
     boolean owns() {
@@ -136,7 +153,7 @@ final class TestAgent implements LinkHandler {
 
     FromSite.Builder claim() {
         return header().setAttach(Attach.newBuilder()
-                .setViewerAddress("here:1")
+                .setViewerAddress(address)
                 .setStandby(standby)
                 .setTableUnread(tableUnread));
     }

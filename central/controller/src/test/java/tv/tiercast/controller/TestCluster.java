@@ -6,8 +6,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -38,6 +40,7 @@ import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
@@ -55,6 +58,7 @@ final class TestCluster {
     final List<Machine> controllers = new ArrayList<>();
 
     private final List<Member> members;
+    private final Map<Integer, LinkGuard> guards = new HashMap<>();
     private BiFunction<ShardView, SiteView, byte[]> reading = (shard, site) -> new byte[0];
 
     TestCluster() {
@@ -121,13 +125,18 @@ final class TestCluster {
     void start(int id) {
         List<Address> peers = members.stream().map(Member::peerAddress).toList();
         ClusterSettings cluster = new ClusterSettings(id, FOLDER, null, peers, Map.of());
-        controllers
-                .get(id)
-                .start(platform -> new ControllerNode(platform, new ControllerSettings(cluster, null, this::answer)));
+        controllers.get(id).start(platform -> {
+            guards.put(id, platform.network().guard());
+            return new ControllerNode(platform, new ControllerSettings(cluster, null, this::answer));
+        });
     }
 
     ControllerNode node(int id) {
         return controllers.get(id).program(ControllerNode.class);
+    }
+
+    LinkGuard guardOf(int id) {
+        return Objects.requireNonNull(guards.get(id));
     }
 
     Operator operator(int id) {

@@ -3,9 +3,10 @@ package tv.tiercast.protocol;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** The names of the sites' alarms that {@code why} reads too, and wording that alarms share. */
+/** The names of the sites' alarms that the controllers read too, and wording that alarms share. */
 public final class Concerns {
     public static final String MONITOR_SILENT = "monitor_silent";
+    public static final String NO_STANDBY = "no_standby";
     public static final String OVER_RATE = "over_rate";
     public static final String SHARED_LOSS = "shared_loss";
 

@@ -40,7 +40,7 @@ public final class LinkGuard {
     private final Map<Link, Runnable> redialled = new HashMap<>();
     private final Map<String, Revocation> byName = new TreeMap<>();
 
-    /** Peers that were shut out at their expiry, and have neither come back nor been revoked. */
+    /** Peers whose links closed near their expiry, and that have neither come back nor been revoked. */
     private final Map<String, Identity> lapsed = new HashMap<>();
 
     private volatile List<Identity> expiring = List.of();
@@ -61,7 +61,11 @@ public final class LinkGuard {
     }
 
     public synchronized void onClosed(Link link) {
-        links.remove(link);
+        Ends ends = links.remove(link);
+        // A peer closes its links when its certificate expires, and may do so before our sweep.
+        if (ends != null && expiring.contains(ends.peer) && !isLinked(ends.peer.name())) {
+            lapsed.put(ends.peer.name(), ends.peer);
+        }
         informed.remove(link);
         redialled.remove(link);
     }
@@ -174,6 +178,10 @@ public final class LinkGuard {
             }
         }
         return isRevoked(ends.peer) ? ends.peer.certificate() + " is revoked" : null;
+    }
+
+    private boolean isLinked(String name) {
+        return links.values().stream().anyMatch(ends -> ends.peer.name().equals(name));
     }
 
     private boolean isRevoked(Identity certificate) {

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;

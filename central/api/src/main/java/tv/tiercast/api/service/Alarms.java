@@ -15,7 +15,9 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.SiteSummary.Condition;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.controller.call.Vitals;
+import tv.tiercast.controller.operator.Takeover;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.SiteSet;
@@ -93,11 +95,10 @@ final class Alarms {
                         site -> late.contains(site.getSite()),
                         "held to the last " + source + ", which has not been renewed"));
         view.states().stream()
-                .filter(site -> !site.getOwner().getReplaced().isEmpty()
-                        && wallMs - site.getOwner().getSinceWallMs() < TAKEOVER_SHOWN_MS)
+                .filter(site -> Takeover.lastOf(site.getOwner()).isAfter(wallMs - TAKEOVER_SHOWN_MS))
                 .collect(Collectors.groupingBy(
                         site -> site.getOwner().getCertificate() + " from "
-                                + site.getOwner().getReplaced(),
+                                + Takeover.lastOf(site.getOwner()).replaced(),
                         TreeMap::new,
                         Collectors.mapping(SiteState::getSite, Collectors.toSet())))
                 .forEach((who, taken) -> sites(
@@ -200,7 +201,7 @@ final class Alarms {
         Map<String, List<Raised>> byKind = view.states().stream()
                 .flatMap(site -> site.getVitalsList().stream()
                         .flatMap(node -> concerns(node, LOW_SITE_DISK_BYTES).stream()
-                                .map(concern -> new Raised(site.getSite(), node.getRole(), concern))))
+                                .map(concern -> new Raised(site.getSite(), node.getRole(), weighed(concern, site)))))
                 .collect(Collectors.groupingBy(
                         raised -> raised.concern.getName() + " " + raised.role + " " + raised.concern.getCritical()
                                 + " " + raised.concern.getAdvice(),
@@ -218,6 +219,13 @@ final class Alarms {
                     .setSites(sites.toString())
                     .build());
         }
+    }
+
+    /** An agent knows only of the standbys that it has had since it started. */
+    private static Concern weighed(Concern concern, SiteState site) {
+        return concern.getName().equals(Concerns.NO_STANDBY) && site.getOwner().getHadSecondAgent()
+                ? concern.toBuilder().setAdvice(false).build()
+                : concern;
     }
 
     private static List<Concern> concerns(NodeVitals node, long lowDiskBytes) {

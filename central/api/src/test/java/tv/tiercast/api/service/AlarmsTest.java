@@ -39,6 +39,22 @@ class AlarmsTest {
     }
 
     @Test
+    void aRestartOfTheOwnerNeitherEndsATakeoverNorMakesALostStandbyAdvice() {
+        SiteState.Builder site = SiteState.newBuilder();
+        site.getOwnerBuilder()
+                .setCertificate("south")
+                .setEarlierReplaced("north")
+                .setEarlierSinceWallMs(System.currentTimeMillis())
+                .setHadSecondAgent(true);
+        site.addVitalsBuilder().addConcernsBuilder().setName("no_standby").setAdvice(true);
+        FleetQueries.View view = new FleetQueries.View(List.of(), Map.of(), List.of(site.build()), 0);
+
+        assertThat(Alarms.of(Status.getDefaultInstance(), view, Map.of()))
+                .extracting(alarm -> alarm.getName() + " " + Metrics.severity(alarm))
+                .containsExactly("agent_takeover warning", "no_standby warning");
+    }
+
+    @Test
     void adviceIsNotExportedAsAWarning() {
         assertThat(Metrics.severity(Alarm.newBuilder().setAdvice(true).build())).isEqualTo("advice");
         assertThat(Metrics.severity(Alarm.getDefaultInstance())).isEqualTo("warning");

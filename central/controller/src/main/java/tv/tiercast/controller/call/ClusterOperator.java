@@ -2,6 +2,7 @@ package tv.tiercast.controller.call;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,12 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
@@ -184,7 +187,13 @@ public final class ClusterOperator implements Operator {
     }
 
     public NodeVitals ownVitals() {
-        return Vitals.describe(cluster.status(), health());
+        Instant now = Instant.ofEpochMilli(platform.wallMs());
+        List<Identity> shutOut = platform.network().guard().expiring().stream()
+                .filter(peer -> peer.role() == Identity.Role.AGENT && now.isAfter(peer.expires()))
+                .toList();
+        return Vitals.describe(cluster.status(), health()).toBuilder()
+                .addAllConcerns(ExpiryConcern.of(shutOut, now))
+                .build();
     }
 
     /** Takes what another controller says of itself, on any thread. */

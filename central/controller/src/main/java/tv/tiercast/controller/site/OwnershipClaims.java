@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
+import tv.tiercast.controller.operator.Takeover;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.protocol.ledger.Owner;
@@ -29,6 +30,7 @@ final class OwnershipClaims {
     private final Set<AgentLink> standbys = new LinkedHashSet<>(0);
     private @Nullable Claim claim;
     private boolean ownerIsOfEarlierRelease;
+    private boolean heardSecondAgent;
     private long firstBidMs = Long.MIN_VALUE / 2;
     private long lastBidMs = Long.MIN_VALUE / 2;
 
@@ -63,6 +65,7 @@ final class OwnershipClaims {
                 || (log.ledger().owner().getEpoch() <= attach.getFailedEpoch() && !isWellElsewhere)
                 || (wantsIt && isWitnessed(ownerSilentMs));
         if (wantsIt) {
+            heardSecondAgent |= log.isOwned() && isSecondAgent(attach);
             noteStandby(origin.link());
             hold(new Claim(origin, message, host.nowMs(), vacant && !adoption.mustPrecede(message)));
         }
@@ -103,7 +106,12 @@ final class OwnershipClaims {
                 && (present.getCertificate().isEmpty()
                         || present.getCertificate().equals(attach.getCertificate()));
         String replaced = present.getCertificate().isEmpty() ? present.getViewerAddress() : present.getCertificate();
-        return Owner.newBuilder()
+        Owner.Builder next = Owner.newBuilder();
+        if (sameAgent) {
+            Takeover last = Takeover.lastOf(present);
+            next.setEarlierReplaced(last.replaced()).setEarlierSinceWallMs(last.wallMs());
+        }
+        return next.setHadSecondAgent(present.getHadSecondAgent() || heardSecondAgent)
                 .setCertificate(attach.getCertificate())
                 .setReplaced(sameAgent ? "" : replaced)
                 .setFormerAddress(present.getViewerAddress())
@@ -162,6 +170,13 @@ final class OwnershipClaims {
                         .setAttach(message.getAttach().toBuilder().setStandby(true))
                         .build()
                 : message;
+    }
+
+    /** A lone agent that moves keeps its certificate, and one that is renewed keeps its address. */
+    private boolean isSecondAgent(Attach attach) {
+        Owner owner = log.ledger().owner();
+        return !attach.getViewerAddress().equals(owner.getViewerAddress())
+                && !attach.getCertificate().equals(owner.getCertificate());
     }
 
     private void noteStandby(@Nullable AgentLink link) {

@@ -147,6 +147,26 @@ class RealPlatformTest {
     }
 
     @Test
+    void aPeerThatClosesItsLinkAsItExpiresIsStillNamedUntilItReturns() throws Exception {
+        Pki pki = Pki.create(folder);
+        RealPlatform hub = node(pki, "hub", "all");
+        connect(hub, node(pki, "edge", "1"));
+        LinkGuard guard = hub.network().guard();
+        Identity edge = server.link.peer();
+        Identity own = client.link.peer();
+        guard.sweep(own, edge.issued());
+
+        guard.onClosed(server.link);
+        guard.sweep(own, edge.expires().plusSeconds(1));
+        assertThat(guard.expiring()).contains(edge);
+
+        guard.admit(server.link, own, new Identity(edge.role(), edge.name(), edge.sites()), edge.issued());
+        guard.onClosed(server.link);
+        guard.sweep(own, edge.expires().plusSeconds(1));
+        assertThat(guard.expiring()).doesNotContain(edge);
+    }
+
+    @Test
     void aRenewedNodeShowsItsNewCertificateBeforeItClosesTheOldLink() throws Exception {
         Pki pki = Pki.create(folder);
         Address address = listen(node(pki, "hub", "all"));

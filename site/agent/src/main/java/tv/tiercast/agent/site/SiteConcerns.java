@@ -50,7 +50,7 @@ final class SiteConcerns {
         standbyDueMs = hasStandby ? nowMs + NO_STANDBY_MS : standbyDueMs;
         hadSecondAgent |= hasStandby;
         if (nowMs >= standbyDueMs) {
-            concerns.add(concern("no_standby", false, "no standby is ready to take over from it").toBuilder()
+            concerns.add(concern(Concerns.NO_STANDBY, false, "no standby is ready to take over from it").toBuilder()
                     .setAdvice(!hadSecondAgent)
                     .build());
         }

@@ -1,4 +1,4 @@
-package tv.tiercast.forwarder;
+package tv.tiercast.protocol;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -7,15 +7,18 @@ import java.util.stream.Collectors;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity;
 
-/** The alarm for a site's certificates. The forwarder raises it, as every agent, standby and monitor shows it theirs. */
-final class ExpiryConcern {
+/**
+ * The alarm for a site's certificates. The forwarder raises it, as every agent, standby and monitor shows it theirs. Its
+ * word travels through an agent, so the controllers raise it too for those that have expired.
+ */
+public final class ExpiryConcern {
     private static final int NAMED = 3;
     private static final Duration CRITICAL_WITHIN = Duration.ofDays(3);
 
     private ExpiryConcern() {}
 
     /** None, or one that names the first few. */
-    static List<Concern> of(List<Identity> expiring, Instant now) {
+    public static List<Concern> of(List<Identity> expiring, Instant now) {
         if (expiring.isEmpty()) {
             return List.of();
         }

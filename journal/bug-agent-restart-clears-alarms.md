@@ -1,0 +1,17 @@
+# An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice
+
+**Found by** the `desk` tester, a model.
+
+**How it showed.** The owner died for good, its standby took over, and was then restarted. `status` said "No alarms" for a site that had lost its standby.
+
+**Cause.** Each claim wrote the ledger's owner afresh, and only the agent's memory knew that there had been a second agent.
+
+**Fix.** The owner in the ledger carries the last takeover over the same agent's claims, and notes for good that a second agent has bid for the site. A second agent has another address and another certificate, so a lone one that moves or is renewed is none. The API weighs `no_standby` with that note, which also works for agents of 0.4.0.
+
+The tester proposed to carry `replaced` itself over. The agent and the leader both log a takeover when it is set, so every later restart would have logged one that never happened. The fields are new.
+
+**Tests.** `StatusDataTest.theLedgerRemembersAStandbyAndATakeoverOverTheOwnersRestarts`, `aLoneAgentsRestartIsNoSecondAgentButAStandbyThatHasDiedIs`, and `AlarmsTest`.
+
+**Cost.** A site whose standby was removed on purpose keeps the warning, as the manual says.
+
+**Left.** A restarted agent still waits 60 s before it raises `no_standby`. A standby that never owned the site is written down only with the next claim, so it is forgotten if the leader restarts after the standby's death and before that claim.
