@@ -142,7 +142,10 @@ public final class ProcessFleet {
                 "keys",
                 keys.enrol(Identity.Role.AGENT, node.toString(), host.sites(), List.of())
                         .toString());
-        file.put("plain_http", true); // the lab's tickets are worth nothing outside its run
+        // The lab's tickets are worth nothing outside its run. An earlier release, on loopback, knows only "http".
+        boolean local =
+                agent.lanes().stream().allMatch(lane -> lane.viewers().host().equals(Address.LOOPBACK));
+        file.put(local ? "http" : "plain_http", true);
         file.put("role", node.index() == host.index() ? "any" : "standby");
         file.put(
                 "controllers",
