@@ -143,9 +143,7 @@ public final class ProcessFleet {
                 keys.enrol(Identity.Role.AGENT, node.toString(), host.sites(), List.of())
                         .toString());
         // The lab's tickets are worth nothing outside its run. An earlier release, on loopback, knows only "http".
-        boolean local =
-                agent.lanes().stream().allMatch(lane -> lane.viewers().host().equals(Address.LOOPBACK));
-        file.put(local ? "http" : "plain_http", true);
+        file.put(isOneMachine() ? "http" : "plain_http", true);
         file.put("role", node.index() == host.index() ? "any" : "standby");
         file.put(
                 "controllers",
