@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.simulator.World;
@@ -25,6 +27,15 @@ final class FakeSwitch implements MulticastSwitch {
     long keyFrameMs = 1_000;
     /** How much sooner than the others the tiers of 4,500 kbit/s bring their key frames. */
     long topTierEarlyMs;
+
+    /** Each brings a key frame, from which the encoder counts anew. */
+    final NavigableSet<Long> sceneCutsMs = new TreeSet<>(Set.of(0L));
+    /** No key frame comes between these two times. */
+    long stalledFromMs;
+
+    long stalledUntilMs;
+    /** How far apart a flow's packets come. */
+    long burstMs = 1;
 
     long leaveMs = 2;
     boolean losesReports;
@@ -83,6 +94,11 @@ final class FakeSwitch implements MulticastSwitch {
         return ((flow.group() >> 16 & 0xFF) == 8 ? 500 : 0) - (kbps(flow) == 4_500 ? topTierEarlyMs : 0);
     }
 
+    private boolean isKeyFrame(long atMs) {
+        return (atMs < stalledFromMs || atMs >= stalledUntilMs)
+                && (atMs - sceneCutsMs.floor(Math.max(0, atMs))) % keyFrameMs == 0;
+    }
+
     private static int kbps(Flow flow) {
         return flow.group() & 0xFFFF;
     }
@@ -91,8 +107,8 @@ final class FakeSwitch implements MulticastSwitch {
         flowsUntilMs.values().removeIf(untilMs -> untilMs <= world.nowMs());
         for (Flow flow : flowsUntilMs.keySet()) {
             Flow real = new Flow(flow.group(), SOURCE);
-            bytes.merge(real, kbps(flow) / 8L, Long::sum);
-            if (listener != null && (world.nowMs() - lateMs(flow)) % keyFrameMs == 0) {
+            bytes.merge(real, world.nowMs() % burstMs == 0 ? burstMs * (kbps(flow) / 8L) : 0, Long::sum);
+            if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }
         }

@@ -27,6 +27,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.KnownBug;
 
 class MulticastPlaneTest {
     private Map<Long, String> ports = Map.of(1L, "p1", 2L, "p2", 3L, "p1", 4L, "p4");
@@ -97,6 +98,101 @@ class MulticastPlaneTest {
 
         assertThat(at(moments, keyMs - 40)).containsExactly(2_500);
         assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
+    }
+
+    /** Scene cuts come before the move, and one more while it waits. */
+    @ParameterizedTest
+    @ValueSource(longs = {400, 900, 1_500})
+    void withSceneCutsASwapWaitsForAKeyFrameThatIsSureToCome(long cutAfterMs) {
+        List<Moment> moments = playSceneCuts();
+        long cutMs = rig.world.nowMs() + cutAfterMs;
+        device.sceneCutsMs.add(cutMs);
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(5));
+
+        assertThat(at(moments, cutMs + 1_960)).containsExactly(2_500);
+        assertThat(at(moments, cutMs + 1_995)).containsExactly(4_500);
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
+    void aHandoffCatchesASceneCut() {
+        List<Moment> moments = playSceneCuts();
+        rig.world.runFor(ofSeconds(4));
+        long cutMs = rig.world.nowMs() + 900;
+        device.sceneCutsMs.add(cutMs);
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, cutMs)).containsOnly(2_500, 4_500);
+        assertThat(at(moments, cutMs + 150)).containsExactly(4_500);
+    }
+
+    @Test
+    void aTierThatWasJustOpenedIsKnownToHaveItsChannelsSceneCuts() {
+        List<Moment> moments = playSceneCuts();
+        long cutMs = rig.world.nowMs() + 3_000;
+        device.sceneCutsMs.add(cutMs);
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofMillis(3_200));
+        commit(5_000, place(1, 7, 2_500, OWN_LINK));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(at(moments, cutMs + 1_900)).containsExactly(4_500);
+        assertThat(at(moments, cutMs + 1_995)).containsExactly(2_500);
+    }
+
+    @Test
+    void aViewerWhoseSwapMissedAmongSceneCutsMovesOnAtOnce() {
+        playSceneCuts();
+        long movedMs = rig.world.nowMs();
+        device.sceneCutsMs.addAll(List.of(movedMs + 1_500, movedMs + 3_400));
+        device.sceneCutsMs.add(movedMs + 4_200);
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofMillis(4_700));
+        assertThat(device.gets("p1")).containsExactly(4_500);
+        commit(5_000, place(1, 7, 2_500, OWN_LINK));
+        rig.world.runFor(ofMillis(20));
+
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
+    void oneStallOfTheHeadEndDoesNotUpsetTheNextSwap() {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        device.stalledFromMs = rig.world.nowMs();
+        device.stalledUntilMs = device.stalledFromMs + 1_100;
+        device.sceneCutsMs.add(device.stalledUntilMs);
+        rig.world.runFor(ofMillis(1_400));
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, device.stalledUntilMs + 960)).containsExactly(2_500);
+        assertThat(at(moments, device.stalledUntilMs + 995)).containsExactly(4_500);
+    }
+
+    @Test
+    void endlessSceneCutsDoNotHoldASwapBack() {
+        assertThat(swapAmongSceneCutsMs()).isBetween(4_300L, 4_450L);
+    }
+
+    @Test
+    @KnownBug("without room for both tiers, a swap among unending scene cuts comes between two key frames")
+    void aSwapAmongEndlessSceneCutsComesJustBeforeOne() {
+        assertThat(swapAmongSceneCutsMs() % 1_300).isGreaterThan(1_150);
+    }
+
+    @Test
+    @KnownBug("a site's first swap guesses that no tier comes over 110 ms early, and so misses its key frame")
+    void aSitesFirstSwapAllowsForATierThatComesVeryEarly() {
+        aSitesFirstSwapAllowsForATierThatComesEarly(220);
+    }
+
+    @Test
+    @KnownBug("a left group that comes in bursts is taken for drained between two of them")
+    void aGroupThatDrainsInBurstsCountsAgainstTheLink() {
+        device.burstMs = 40;
+        aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers();
     }
 
     @Test
@@ -232,15 +328,15 @@ class MulticastPlaneTest {
                         .build(),
                 zap(10));
         commit(5_000, zap(11));
-        rig.world.runFor(ofMillis(100));
+        rig.world.runFor(ofMillis(500));
         commit(
                 5_000,
                 place(1, 8, 2_500, REQUESTED).toBuilder()
                         .setPriority(Priority.BASIC)
                         .build());
         List<Moment> moments = device.record("p1");
-        for (int change = 2; change < 12; change++) {
-            rig.world.runFor(ofMillis(700));
+        for (int change = 2; change < 24; change++) {
+            rig.world.runFor(ofMillis(300));
             commit(5_000, zap(10 + change % channels));
         }
 
@@ -368,6 +464,33 @@ class MulticastPlaneTest {
         commit(10_000, gone(2), gone(4));
         rig.world.runFor(ofMillis(device.leaveMs + 100));
         return play(phaseMs, changes);
+    }
+
+    /** Key frames come 2 s after the last, or at a scene cut. The last came just now. */
+    private List<Moment> playSceneCuts() {
+        device.keyFrameMs = 2_000;
+        List<Moment> moments = settle(0, place(1, 7, 2_500, REQUESTED));
+        long nowMs = rig.world.nowMs();
+        device.sceneCutsMs.addAll(List.of(nowMs + 700, nowMs + 1_900, nowMs + 3_000));
+        rig.world.runFor(ofMillis(3_010));
+        return moments;
+    }
+
+    /** How long a move without room for both takes, while a scene cut comes every 1.3 s. */
+    private long swapAmongSceneCutsMs() {
+        List<Moment> moments = playSceneCuts();
+        long movedMs = rig.world.nowMs();
+        for (int cut = 1; cut < 10; cut++) {
+            device.sceneCutsMs.add(movedMs + cut * 1_300L);
+        }
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(6));
+        return moments.stream()
+                        .filter(moment -> moment.kbps().contains(4_500))
+                        .findFirst()
+                        .orElseThrow()
+                        .atMs()
+                - movedMs;
     }
 
     /** Plays until the key frames are known, and the last was {@code phaseMs} ago. Then records viewer 1's port. */

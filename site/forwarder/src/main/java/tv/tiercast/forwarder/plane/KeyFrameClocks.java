@@ -1,8 +1,11 @@
 package tv.tiercast.forwarder.plane;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Foretells each flow's key frames from those that it has brought. */
 final class KeyFrameClocks {
@@ -14,40 +17,114 @@ final class KeyFrameClocks {
     /** After only one key frame: the usual intervals all divide this. */
     private static final long GUESS_US = 2_000_000;
 
-    private static final int GAPS_KEPT = 3;
+    private static final int GAPS_KEPT = 12;
+    private static final int GAPS_OF_MEDIAN = 3;
     private static final int MISSED_UNTIL_STALE = 2;
 
-    private static final class Clock {
-        final long[] gapsUs = new long[GAPS_KEPT];
-        int gaps;
-        long lastUs;
+    /** A key frame that is further than this from its beat was not merely held up on the way. */
+    private static final long OFF_BEAT_US = 150_000;
 
-        /** The median, which one late or lost key frame does not move. */
-        long intervalUs() {
-            long[] sorted = Arrays.copyOf(gapsUs, Math.min(gaps, GAPS_KEPT));
-            Arrays.sort(sorted);
-            return sorted.length == 0 ? GUESS_US : sorted[(sorted.length - 1) / 2];
+    /** Less than one picture. */
+    private static final long SAME_GAP_US = 15_000;
+
+    private static final class Clock {
+        /** The newest first. */
+        final Deque<Long> gapsUs = new ArrayDeque<>();
+
+        long lastUs;
+        long intervalUs = GUESS_US;
+        boolean uneven;
+
+        void add(long gapUs) {
+            gapsUs.addFirst(gapUs);
+            if (gapsUs.size() > GAPS_KEPT) {
+                gapsUs.removeLast();
+            }
+            // One late or lost key frame does not move the median.
+            long[] recent = gaps().limit(GAPS_OF_MEDIAN).sorted().toArray();
+            long medianUs = recent[(recent.length - 1) / 2];
+            long[] whole = gaps().filter(each -> each <= LONGEST_US).sorted().toArray();
+            uneven = Arrays.stream(whole).anyMatch(each -> isOffBeat(each, medianUs));
+            intervalUs = uneven ? limitUs(whole) : medianUs;
+        }
+
+        void copyGaps(Clock other) {
+            gapsUs.clear();
+            gapsUs.addAll(other.gapsUs);
+            intervalUs = other.intervalUs;
+            uneven = other.uneven;
+        }
+
+        private LongStream gaps() {
+            return gapsUs.stream().mapToLong(Long::longValue);
+        }
+
+        private static boolean isOffBeat(long gapUs, long beatUs) {
+            return Math.abs(gapUs - Math.max(1, (gapUs + beatUs / 2) / beatUs) * beatUs) > OFF_BEAT_US;
+        }
+
+        /** The encoder's longest gap, which shows by coming twice, and once more for each longer one that a stall may have made. */
+        private static long limitUs(long[] sorted) {
+            for (int i = sorted.length - 1; i >= 0; i--) {
+                long gapUs = sorted[i];
+                long same = Arrays.stream(sorted)
+                        .filter(each -> Math.abs(each - gapUs) <= SAME_GAP_US)
+                        .count();
+                long longer = Arrays.stream(sorted)
+                        .filter(each -> each > gapUs + OFF_BEAT_US)
+                        .count();
+                if (same >= 2 + longer) {
+                    return gapUs;
+                }
+            }
+            return GUESS_US;
         }
     }
 
     private final Map<Flow, Clock> clocks = new HashMap<>();
+    /** For a flow that a viewer moves to, the clock of the tier that it leaves. */
+    private final Map<Flow, Clock> unevenTiers = new HashMap<>();
 
     void onKeyFrame(Flow flow, long atUs) {
         Clock clock = clocks.get(flow);
         if (clock == null) {
             clock = new Clock();
             clocks.put(flow, clock);
+        } else if (atUs - clock.lastUs > SAME_GAP_US) {
+            clock.add(atUs - clock.lastUs);
         } else {
-            clock.gapsUs[clock.gaps++ % GAPS_KEPT] = atUs - clock.lastUs;
+            return; // a doubled datagram
+        }
+        Clock tier = unevenTiers.remove(flow);
+        if (tier != null && !clock.uneven) {
+            clock.copyGaps(tier);
         }
         clock.lastUs = atUs;
+    }
+
+    /** A channel's tiers have the same scene cuts, and a tier's first few gaps might not show them. */
+    void onMove(Flow from, Flow to) {
+        if (isUneven(from)) {
+            unevenTiers.put(to, clocks.get(from));
+        }
+    }
+
+    boolean hasKeyFrameSince(Flow flow, long sinceUs) {
+        Clock clock = clocks.get(flow);
+        return (clock == null ? Long.MIN_VALUE : clock.lastUs) >= sinceUs;
+    }
+
+    /** Whether key frames also come early, as at scene cuts. What is foretold then holds only if none comes before it. */
+    boolean isUneven(Flow flow) {
+        Clock clock = clocks.get(flow);
+        return clock != null && clock.uneven;
     }
 
     /** The first key frame from this time on, or {@link #UNKNOWN}. */
     long nextUs(Flow flow, long fromUs) {
         Clock clock = clocks.get(flow);
-        long intervalUs = clock == null ? 0 : clock.intervalUs();
-        if (clock == null || intervalUs <= 0 || intervalUs > LONGEST_US) {
+        long intervalUs = clock == null ? 0 : clock.intervalUs;
+        if (clock == null || intervalUs > LONGEST_US) {
             return UNKNOWN;
         }
         long ahead = Math.max(1, -Math.floorDiv(clock.lastUs - fromUs, intervalUs));
@@ -57,11 +134,13 @@ final class KeyFrameClocks {
     /** How long after the flow's nearest key frame this time is, which may be negative, or {@link #UNKNOWN}. */
     long pastNearestUs(Flow flow, long atUs) {
         Clock clock = clocks.get(flow);
-        if (clock == null || clock.gaps == 0 || nextUs(flow, atUs) == UNKNOWN) {
+        if (clock == null || clock.gapsUs.isEmpty() || nextUs(flow, atUs) == UNKNOWN) {
             return UNKNOWN;
         }
-        long intervalUs = clock.intervalUs();
-        return Math.floorMod(atUs - clock.lastUs + intervalUs / 2, intervalUs) - intervalUs / 2;
+        long intervalUs = clock.intervalUs;
+        return clock.uneven
+                ? atUs - clock.lastUs
+                : Math.floorMod(atUs - clock.lastUs + intervalUs / 2, intervalUs) - intervalUs / 2;
     }
 
     void forgetIdle(long nowUs) {

@@ -21,6 +21,9 @@ final class KeyFrameSwitcher {
     /** The switch's own deadline. It comes after the lane's next tick, and within the 2 s. */
     private static final long SWITCH_ENDS_HANDOFF_US = 1_900_000;
 
+    /** A receiver gives the old group up soon after this. */
+    private static final long LONGEST_WAIT_US = 4_400_000;
+
     /** Time for the viewer to hear of its move, with one repeat, and to open a socket. */
     private static final long TELLING_US = 100_000;
 
@@ -84,6 +87,11 @@ final class KeyFrameSwitcher {
                 tuner.untimed = false;
                 tuner.dueUs = clocks.nextUs(flow, atUs) - skews.allowanceUs(tuner.old, tuner.feed) - LEAD_US;
                 awaited = true;
+            } else if (tuner.stage == Stage.WAITING
+                    && clocks.isUneven(flow)
+                    && (tuner.old.flow().equals(flow) || tuner.feed.flow().equals(flow))) {
+                timeAnew(tuner, atUs);
+                awaited = true;
             }
         }
         return awaited;
@@ -107,6 +115,7 @@ final class KeyFrameSwitcher {
                 continue;
             } else {
                 tuner.showsUs = tuner.dueUs + LEAD_US;
+                tuner.swappedUs = clocks.isUneven(tuner.old.flow()) ? nowUs : Long.MIN_VALUE;
                 swapped.add(tuner);
             }
             tuners.set(tuner, Stage.OPENING);
@@ -143,6 +152,16 @@ final class KeyFrameSwitcher {
         skews.summarize();
     }
 
+    /** A key frame that came early has started the encoder's count again, so none will come when it was foretold. */
+    private void timeAnew(Tuner tuner, long atUs) {
+        long keyUs = keyFrameUs(
+                tuner.old, tuner.feed, Math.max(tuner.toldUs, atUs), skews.allowanceUs(tuner.old, tuner.feed));
+        if (keyUs != KeyFrameClocks.UNKNOWN) {
+            tuner.dueUs = Math.min(keyUs - LEAD_US, tuner.latestUs);
+            tuner.putOff |= tuner.dueUs + KeyFrameClocks.LONGEST_US > tuner.latestUs;
+        }
+    }
+
     /** Takes the key frame after its own, once: when the timer was late, or another channel has yet to free its room. */
     private boolean putOff(Tuner tuner) {
         long afterUs = tuner.dueUs + TELLING_US;
@@ -154,6 +173,7 @@ final class KeyFrameSwitcher {
         tuner.toldUs = afterUs;
         tuner.dueUs = keyUs - LEAD_US;
         tuner.showsUs = Long.MIN_VALUE;
+        tuner.swappedUs = Long.MIN_VALUE;
         tuners.set(tuner, Stage.WAITING);
         return true;
     }
@@ -211,16 +231,24 @@ final class KeyFrameSwitcher {
         // A viewer that waits already may lose its moment only once, so that no chain of moves holds it back.
         if (tuner.stage != Stage.WAITING && !to.equals(tuner.feed)) {
             tuner.toldUs = nowUs + TELLING_US;
+            tuner.latestUs = nowUs + LONGEST_WAIT_US;
             tuner.putOff = false;
         } else if (tuner.stage == Stage.WAITING && !tuner.putOff && tuner.dueUs + LEAD_US < nowUs + TELLING_US) {
             tuner.toldUs = nowUs + TELLING_US;
             tuner.putOff = true;
         }
+        if (from.channel() == to.channel()) {
+            clocks.onMove(from.flow(), to.flow());
+        }
         long readyUs = Math.max(tuner.toldUs, nowUs);
         long likelyUs = keyFrameUs(from, to, readyUs, skews.measuredUs(from, to));
-        boolean hasOld = tuner.stage != Stage.OPENING && nowUs >= tuner.showsUs && from.channel() == to.channel();
+        boolean hasOld = tuner.stage != Stage.OPENING
+                && nowUs >= tuner.showsUs
+                && clocks.hasKeyFrameSince(from.flow(), tuner.swappedUs)
+                && from.channel() == to.channel();
+        boolean mayCome = clocks.isUneven(from.flow()) || likelyUs + TAIL_US < nowUs + HANDOFF_US;
         // A handoff pays for the group of its last place, which one that was still waiting has never had.
-        if (hasOld && seat.handoff() && from.equals(tuner.feed) && likelyUs + TAIL_US < nowUs + HANDOFF_US) {
+        if (hasOld && seat.handoff() && from.equals(tuner.feed) && mayCome) {
             tuner.dueUs = Long.MAX_VALUE;
             tuner.bothUntilUs = nowUs + SWITCH_ENDS_HANDOFF_US;
             tuners.set(tuner, Stage.BOTH, from, to);

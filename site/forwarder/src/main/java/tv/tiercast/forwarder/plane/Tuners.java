@@ -36,6 +36,9 @@ final class Tuners {
         /** When it can be expected to know of its move, and to be listening for the new group. */
         long toldUs;
 
+        /** When it must have been swapped, even if no key frame is in sight. */
+        long latestUs;
+
         long dueUs;
         /** When the switch ends its handoff, if the forwarder has not. */
         long bothUntilUs;
@@ -46,6 +49,8 @@ final class Tuners {
         boolean untimed;
         /** The key frame with which its picture comes back, after a swap. */
         long showsUs = Long.MIN_VALUE;
+        /** When it was swapped among scene cuts, where only a key frame that is really seen brings its picture back. */
+        long swappedUs = Long.MIN_VALUE;
 
         Tuner(long viewer, Feed feed) {
             this.viewer = viewer;
