@@ -13,9 +13,13 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.restore.Generations;
+import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.SimDisk;
 
@@ -136,6 +140,34 @@ class LostHistoryTest {
         assertThat(cluster.operator(0).settings().getConfig()).isEqualTo(confirmed.getConfig());
         assertThat(cluster.isReady(2)).isFalse();
         join(11);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLedgerWaitsForItsCatalogButNotForOneThatNobodyHas(boolean handedBack) {
+        cluster.configure(
+                network -> network.setPolicy(network.getPolicy().toBuilder().setMaxGroups(3)));
+        cluster.await("the new catalog", () -> agent.ledger.configVersion() == 2);
+        Settings lost = cluster.operator(0).settings();
+        cluster.found(Generations.restored(TestCluster.firstSettings()));
+        cluster.run(1_000);
+        assertThat(isUnreported()).isTrue();
+
+        NetworkConfig catalog = lost.getConfig().toBuilder().clearSites().build();
+        if (handedBack) {
+            agent.sendBytes(AgentFrame.newBuilder()
+                    .setCatalog(SealedCatalog.newBuilder()
+                            .setConfig(catalog)
+                            .addAllSeals(Seals.of(catalog, lost))
+                            .setFounding(lost.getFounding()))
+                    .build()
+                    .toByteArray());
+        }
+        cluster.run(handedBack ? 1_000 : 5_000);
+        assertThat(isUnreported()).isFalse();
+        NetworkConfig config = cluster.operator(0).settings().getConfig();
+        assertThat(config.getPolicy().equals(catalog.getPolicy())).isEqualTo(handedBack);
+        assertThat(agent.ledger.configVersion()).isEqualTo(config.getVersion());
     }
 
     @Test

@@ -32,7 +32,7 @@ import tv.tiercast.runtime.Platform;
  */
 public final class LostSettings {
     /** Time for an agent that still has the catalog to connect. */
-    static final long LEDGERS_WAIT_MS = 5_000;
+    private static final long LEDGERS_WAIT_MS = 5_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(LostSettings.class);
     /** Many sites' offers go in one edit. */
