@@ -42,6 +42,7 @@ These lost on reading, and were not built.
   They are now milliseconds. Ticket keys have only 32 bits, so they still go by seconds.
 - At first only the controller that took the `recover` call knew that a generation was due. It now tells the others, and all refuse changes of the settings until the generation is committed.
 - An offer from an agent other than the owner first needed a higher epoch than ours. `DeclarationTest` showed that the same epoch must do.
+- After a second restore every ledger waited 5 s for a catalog, since its version was the first restore's new number for the very catalog that the cluster had. Seed 100002 found a cut that was late for it. An agent now says whether it keeps a catalog, and only the ledger of one that does not waits.
 - Two of the 200 seeds blamed the product for lost overrides. The simulated operator had skipped its change because one site had handed it back.
 
 ## The wider simulation

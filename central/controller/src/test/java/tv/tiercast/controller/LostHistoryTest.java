@@ -171,6 +171,15 @@ class LostHistoryTest {
     }
 
     @Test
+    void aLedgerDoesNotWaitForACatalogThatAnEarlierRestoreOnlyNumberedAnew() {
+        agent.keepsCatalog = true;
+        for (int restores = 0; restores < 2; restores++) {
+            cluster.found(Generations.restored(TestCluster.firstSettings()));
+            assertThat(isUnreported()).isFalse();
+        }
+    }
+
+    @Test
     void aBackupWhoseDeclarationsWouldNotFitTheSettingsIsRestored() {
         agent.machine.kill();
         Settings.Builder backedUp = TestCluster.firstSettings().toBuilder();

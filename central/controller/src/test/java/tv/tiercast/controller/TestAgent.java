@@ -57,6 +57,7 @@ final class TestAgent implements LinkHandler {
     String address = "here:1";
     boolean tableUnread;
     boolean restsOnDisk;
+    boolean keepsCatalog;
     Long capacityKbps;
     /** What else its digests say of the link. */
     Digest aboutLink = Digest.getDefaultInstance();
@@ -218,7 +219,9 @@ final class TestAgent implements LinkHandler {
         boolean owned = owns();
         fenced |= owned && message.getFencedBy().getEpoch() > ledger.owner().getEpoch();
         if (message.getWantSnapshot() && offersLedger) {
-            send(header().setAdopt(ledger.snapshot()).setAdoptRestsOnDisk(restsOnDisk));
+            send(header().setAdopt(ledger.snapshot())
+                    .setAdoptRestsOnDisk(restsOnDisk)
+                    .setKeepsCatalog(keepsCatalog));
         }
         long before = ledger.version();
         if (message.hasSnapshot() && message.getSnapshot().getVersion() > before) {

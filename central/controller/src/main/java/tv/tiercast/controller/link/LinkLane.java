@@ -173,8 +173,7 @@ final class LinkLane implements LinkHandler {
                 if (message.hasAttach() || message.hasAdopt()) {
                     takeKept(message, fleet);
                 }
-                if (message.hasAdopt()
-                        && lostSettings.delays(site, message.getAdopt().getConfigVersion(), loop.nowMs())) {
+                if (message.hasAdopt() && lostSettings.delays(message, loop.nowMs())) {
                     continue;
                 }
                 urgent |= agent.isUrgent(message);

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.runtime.BadInputException;
@@ -130,13 +131,17 @@ public final class LostSettings {
      * Whether a site's ledger must wait for the settings that it was planned under, as ours would move or park its
      * viewers. The leader asks for the ledger again.
      */
-    public synchronized boolean delays(int site, long configVersion, long nowMs) {
+    public synchronized boolean delays(FromSite offer, long nowMs) {
         Settings settings = operator.settings();
-        if (sites.containsKey(site)) {
+        if (sites.containsKey(offer.getSite())) {
             return true;
         }
-        if (configVersion <= SettingsEdits.catalogVersion(settings)) {
+        if (offer.getAdopt().getConfigVersion() <= SettingsEdits.catalogVersion(settings)) {
             return false;
+        }
+        // A version above ours may also be one that an earlier generation gave to the same catalog.
+        if (offer.getKeepsCatalog()) {
+            return !catalogs.isEmpty();
         }
         // One wait serves all the sites, so that none can hold up the others with ever higher versions.
         if (waitEndsMs == Long.MAX_VALUE || waitGeneration != settings.getGeneration()) {

@@ -72,6 +72,10 @@ public final class Controllers {
         }
     }
 
+    public boolean keepsCatalog() {
+        return catalog.get().hasConfig();
+    }
+
     /** Takes the catalog that an earlier agent left with the forwarder. */
     public void onSavedCatalog(SealedCatalog saved) {
         catalog.onSaved(saved);

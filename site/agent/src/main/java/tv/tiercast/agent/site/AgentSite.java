@@ -404,6 +404,7 @@ public final class AgentSite implements Standing {
                     .header(lane.clock().nowMs())
                     .setAdopt(backlog.newest().snapshot())
                     .setAdoptRestsOnDisk(backlog.trust().restsOnDisk())
+                    .setKeepsCatalog(lane.controllers().keepsCatalog())
                     .setKeptKeys(keyring.kept())
                     .build());
         }
