@@ -61,3 +61,8 @@ The operator repeats only the budgets that were never `in_force`. All else must 
 ## Two small things beside it
 
 Both were a tester's leads. A backup now leaves out controllers that were declared gone, for which the restored cluster would have waited. `cluster recover` repeats its word every 5 s while copies are still lost, since a controller may miss it.
+
+## What is still open
+
+The controllers know only in memory that a recovery needs a generation. If all of them die between the recovery's election and that commit, none begins until a site shows newer settings. Stamps still protect the ledgers, but a change that an operator
+makes meanwhile can reuse a number: seed 202049 of the `restore` mix gave a ticket key's number twice. `LostHistoryTest` has it as a known bug. The mark belongs on the disks of the replicas that are told to vote; there was no time to try that.

@@ -21,7 +21,9 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.testing.KnownBug;
 
 /** The controllers go back to a state that a site has left. */
 class LostHistoryTest {
@@ -192,6 +194,26 @@ class LostHistoryTest {
         assertThat(cluster.ledger(0, 3).budget().getDeclarationsCount()).isEqualTo(Budgets.MAX_SOURCES);
         assertThat(cluster.ledger(0, 3).budgetKbps()).isEqualTo(9_000 - 255);
         assertThat(cluster.operator(0).settings().getSerializedSize()).isLessThan(100_000);
+    }
+
+    @Test
+    @KnownBug("that a generation is due after a recovery is known only in memory")
+    void aRecoveryBeginsAGenerationThoughEveryControllerDiesJustAfterIt() {
+        cluster.restartWith(disks().get(0), null, null);
+        cluster.await(
+                "the loss to show",
+                () -> cluster.node(0).cluster().status().lostCopies().size() == TestCluster.SHARDS + 1);
+        cluster.node(0).recover();
+        cluster.await(
+                "the elections",
+                () -> cluster.node(0).cluster().status().directory().served());
+        cluster.controllers.forEach(Machine::kill);
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.await(
+                "the settings",
+                () -> cluster.node(0).cluster().status().directory().served());
+        cluster.run(2_000);
+        assertThat(cluster.operator(0).settings().getGeneration()).isPositive();
     }
 
     private List<SimDisk.Copy> disks() {
