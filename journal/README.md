@@ -137,6 +137,188 @@ Each note records one design decision: the problem, the options with their numbe
 - [baselines](baselines.md): Every doubt in the comparison goes to the baseline.
 - [library-contracts](library-contracts.md): What reading the code against its libraries and formats found.
 
+## Bugs
+
+Each bug has a note that says who found it, its cause, its fix and its test. These designs are shared by several fixes:
+
+- [a-call-is-a-hello](a-call-is-a-hello.md): The web port, rule by rule.
+- [a-disk-that-hangs](a-disk-that-hangs.md): A disk that hangs.
+- [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
+- [generations](generations.md): One design for restore and recovery.
+- [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
+- [what-a-successor-knows](what-a-successor-knows.md): What a successor knows of a viewer.
+
+The bugs, by name:
+
+- [bug-address-text-ignored](bug-address-text-ignored.md): A changed `address_text` was ignored with 200.
+- [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
+- [bug-audit-forgets-budgets-of-removed-site](bug-audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
+- [bug-backup-lacks-confirmed-budgets](bug-backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
+- [bug-bridge-hidden-entry-after-adding-source](bug-bridge-hidden-entry-after-adding-source.md): A line kept two groups after a group was given a source.
+- [bug-bridge-join-starved-by-zapping](bug-bridge-join-starved-by-zapping.md): An admitted viewer waited for its group as long as others changed channel.
+- [bug-bridge-keeps-temporary-entry](bug-bridge-keeps-temporary-entry.md): A viewer's own temporary entry was taken for the forwarder's.
+- [bug-bridge-one-line-fills-the-table](bug-bridge-one-line-fills-the-table.md): One line's IPv6 joins darkened the whole site.
+- [bug-bridge-pass-group-returns-late](bug-bridge-pass-group-returns-late.md): A passed group returned up to 10 s after the uplink.
+- [bug-bridge-saved-ruleset-leaves-lines-open](bug-bridge-saved-ruleset-leaves-lines-open.md): Reloading a saved firewall left newer lines unguarded.
+- [bug-bridge-v2-group-query-drops-source](bug-bridge-v2-group-query-drops-source.md): One IGMPv2 query about a single group doubled the uplink's load.
+- [bug-browser-deaf-after-address-change](bug-browser-deaf-after-address-change.md): The browser example was deaf after its machine changed address.
+- [bug-browser-redirect-loop-on-443](bug-browser-redirect-loop-on-443.md): The browser example looped after a takeover on port 443.
+- [bug-browser-two-requests-one-id](bug-browser-two-requests-one-id.md): Two requests had one id, and the second was called admitted.
+- [bug-budget-reported-failed-but-applied](bug-budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
+- [bug-checker-misdates-slow-records](bug-checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
+- [bug-cleared-override-stays](bug-cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
+- [bug-client-keeps-dead-address-of-name](bug-client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
+- [bug-clock-set-back-stays-pending](bug-clock-set-back-stays-pending.md): A request from a clock that was set back stayed pending.
+- [bug-cmcd-raises-viewer-past-its-link](bug-cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
+- [bug-cmcd-set-ups-flood-during-outage](bug-cmcd-set-ups-flood-during-outage.md): The CMCD set-ups made ever more calls while the agent was away.
+- [bug-collector-pause-costs-the-site](bug-collector-pause-costs-the-site.md): Needless takeovers.
+- [bug-configuration-number-used-twice](bug-configuration-number-used-twice.md): A number of the configuration was used twice.
+- [bug-console-misleads](bug-console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
+- [bug-copied-key-folder-is-taken-for-a-node](bug-copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
+- [bug-crash-during-add-strands-shard](bug-crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
+- [bug-cut-off-controller-confirms-rollback](bug-cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
+- [bug-cut-off-controller-says-in-force](bug-cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.
+- [bug-dark-boxes-block-the-agent](bug-dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
+- [bug-data-folders-are-world-readable](bug-data-folders-are-world-readable.md): Any local user could read the master ticket key.
+- [bug-departed-viewers-fill-the-site](bug-departed-viewers-fill-the-site.md): Viewers that had left filled the site.
+- [bug-directories-queue-behind-a-slow-disk](bug-directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
+- [bug-disk-of-earlier-restore](bug-disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
+- [bug-dual-stack-standby-loses-viewer](bug-dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
+- [bug-error-prints-terminal-escapes](bug-error-prints-terminal-escapes.md): Errors printed a file's terminal escapes.
+- [bug-errors-swallowed-on-threads](bug-errors-swallowed-on-threads.md): A node that ran out of memory went on without a word.
+- [bug-expired-certificate-clears-its-alarm](bug-expired-certificate-clears-its-alarm.md): The `certificate` alarm went away when the certificate expired.
+- [bug-expired-ticket-401-after-site-reboot](bug-expired-ticket-401-after-site-reboot.md): An agent without its table told web players that their sessions were gone.
+- [bug-export-to-full-disk-succeeds](bug-export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
+- [bug-failed-sync-read-as-saved](bug-failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
+- [bug-fenced-standbys-ledger-adopted](bug-fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
+- [bug-founders-old-disk-splits-cluster](bug-founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
+- [bug-full-site-calls-new-joins-too-old](bug-full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
+- [bug-full-site-keeps-reading](bug-full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
+- [bug-gone-stops-a-serving-controller](bug-gone-stops-a-serving-controller.md): `gone` put out controllers that were serving.
+- [bug-grant-loses-its-token](bug-grant-loses-its-token.md): `access grant --profile` made a token and then lost it.
+- [bug-grouped-number-read-as-fraction](bug-grouped-number-read-as-fraction.md): `25.000` in a viewer table was read as 25 kbit/s.
+- [bug-half-emoji-kills-every-controller](bug-half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
+- [bug-hls-example-leaves-its-tier](bug-hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
+- [bug-hung-disk-stops-moving-shard](bug-hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
+- [bug-hung-forwarder-disk-looks-healthy](bug-hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
+- [bug-interrupted-add-cannot-be-repeated](bug-interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
+- [bug-interrupted-renewal-wedges-keys](bug-interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
+- [bug-jitter-never-raises](bug-jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
+- [bug-join-after-a-pause-ignores-report](bug-join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
+- [bug-k1-fallback-lost](bug-k1-fallback-lost.md): A fallback that viewers have heard can be lost.
+- [bug-k14-sparse-reports-lose-room](bug-k14-sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
+- [bug-k2-two-old-disks-lose-a-budget](bug-k2-two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
+- [bug-k27-unheard-site-does-not-refuse](bug-k27-unheard-site-does-not-refuse.md): A site that hears its controllers, but is not heard, did not refuse.
+- [bug-k28-nobody-stands-in](bug-k28-nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
+- [bug-k4-recover-loses-settings](bug-k4-recover-loses-settings.md): A recovery lost settings that the sites knew.
+- [bug-k47-remade-token-inherits-sequence](bug-k47-remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
+- [bug-k48-sampled-preview-parks-viewer](bug-k48-sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
+- [bug-k5-restore-after-agents-restart](bug-k5-restore-after-agents-restart.md): A restore lost newer channels and sites.
+- [bug-k6-restore-revives-keys-and-viewers](bug-k6-restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
+- [bug-large-backup-cannot-be-restored](bug-large-backup-cannot-be-restored.md): A large backup could not be restored.
+- [bug-late-reporter-never-lowered](bug-late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
+- [bug-late-web-report-raises](bug-late-web-report-raises.md): An undated web report raised a viewer, however late it came.
+- [bug-later-restore-revokes-kept-token](bug-later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
+- [bug-listed-controller-stops-expiries](bug-listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
+- [bug-listener-throw-hangs-every-viewer](bug-listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
+- [bug-lowered-for-an-equal](bug-lowered-for-an-equal.md): A viewer was lowered to raise its equal.
+- [bug-m3u-entry-dropped-unnamed](bug-m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
+- [bug-many-shards-lose-quorum-to-reads](bug-many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
+- [bug-monitor-exempt-tv-counted-as-shaped](bug-monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
+- [bug-monitor-two-overwrite-each-other](bug-monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
+- [bug-move-to-another-forwarder-never-settles](bug-move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
+- [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
+- [bug-new-key-ticket-is-not-genuine](bug-new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
+- [bug-odd-address-kills-every-controller](bug-odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
+- [bug-old-disk-ended-reading](bug-old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
+- [bug-old-disk-never-catches-up](bug-old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
+- [bug-open-quote-drops-table-rows](bug-open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
+- [bug-overload-refuses-critical-for-basic](bug-overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
+- [bug-owner-cut-from-viewers-drops-them](bug-owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
+- [bug-parked-for-a-weak-link](bug-parked-for-a-weak-link.md): One viewer's weak link parked others.
+- [bug-parked-to-resume-an-equal](bug-parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.
+- [bug-pause-ends-cut-early](bug-pause-ends-cut-early.md): After a pause, a timed cut ended early.
+- [bug-paused-agent-never-falls-back](bug-paused-agent-never-falls-back.md): An agent took its own pause for a slow disk, for good.
+- [bug-paused-forwarder-keeps-handoff](bug-paused-forwarder-keeps-handoff.md): A handoff outlasted its 2 s while the forwarder was paused or dead.
+- [bug-paused-owner-jumps-the-line](bug-paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
+- [bug-plan-switches-codecs](bug-plan-switches-codecs.md): `tiercast plan` let every device switch codec.
+- [bug-planner-not-fixed](bug-planner-not-fixed.md): Known faults of the planner that were weighed and left.
+- [bug-priority-change-ends-loss-hold](bug-priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
+- [bug-priority-flood-empties-audit](bug-priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
+- [bug-python-example-dies-offline](bug-python-example-dies-offline.md): The Python example died when its box had no address.
+- [bug-reading-keeps-old-tv-share](bug-reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
+- [bug-recover-forks-ledger](bug-recover-forks-ledger.md): A recovery forked a site's ledger.
+- [bug-recover-parks-viewers](bug-recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
+- [bug-redundancy-alert-blames-healthy-controllers](bug-redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.
+- [bug-refused-budget-takes-effect](bug-refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
+- [bug-region-cut-misses-sites](bug-region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
+- [bug-remove-leaves-two-controllers](bug-remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
+- [bug-removed-device-wedges-fallen-site](bug-removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
+- [bug-renewal-fails-over-to-the-standby](bug-renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
+- [bug-repeat-keeps-old-expiry](bug-repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.
+- [bug-repeated-mends-choke-the-link](bug-repeated-mends-choke-the-link.md): One cut at a large site filled its control link with copies of its table.
+- [bug-repeated-report-is-no-sign-of-life](bug-repeated-report-is-no-sign-of-life.md): A web player that reported every second was expired.
+- [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
+- [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
+- [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
+- [bug-restore-loses-confirmed-withdrawal](bug-restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
+- [bug-restore-revives-withdrawn-budget](bug-restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
+- [bug-restore-revokes-tokens-late](bug-restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
+- [bug-restore-shrinks-uplink-parks-viewers](bug-restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
+- [bug-restored-cluster-forgets-revoked-certificate](bug-restored-cluster-forgets-revoked-certificate.md): A restored cluster forgot a revoked certificate at its next restart.
+- [bug-restored-cluster-takes-unheard-site-for-empty](bug-restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
+- [bug-restored-site-numbers-from-one-again](bug-restored-site-numbers-from-one-again.md): After a restore without the site's table, running clients ignored their assignments.
+- [bug-retired-key-viewer-is-lost](bug-retired-key-viewer-is-lost.md): A viewer on a retired key could neither report nor leave.
+- [bug-reused-config-version-kills-both-agents](bug-reused-config-version-kills-both-agents.md): One site's bad state stopped both agents.
+- [bug-revoked-controller-collects-tokens](bug-revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
+- [bug-revoked-controller-goes-on-answering](bug-revoked-controller-goes-on-answering.md): A revoked controller went on answering.
+- [bug-revoked-owner-keeps-web-players](bug-revoked-owner-keeps-web-players.md): A revoked owner kept its web players.
+- [bug-revoked-token-finishes-held-call](bug-revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
+- [bug-revoked-viewer-still-joins](bug-revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
+- [bug-run-passes-though-nobody-is-raised](bug-run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
+- [bug-safe-to-restart-on-old-news](bug-safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
+- [bug-second-restore-parks-viewers](bug-second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
+- [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
+- [bug-slow-disks-block-withdrawals](bug-slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
+- [bug-slow-follower-probed](bug-slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
+- [bug-slow-round-trip-raises-nobody](bug-slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
+- [bug-slow-uploads-hang-the-agent](bug-slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
+- [bug-snmp-cut-waits-for-a-walk](bug-snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
+- [bug-snmp-name-with-nul-or-accent](bug-snmp-name-with-nul-or-accent.md): An `ifName` with a NUL or an accent was said not to exist.
+- [bug-snmp-sixteen-members-too-big](bug-snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
+- [bug-socket-misses-expiry](bug-socket-misses-expiry.md): A socket was never told that its session had expired.
+- [bug-stale-reading-after-partition](bug-stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
+- [bug-stand-in-names-no-standby](bug-stand-in-names-no-standby.md): A stand-in named no standby.
+- [bug-standby-lost-after-partition](bug-standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
+- [bug-stranded-viewer-expires](bug-stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
+- [bug-takeover-calls-old-address](bug-takeover-calls-old-address.md): A new owner called a viewer at its old address.
+- [bug-takeover-undoes-renewal](bug-takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
+- [bug-ticket-secret-in-the-clear](bug-ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
+- [bug-ts-av1-spliced-at-any-picture](bug-ts-av1-spliced-at-any-picture.md): AV1 was spliced at any picture.
+- [bug-ts-listed-video-never-sent](bug-ts-listed-video-never-sent.md): A listed picture that was not sent silenced the program.
+- [bug-ts-one-bad-dts-sticks](bug-ts-one-bad-dts-sticks.md): One wrong DTS spoiled every later picture's.
+- [bug-ts-receiver-plays-strangers-datagrams](bug-ts-receiver-plays-strangers-datagrams.md): A neighbour could put its own pictures into a viewer's channel.
+- [bug-ts-rtp-restart-taken-for-late](bug-ts-rtp-restart-taken-for-late.md): After an RTP sender's restart, datagrams were dropped as late.
+- [bug-ts-sound-leaves-time-line-at-failover](bug-ts-sound-leaves-time-line-at-failover.md): At a change of encoder, sound left the time line.
+- [bug-ts-wrapped-pes-length](bug-ts-wrapped-pes-length.md): A PES length that had wrapped damaged every picture.
+- [bug-tv-share-change-parks-unpreviewed](bug-tv-share-change-parks-unpreviewed.md): `config apply` parked viewers after a preview that moved nobody.
+- [bug-two-late-raises](bug-two-late-raises.md): Two late raises whose fixes had lacked tests.
+- [bug-two-tickets-flap-a-neighbour](bug-two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
+- [bug-uncommitted-cut-parks-viewers](bug-uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
+- [bug-unhosted-site-looks-ok](bug-unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
+- [bug-unplanned-requests-are-never-refused](bug-unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
+- [bug-unplayable-for-max-groups](bug-unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
+- [bug-unsaved-forwarder-called-safe](bug-unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
+- [bug-unspent-claim-blocks-all](bug-unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
+- [bug-web-players-use-up-the-descriptors](bug-web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
+- [bug-what-players-still-suffer](bug-what-players-still-suffer.md): Three faults of players that stay.
+- [bug-why-blames-a-line-without-evidence](bug-why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
+- [bug-why-calls-web-viewer-untold](bug-why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
+- [bug-withdrawn-change-old-address](bug-withdrawn-change-old-address.md): A withdrawn change of channel gave a whole group its old address back.
+- [bug-withdrawn-reading-returns](bug-withdrawn-reading-returns.md): A withdrawn reading came back after a forwarder's restart.
+- [bug-wrong-agent-clock-judges-tickets](bug-wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
+- [bug-wrong-clock-blocks-cuts](bug-wrong-clock-blocks-cuts.md): One fast clock silenced a source.
+
 ## Past runs
 
 - [first-working](first-working.md): The first working version, against which later speed is measured.
@@ -149,4 +331,4 @@ Each note records one design decision: the problem, the options with their numbe
 - [runs-of-0.4.0](runs-of-0.4.0.md): Release 0.4.0 on the full fleet and on a quiet machine, in turn with 0.3.0, and where it is worse.
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
 - [review](review.md): A newcomer's run and a design review.
-- [open-findings](open-findings.md): The wrong answers that are known and not yet cured.
+- [findings-of-0.4.0](findings-of-0.4.0.md): The wrong answers that were known when 0.4.0 was released.

@@ -77,4 +77,4 @@ takeover are new duties. A channel change under shortage takes two to three time
 
 On real processes, with 20 sites and a fresh seed, 5% of need refused 0.8, 16.7, 22.3 and 23.3% of requests from `critical` to `basic`, where 0.1.0
 refused 27 to 49% in no order. At 20% of need there were 49 reversals per viewer-hour, against 59. What the checks still find is in
-[open-findings.md](open-findings.md).
+[findings-of-0.4.0.md](findings-of-0.4.0.md).

@@ -45,4 +45,4 @@ A calm start did, but a reviewer showed that calm traffic would then count towar
 That halves those viewers' late narrow reports, and adds late ample ones.
 
 Five other failures were the check's. It dated a declaration by its last retry, took a silent viewer's own pending leave for a drop, and did not count dead controllers as unable to grant an epoch.
-Twice it judged a lowering by the end of an install, and not by the record that made it. The failures that may be the product's are among [the open findings](open-findings.md).
+Twice it judged a lowering by the end of an install, and not by the record that made it. The failures that may be the product's are among [the open findings](findings-of-0.4.0.md).

@@ -223,7 +223,7 @@ it is 1.0 s for `whatif all`, 1.2 s for `config apply` and 1.4 s for `config dif
 ## The simulation's results
 
 `tiercast simulate --seeds 40000` plays 230,000 faults in 327 simulated hours. **32 seeds fail**, and two more checks have findings too.
-[The journal](open-findings.md) lists each, with what is known of its cause.
+[The journal](findings-of-0.4.0.md) lists each, with what is known of its cause.
 
 | Promise | `durable` | `budget` | `handoff` | `never_dropped` | `priority` | `fresh` | `cut_off` |
 |---|---|---|---|---|---|---|---|

@@ -63,4 +63,4 @@ No site changed agent or controller. Joins took 142 / 1,572 / 5,669. It broke `p
 
 In the twelve-storm runs, all that were shown came in the cold start, in both builds. Most are a viewer that `max_groups` moved down, although a higher open tier suited its reports.
 We read two. In one the planner had no link state for the viewer. In the other the viewer was held down for 24 s where the checker allowed 12.
-The rest were not traced, and are listed among [the open findings](open-findings.md).
+The rest were not traced, and are listed among [the open findings](findings-of-0.4.0.md).
