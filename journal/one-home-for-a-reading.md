@@ -18,6 +18,17 @@ Seven finds had one cause. A reading was a bare number that lived in four places
 
 *The whole link's rate in the ledger* changes at every cut, and a fallback would have to carry it. The ledger keeps the part of the link that the reading is, which almost never changes.
 
+## What a second tester broke
+
+The `site-fixes` tester, a model, read this design and found six faults in it within a quarter of an hour. Three were worse than 0.4.0.
+
+- [Timely readings were dropped as late](bug-timely-readings-dropped-as-late.md).
+- [An upgrade after a roll-back revived a reading](bug-second-upgrade-revives-reading.md).
+- [An old disk revived a replaced monitor](bug-old-disk-revives-replaced-monitor.md).
+- [A refused withdrawal took effect](bug-refused-withdrawal-takes-effect.md).
+- [A raised share missed a standing reading](bug-raised-share-misses-standing-reading.md).
+- With two monitors, the lower one stopped, an empty forwarder disk ends its reading. The ledger does not say whose reading it holds. That is open: the readings would have to travel with the table that agents restore.
+
 ## Cost
 
 A reading takes one more turn of the forwarder's loop, which is microseconds. A monitor sends its first reading one round trip later. A site whose reading changes makes up to one more sync a second. After a restart of both agent and forwarder, the site does not fall back until its monitor has connected, which takes up to 250 ms.

@@ -3,6 +3,7 @@ package tv.tiercast.cli.monitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,8 +35,8 @@ final class CapacityReporter implements LinkHandler {
     /** The forwarder does not confirm a reading. One that has sent this many frames since has had time to refuse it. */
     private static final int FRAMES_TO_BE_SURE = 4;
 
-    /** Completes when the forwarder has the first reading, or has saved a withdrawal. */
-    final CompletableFuture<Void> taken = new CompletableFuture<>();
+    /** Completes when the forwarder has the first reading, or has saved a withdrawal, with the monitors that this leaves. */
+    final CompletableFuture<List<String>> taken = new CompletableFuture<>();
 
     /** Completes if the forwarder is the wrong one. */
     final CompletableFuture<OperationFailedException> refusal = new CompletableFuture<>();
@@ -90,7 +91,7 @@ final class CapacityReporter implements LinkHandler {
                                     : "refuses readings for site ")
                             + site + ": " + event.getRejected().getDetail());
                 } else if (event.getCapacity().getWithdraws()) {
-                    taken.complete(null);
+                    taken.complete(event.getCapacity().getRunningList());
                 } else if (event.hasCapacity() && event.getCapacity().getKbps() != loweredKbps) {
                     loweredKbps = event.getCapacity().getKbps();
                     LOG.info("the site's tv_share is lower; TV may use {}", CapacityGauge.rate(loweredKbps));
@@ -102,7 +103,7 @@ final class CapacityReporter implements LinkHandler {
         if (++framesHeard == 1) {
             send();
         } else if (framesHeard == FRAMES_TO_BE_SURE && !refusal.isDone() && !newest.getWithdraws()) {
-            taken.complete(null);
+            taken.complete(List.of());
         }
     }
 

@@ -113,13 +113,20 @@ public final class MonitorCommand implements Runnable {
                         .getOut()
                         .println(
                                 withdraw
-                                        ? "Site " + number + " has no link reading now."
+                                        ? describeWithdrawal(number, reporter.taken.join())
                                         : "monitor ready: reporting to " + forwarder);
             }
             if (end.isDone() || !withdraw) {
                 throw end.join();
             }
         }
+    }
+
+    private static String describeWithdrawal(int site, List<String> running) {
+        return running.isEmpty()
+                ? "Site " + site + " has no link reading now."
+                : "Site " + site + " now has only the readings of running monitors: " + String.join(", ", running)
+                        + ".";
     }
 
     private int siteOf(Identity identity) {

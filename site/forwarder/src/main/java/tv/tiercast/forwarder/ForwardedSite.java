@@ -30,9 +30,6 @@ import tv.tiercast.runtime.Link;
 
 /** One site's table, and the links that are told what becomes of it. */
 final class ForwardedSite {
-    /** A monitor repeats its reading five times a second, so one that is this late has been overtaken. */
-    private static final long LATE_READING_US = 1_000_000;
-
     private record Watcher(Link link, Watch wants) {}
 
     private final int id;
@@ -43,6 +40,7 @@ final class ForwardedSite {
     private final SiteAgents colleagues;
     private final SiteReadings readings;
     private final MonitorWatch monitors;
+    private final LateReadings late = new LateReadings();
     private final RateWatch rates = new RateWatch();
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
@@ -95,6 +93,7 @@ final class ForwardedSite {
         LongList changed = delivered.deliver(sent, install, nowUs);
         mark(CutStage.DELIVERED, sent);
         long version = delivered.committed().version();
+        boolean wasReloaded = reloaded;
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
         validator.onApplied(delivered.committed(), install);
         outbox.add(
@@ -110,6 +109,9 @@ final class ForwardedSite {
         }
         if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {
             announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
+        }
+        if (sent.hasSnapshot() && sent.getSnapshot().getVersion() > numberBefore && wasReloaded) {
+            readings.onRestored(fanout.ledger().budget());
         }
         readings.onTable(fanout.ledger().budget());
         followReadings(nowUs);
@@ -174,6 +176,7 @@ final class ForwardedSite {
     void forget(Link closed, long nowUs) {
         monitors.onClose(closed, nowUs);
         readings.onHeard(closed, false);
+        late.forget(closed);
         agents.remove(closed);
         colleagues.forget(closed);
         watchers.removeIf(watcher -> watcher.link == closed);
@@ -186,12 +189,10 @@ final class ForwardedSite {
 
     /** Returns whether the reading came in time. It takes effect in {@link #followReadings}. */
     boolean onReading(Link monitor, LinkCapacity reading, long nowUs, long wallMs) {
-        if (reading.hasSentUs() && reading.getSentUs() < nowUs - LATE_READING_US) {
+        if (late.isOvertaken(monitor, reading, nowUs)) {
             monitors.onReading(
                     monitor,
-                    reading.toBuilder()
-                            .setDoubt("its readings take over 1 s to arrive")
-                            .build(),
+                    reading.toBuilder().setDoubt("its readings arrive too late").build(),
                     nowUs);
             return false;
         }
@@ -222,22 +223,21 @@ final class ForwardedSite {
 
     /** Answers a withdrawal that has been through the log. */
     void confirmWithdrawal(Link monitor, @Nullable IOException failure) {
-        List<String> running = readings.monitors(true);
-        Rejected.Builder rejected = Rejected.newBuilder();
-        if (!running.isEmpty()) {
-            rejected.setCause(Rejected.Cause.NOT_ALLOWED)
-                    .setDetail("a running monitor's reading cannot be withdrawn; stop " + String.join(" and ", running)
-                            + " first");
-        } else if (failure != null) {
-            rejected.setCause(Rejected.Cause.UNSAVED)
-                    .setDetail("the reading is withdrawn, but a restart may bring it back, as the disk has failed: "
-                            + failure.getMessage());
+        if (failure == null) {
+            outbox.add(
+                    monitor,
+                    event().setCapacity(LinkCapacity.newBuilder()
+                            .setWithdraws(true)
+                            .addAllRunning(readings.monitors(true))));
+        } else {
+            outbox.add(
+                    monitor,
+                    event().setRejected(Rejected.newBuilder()
+                            .setCause(Rejected.Cause.UNSAVED)
+                            .setDetail(
+                                    "the reading is withdrawn, but a restart may bring it back, as the disk has failed: "
+                                            + failure.getMessage())));
         }
-        outbox.add(
-                monitor,
-                rejected.getDetail().isEmpty()
-                        ? event().setCapacity(LinkCapacity.newBuilder().setWithdraws(true))
-                        : event().setRejected(rejected));
     }
 
     void endDueHandoffs(long nowUs) {

@@ -209,7 +209,7 @@ final class ForwarderLane {
     private byte[] entry(ForwardedSite site, Install install) {
         Install.Builder logged = (wholeInLog.add(site.id()) ? site.validator().checkpoint() : install)
                 .toBuilder().clearSavedReadings();
-        if (logged.hasSnapshot() || !site.readings().isSaved()) {
+        if (SavedTable.needsReadings(logged.build()) || !site.readings().isSaved()) {
             logged.setSavedReadings(site.readings().save());
         }
         return TableLog.entry(site.id(), logged.build());

@@ -6,12 +6,21 @@ import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.SavedReadings;
+import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** What the disk holds of one site. */
 record SavedTable(
         Ledger ledger, @Nullable FallbackOverlay fallback, long epoch, ByteString note, SavedReadings readings) {
     static SavedTable empty(int site) {
         return new SavedTable(new Ledger(site), null, 0, ByteString.EMPTY, SavedReadings.getDefaultInstance());
+    }
+
+    /** An install that can change the table's reading is logged with the monitors'. One without them is of 0.4.0, and ends them. */
+    static boolean needsReadings(Install install) {
+        return install.hasSnapshot()
+                || install.hasFallback()
+                || install.hasSavedFallback()
+                || install.getRecordsList().stream().anyMatch(SiteRecord::hasBudget);
     }
 
     /** The table after a logged install, which may change this one's ledger. */
@@ -26,6 +35,6 @@ record SavedTable(
                 standing,
                 install.getEpoch(),
                 install.hasNote() ? install.getNote() : note,
-                install.hasSavedReadings() ? install.getSavedReadings() : readings);
+                install.hasSavedReadings() || needsReadings(install) ? install.getSavedReadings() : readings);
     }
 }

@@ -50,13 +50,18 @@ final class SiteReadings {
             sources.add(new Source(saved.getMonitor(i), saved.getReading(i), null));
         }
         // Readings are saved no later than the records that commit them.
+        share = Budgets.tvShare(table);
         tableKbps = changedWallMs == 0 ? OptionalLong.empty() : Budgets.link(table);
         onTable(table);
     }
 
     /** The delivered table may have changed. A new reading in it outranks those that no monitor has confirmed. */
     void onTable(Budget table) {
+        OptionalLong before = kbpsOf(lowest());
         share = Budgets.tvShare(table);
+        if (changedWallMs != 0 && !kbpsOf(lowest()).equals(before)) {
+            changedWallMs++; // so that an agent prefers it to the figure that it heard before a restart
+        }
         if (!Budgets.link(table).equals(tableKbps)) {
             tableKbps = Budgets.link(table);
             long kbps = tableKbps.orElse(Long.MAX_VALUE);
@@ -69,6 +74,13 @@ final class SiteReadings {
                         TABLE, LinkCapacity.newBuilder().setKbps(kbps).build(), null));
             }
         }
+    }
+
+    /** The disk has turned out to be an old one, so a saved reading may have been withdrawn since, unless this table has it. */
+    void onRestored(Budget table) {
+        sources.removeIf(source -> source.link == null
+                && !source.name.equals(TABLE)
+                && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading))));
     }
 
     void onReading(Link monitor, LinkCapacity reading, long wallMs) {

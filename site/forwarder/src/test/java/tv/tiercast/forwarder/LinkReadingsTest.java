@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
 
 /** What agents are told of a site's link, whatever its monitors and the forwarder go through. */
@@ -91,7 +93,57 @@ class LinkReadingsTest {
         say(command, LinkCapacity.newBuilder().setRun(2).setWithdraws(true));
         assertThat(command.events)
                 .singleElement()
-                .matches(event -> event.getRejected().getDetail().contains("stop near"));
+                .matches(event -> event.getCapacity().getRunningList().equals(List.of("near")));
+    }
+
+    @Test
+    void steadilyLateReadingsCount() {
+        rig.world.runFor(ofSeconds(2));
+        say(near, kbps(9_000).setSentUs(0));
+        rig.world.runFor(ofMillis(1_100));
+        say(near, kbps(300).setSentUs(1_100_000));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(300);
+    }
+
+    @Test
+    void readingsDoNotOutlastABudgetThatAnEarlierReleaseLogged() {
+        SavedReadings readings = SavedReadings.newBuilder()
+                .setChangedWallMs(1)
+                .addMonitor("near")
+                .addReading(kbps(2_000))
+                .build();
+        SavedTable table = SavedTable.empty(0)
+                .after(ForwarderRig.install(1).setSavedReadings(readings).build());
+        assertThat(table.after(ForwarderRig.install(1).build()).readings()).isEqualTo(readings);
+        assertThat(table.after(ForwarderRig.install(1, ForwarderRig.record(0, 1, 10_000))
+                                .build())
+                        .readings())
+                .isEqualTo(SavedReadings.getDefaultInstance());
+    }
+
+    @Test
+    void anOldDisksReadingDoesNotHideBehindALowerOne() {
+        say(near, kbps(2_000));
+        commitReading(1, 2_000);
+        restart();
+        ForwarderRig.Peer far = rig.connect(Role.MONITOR, "far", "0");
+        say(far, kbps(300));
+        SiteSnapshot.Builder later = SiteSnapshot.newBuilder().setVersion(9);
+        later.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(300);
+        agent.install(ForwarderRig.install(1).setSnapshot(later).setRestores(true));
+        say(far, kbps(9_000));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(9_000);
+    }
+
+    @Test
+    void aNewShareMakesASavedReadingNewsToAgents() {
+        say(near, kbps(9_400).setUplinkKbps(10_000));
+        restart();
+        long changedMs = agent.open(0).getCapacity().getChangedWallMs();
+        SiteRecord.Builder record = ForwarderRig.record(0, 1, 10_000).toBuilder();
+        record.getBudgetBuilder().setTvShare(0.5);
+        agent.install(ForwarderRig.install(1, record.build()));
+        assertThat(agent.open(0).getCapacity().getChangedWallMs()).isGreaterThan(changedMs);
     }
 
     @Test
