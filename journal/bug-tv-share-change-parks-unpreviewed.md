@@ -6,6 +6,6 @@
 
 **Cause.** The preview changed the base budget and kept the monitor's reading. The real change reached that reading later, in the forwarder, so no code in the controllers knew its effect.
 
-**Fix.** The ledger notes which part of the whole link the reading is. The preview and the leader both call `Budgets.withTvShare`, so the new share and its refit are one record. Scaling by the old and new `tv_share` alone would be wrong, since the monitor's own 0.94 may be the one that binds. [The design](one-home-for-a-reading.md) has the alternatives and the cost.
+**Fix.** The ledger notes which part of the whole link the reading is. The preview and the leader both call `Budgets.withTvShare`, though [a site that knows its link has the last word](bug-lowered-share-commits-for-ever.md). Scaling by the old and new `tv_share` alone would be wrong, since the monitor's own 0.94 may be the one that binds. [The design](one-home-for-a-reading.md) has the alternatives and the cost.
 
 **Test.** `BudgetsTest.aMonitorsReadingFallsOnlyWithAShareBelowItsOwn`.

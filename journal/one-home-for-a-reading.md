@@ -20,8 +20,10 @@ Seven finds had one cause. A reading was a bare number that lived in four places
 
 ## What a second tester broke
 
-The `site-fixes` tester, a model, read this design and found six faults in it within a quarter of an hour. Three were worse than 0.4.0.
+The `site-fixes` tester, a model, read this design and found eight faults in it within twenty minutes. Five were worse than 0.4.0.
 
+- [A lowered share committed records for ever](bug-lowered-share-commits-for-ever.md).
+- [A withdrawal of 0.4.0 was ignored](bug-withdrawal-across-releases-answers-wrongly.md).
 - [Timely readings were dropped as late](bug-timely-readings-dropped-as-late.md).
 - [An upgrade after a roll-back revived a reading](bug-second-upgrade-revives-reading.md).
 - [An old disk revived a replaced monitor](bug-old-disk-revives-replaced-monitor.md).

@@ -145,6 +145,19 @@ class SiteProtocolTest {
     }
 
     @Test
+    void leavesANewShareOfAKnownReadingToTheSite() {
+        agent.capacityKbps = 9000L;
+        agent.aboutLink = Digest.newBuilder().setLinkShare(0.9).build();
+        cluster.await("the cut", () -> agent.ledger.budgetKbps() == 9000);
+        cluster.configure(network -> {
+            network.getSitesBuilderList().forEach(site -> site.setTvShare(0.5));
+            return network;
+        });
+        cluster.await("the share", () -> agent.ledger.budget().getTvShare() == 0.5);
+        assertThat(agent.ledger.budget().getLinkKbps()).isEqualTo(9000);
+    }
+
+    @Test
     void answersAMendOnce() {
         Mend.Builder mend = Mend.newBuilder().setId(1).setHeldThrough(agent.ledger.version());
         agent.send(agent.header().setMend(mend));

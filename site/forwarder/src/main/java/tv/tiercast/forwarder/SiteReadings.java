@@ -86,8 +86,10 @@ final class SiteReadings {
     void onReading(Link monitor, LinkCapacity reading, long wallMs) {
         OptionalLong before = kbpsOf(lowest());
         String name = monitor.peer().name();
+        // A monitor that names no run withdraws by giving no figure.
+        boolean withdraws = reading.getWithdraws() || (reading.getRun() == 0 && !reading.hasKbps());
         sources.removeIf(source -> source.name.equals(TABLE)
-                || (!source.heard && reading.getWithdraws())
+                || (!source.heard && withdraws)
                 || (source.name.equals(name) && (!source.heard || source.reading.getRun() == reading.getRun())));
         // The field is unsigned, and the upper half of its range is as good as no limit.
         if (reading.hasKbps() && reading.getKbps() >= 0 && !reading.getWithdraws()) {

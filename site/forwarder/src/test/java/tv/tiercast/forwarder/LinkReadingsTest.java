@@ -97,6 +97,14 @@ class LinkReadingsTest {
     }
 
     @Test
+    void theWithdrawalOfAnEarlierReleaseEndsAnyStoppedMonitorsReading() {
+        say(near, kbps(2_000));
+        near.link.close();
+        say(rig.connect(Role.MONITOR, "another", "0"), LinkCapacity.newBuilder());
+        assertThat(agent.open(0).getCapacity().hasKbps()).isFalse();
+    }
+
+    @Test
     void steadilyLateReadingsCount() {
         rig.world.runFor(ofSeconds(2));
         say(near, kbps(9_000).setSentUs(0));

@@ -288,19 +288,24 @@ public final class SiteLead {
         if (fleet.lineup().version() >= ledger.configVersion()) {
             budget = Budgets.withBase(budget, fleet.baseKbps(site.id()));
         }
-        OptionalLong capacity = site.session.contact.capacityKbps();
-        if (capacity != null) {
-            budget = Budgets.withLinkShare(Budgets.withLink(budget, capacity), site.session.contact.linkShare());
-        }
-        budget = Budgets.expire(site.declarations.addTo(budget), wallMs);
+        budget = Budgets.expire(site.declarations.addTo(withSitesReading(budget)), wallMs);
         // Only readings need the share, so it starts no record at a site that has none.
         if (fleet.lineup().version() >= ledger.configVersion()
                 && (Budgets.hasReading(budget) || !budget.equals(inFlight.budget()))) {
-            budget = Budgets.withTvShare(budget, fleet.tvShare(site.id()));
+            // A site that knows its link applies the share itself, and would take a lower figure for a cut that is
+            // over.
+            budget = withSitesReading(Budgets.withTvShare(budget, fleet.tvShare(site.id())));
         }
         // Settings that trail the ledger's may name the wrong uplink, but a new declaration must not go without one.
         boolean mayCap = fleet.lineup().version() >= ledger.configVersion() || !budget.equals(ledger.budget());
         return mayCap ? Budgets.withUplink(budget, fleet.uplinkKbps(site.id())) : budget;
+    }
+
+    private Budget withSitesReading(Budget budget) {
+        OptionalLong capacity = site.session.contact.capacityKbps();
+        return capacity == null
+                ? budget
+                : Budgets.withLinkShare(Budgets.withLink(budget, capacity), site.session.contact.linkShare());
     }
 
     /** For a site that has not reported. What is declared for it waits in our ledger, and is then added to its own. */
