@@ -6,6 +6,7 @@ Every script is expected to fail. This exits with 1 if one that is no race has s
 import argparse
 import os
 import queue
+import re
 import subprocess
 import sys
 import tempfile
@@ -13,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-RIGHT, STANDS = 0, 1
+RIGHT, STANDS, NOT_SET_UP = 0, 1, 2
 CORES_EACH = 4
 TRIES = 3
 LIMIT_S = 300
@@ -24,8 +25,11 @@ def play(script: Path, launcher: Path, cores: str, log: Path) -> int:
     isolated = ["taskset", "-c", cores, "unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
                 "sh", "-c", f'ip link set lo up && timeout -k 10 {LIMIT_S} "$@"', "-"]
     with log.open("w") as out:
-        return subprocess.run([*isolated, sys.executable, "-B", str(script), str(launcher)],
-                              stdin=subprocess.DEVNULL, stdout=out, stderr=out).returncode
+        status = subprocess.run([*isolated, sys.executable, "-B", str(script), str(launcher)],
+                                stdin=subprocess.DEVNULL, stdout=out, stderr=out).returncode
+    # Python exits with 1 for an exception too.
+    crashed = re.search(r"^\w+Error\b.*\s*\Z", log.read_text(errors="replace"), re.MULTILINE)
+    return NOT_SET_UP if crashed else status
 
 
 def main() -> int:
