@@ -160,6 +160,7 @@ The bugs, by name:
 - [bug-bridge-one-line-fills-the-table](bug-bridge-one-line-fills-the-table.md): One line's IPv6 joins darkened the whole site.
 - [bug-bridge-pass-group-returns-late](bug-bridge-pass-group-returns-late.md): A passed group returned up to 10 s after the uplink.
 - [bug-bridge-saved-ruleset-leaves-lines-open](bug-bridge-saved-ruleset-leaves-lines-open.md): Reloading a saved firewall left newer lines unguarded.
+- [bug-bridge-swap-with-scene-cuts](bug-bridge-swap-with-scene-cuts.md): With key frames at scene cuts, most planned swaps lost up to two seconds.
 - [bug-bridge-v2-group-query-drops-source](bug-bridge-v2-group-query-drops-source.md): One IGMPv2 query about a single group doubled the uplink's load.
 - [bug-browser-deaf-after-address-change](bug-browser-deaf-after-address-change.md): The browser example was deaf after its machine changed address.
 - [bug-browser-redirect-loop-on-443](bug-browser-redirect-loop-on-443.md): The browser example looped after a takeover on port 443.
@@ -222,6 +223,7 @@ The bugs, by name:
 - [bug-listed-controller-stops-expiries](bug-listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [bug-listener-throw-hangs-every-viewer](bug-listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
 - [bug-lowered-for-an-equal](bug-lowered-for-an-equal.md): A viewer was lowered to raise its equal.
+- [bug-lowered-share-commits-for-ever](bug-lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [bug-m3u-entry-dropped-unnamed](bug-m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [bug-many-shards-lose-quorum-to-reads](bug-many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
 - [bug-monitor-exempt-tv-counted-as-shaped](bug-monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
@@ -232,6 +234,7 @@ The bugs, by name:
 - [bug-odd-address-kills-every-controller](bug-odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [bug-old-disk-ended-reading](bug-old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [bug-old-disk-never-catches-up](bug-old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
+- [bug-old-disk-revives-replaced-monitor](bug-old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
 - [bug-open-quote-drops-table-rows](bug-open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
 - [bug-overload-refuses-critical-for-basic](bug-overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [bug-owner-cut-from-viewers-drops-them](bug-owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
@@ -246,11 +249,13 @@ The bugs, by name:
 - [bug-priority-change-ends-loss-hold](bug-priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [bug-priority-flood-empties-audit](bug-priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [bug-python-example-dies-offline](bug-python-example-dies-offline.md): The Python example died when its box had no address.
+- [bug-raised-share-misses-standing-reading](bug-raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
 - [bug-reading-keeps-old-tv-share](bug-reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
 - [bug-recover-forks-ledger](bug-recover-forks-ledger.md): A recovery forked a site's ledger.
 - [bug-recover-parks-viewers](bug-recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
 - [bug-redundancy-alert-blames-healthy-controllers](bug-redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.
 - [bug-refused-budget-takes-effect](bug-refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
+- [bug-refused-withdrawal-takes-effect](bug-refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [bug-region-cut-misses-sites](bug-region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
 - [bug-remove-leaves-two-controllers](bug-remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [bug-removed-device-wedges-fallen-site](bug-removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
@@ -261,11 +266,14 @@ The bugs, by name:
 - [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
+- [bug-restore-drops-repeated-revocation](bug-restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [bug-restore-loses-confirmed-withdrawal](bug-restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
 - [bug-restore-revives-withdrawn-budget](bug-restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
 - [bug-restore-revokes-tokens-late](bug-restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
 - [bug-restore-shrinks-uplink-parks-viewers](bug-restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
+- [bug-restore-undoes-applied-uplink](bug-restore-undoes-applied-uplink.md): A network that was applied after a restore left the history.
 - [bug-restored-cluster-forgets-revoked-certificate](bug-restored-cluster-forgets-revoked-certificate.md): A restored cluster forgot a revoked certificate at its next restart.
+- [bug-restored-cluster-says-not-watching](bug-restored-cluster-says-not-watching.md): A restored cluster called a watching viewer `not_watching`.
 - [bug-restored-cluster-takes-unheard-site-for-empty](bug-restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
 - [bug-restored-site-numbers-from-one-again](bug-restored-site-numbers-from-one-again.md): After a restore without the site's table, running clients ignored their assignments.
 - [bug-retired-key-viewer-is-lost](bug-retired-key-viewer-is-lost.md): A viewer on a retired key could neither report nor leave.
@@ -278,6 +286,7 @@ The bugs, by name:
 - [bug-run-passes-though-nobody-is-raised](bug-run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [bug-safe-to-restart-on-old-news](bug-safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
 - [bug-second-restore-parks-viewers](bug-second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
+- [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
 - [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [bug-slow-disks-block-withdrawals](bug-slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [bug-slow-follower-probed](bug-slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
@@ -294,6 +303,7 @@ The bugs, by name:
 - [bug-takeover-calls-old-address](bug-takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [bug-takeover-undoes-renewal](bug-takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
 - [bug-ticket-secret-in-the-clear](bug-ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
+- [bug-timely-readings-dropped-as-late](bug-timely-readings-dropped-as-late.md): Timely readings were dropped as late.
 - [bug-ts-av1-spliced-at-any-picture](bug-ts-av1-spliced-at-any-picture.md): AV1 was spliced at any picture.
 - [bug-ts-listed-video-never-sent](bug-ts-listed-video-never-sent.md): A listed picture that was not sent silenced the program.
 - [bug-ts-one-bad-dts-sticks](bug-ts-one-bad-dts-sticks.md): One wrong DTS spoiled every later picture's.
@@ -314,6 +324,7 @@ The bugs, by name:
 - [bug-what-players-still-suffer](bug-what-players-still-suffer.md): Three faults of players that stay.
 - [bug-why-blames-a-line-without-evidence](bug-why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [bug-why-calls-web-viewer-untold](bug-why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
+- [bug-withdrawal-across-releases-answers-wrongly](bug-withdrawal-across-releases-answers-wrongly.md): A withdrawal of 0.4.0 was confirmed and ignored.
 - [bug-withdrawn-change-old-address](bug-withdrawn-change-old-address.md): A withdrawn change of channel gave a whole group its old address back.
 - [bug-withdrawn-reading-returns](bug-withdrawn-reading-returns.md): A withdrawn reading came back after a forwarder's restart.
 - [bug-wrong-agent-clock-judges-tickets](bug-wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.

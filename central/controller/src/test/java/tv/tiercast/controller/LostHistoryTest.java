@@ -76,6 +76,13 @@ class LostHistoryTest {
     }
 
     @Test
+    void aRestoredSiteIsNotKnownToHaveAnyOverride() {
+        agent.machine.kill();
+        cluster.found(Generations.restored(TestCluster.firstSettings()));
+        assertThat(cluster.<Long>read(0, 0, SiteView::keysVersion)).isZero();
+    }
+
+    @Test
     void aSurvivorThatIsAheadOfTheSiteKeepsItsOwnRecords() {
         var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
         cluster.declare(0, 0, declaration(1, 700_000));

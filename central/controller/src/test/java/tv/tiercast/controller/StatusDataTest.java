@@ -249,8 +249,8 @@ class StatusDataTest {
     void anOverrideGoesToTheSiteAtOnceAndCountsOnlyWhenItsAgentReportsIt() throws Exception {
         TestAgent agent = cluster.audience(1, 1);
         for (int viewer = 1; viewer <= 5; viewer++) {
-            Settings next = SettingsEdits.withOverrides(
-                    cluster.operator(0).settings(), 1, PriorityOverrides.NONE.with(viewer, PriorityOverrides.REVOKED));
+            Settings next =
+                    SettingsEdits.withOverride(cluster.operator(0).settings(), 1, viewer, PriorityOverrides.REVOKED);
             long version = SettingsEdits.keysVersion(next, 1);
             cluster.await(cluster.operator(0).updateSettings(next));
             cluster.run(20);

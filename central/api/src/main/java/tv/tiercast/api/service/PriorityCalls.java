@@ -85,7 +85,7 @@ public final class PriorityCalls {
                 }
                 requireRoom(settings, overrides);
             }
-            return SettingsEdits.withOverrides(settings, site, overrides.with(viewer, ruling));
+            return SettingsEdits.withOverride(settings, site, viewer, ruling);
         });
     }
 

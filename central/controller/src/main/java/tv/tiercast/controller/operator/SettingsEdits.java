@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
 
@@ -91,12 +93,13 @@ public final class SettingsEdits {
     }
 
     /** A site keeps its row when it has no override left, so that its version never falls. */
-    public static Settings withOverrides(Settings settings, int site, PriorityOverrides overrides) {
+    public static Settings withOverride(Settings settings, int site, long viewer, @Nullable Priority ruling) {
+        PriorityOverrides overrides = overridesOf(settings, site).with(viewer, ruling);
         int row = overridesRow(settings, site);
         Settings.Builder next = settings.toBuilder();
         SiteOverrides.Builder own = row < 0 ? next.addOverridesBuilder().setSite(site) : next.getOverridesBuilder(row);
         own.setVersion(own.getVersion() + 1).setOverrides(overrides.columns());
-        SiteOrigins.onOverrides(next, site, overridesOf(settings, site), overrides);
+        SiteOrigins.onOverride(next, site, viewer);
         return next.build();
     }
 

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
-import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 /** Keeps each site's {@link SiteOrigin}, by which its copy of its settings and the controllers' are told apart. */
 public final class SiteOrigins {
@@ -76,15 +75,13 @@ public final class SiteOrigins {
         return in(settings, origins).setTicketKeysVersion(settings.getTicketKeysVersion() + 1);
     }
 
-    /** Notes whose overrides change while the site's own are unheard, so that the change outlasts them. */
-    static void onOverrides(Settings.Builder settings, int site, PriorityOverrides before, PriorityOverrides after) {
+    /** Notes whose override is ruled on while the site's own are unheard, so that the ruling outlasts them. */
+    static void onOverride(Settings.Builder settings, int site, long viewer) {
         for (int row = 0; row < settings.getSiteOriginsCount(); row++) {
             SiteOrigin origin = settings.getSiteOrigins(row);
             if (origin.getSite() == site && origin.hasUnheard()) {
-                Set<Long> edited = new TreeSet<>(before.viewers());
-                edited.addAll(after.viewers());
-                edited.removeIf(viewer -> before.get(viewer) == after.get(viewer));
-                edited.addAll(origin.getUnheard().getEditedViewersList());
+                Set<Long> edited = new TreeSet<>(origin.getUnheard().getEditedViewersList());
+                edited.add(viewer);
                 settings.setSiteOrigins(
                         row,
                         origin.toBuilder()

@@ -83,8 +83,8 @@ final class HandBack {
                         .addAllSites(sites.values())
                         .build();
         boolean changed = !config.equals(present);
-        // The generation's first configuration stays, for a rollback.
-        Settings kept = changed && present.getVersion() == before.getGeneration()
+        // The generation's first configuration stays for a rollback, and so does an operator's.
+        Settings kept = changed && (present.getVersion() == before.getGeneration() || !before.hasRestoredFrom())
                 ? SettingsEdits.keepingForRollback(before).build()
                 : before;
         Settings.Builder next = SiteOrigins.in(kept, origins).clearOverrides().addAllOverrides(overrides.values());

@@ -222,6 +222,9 @@ public final class ReplicatedSite implements SiteView {
     /** A first owner is sent the keys with its grant. A version above ours is a lost cluster's. */
     @Override
     public long keysVersion() {
+        if (isUnreported()) {
+            return 0;
+        }
         long newest = host.node().fleet().keysVersion(id());
         return !log.isOwned() ? newest : reports.keysVersion() > newest ? 0 : reports.keysVersion();
     }

@@ -128,6 +128,24 @@ class OffersTest {
     }
 
     @Test
+    void aRulingThatRepeatsTheBackupsOutlastsTheSitesOlderWord() {
+        Settings backup = ruled(backedUp, 1, PriorityOverrides.REVOKED);
+        Settings again = ruled(
+                add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup)),
+                1,
+                PriorityOverrides.REVOKED);
+        Settings taken = withSiteOf(ruled(backup, 1, null), 0, again);
+        assertThat(SettingsEdits.overridesOf(taken, 0).get(1)).isEqualTo(PriorityOverrides.REVOKED);
+    }
+
+    @Test
+    void anOperatorsVersionStaysForARollbackWhenASiteHandsItsEntryBack() {
+        Settings applied = SettingsEdits.withConfig(restored, network(3, 5_000));
+        Settings taken = withSiteOf(SettingsEdits.withConfig(backedUp, network(2, 9_000)), 0, applied);
+        assertThat(taken.getEarlierConfigsList()).contains(applied.getConfig());
+    }
+
+    @Test
     void aRevokedCertificateIsCommitted() {
         List<String> enforced = List.of("tiercast-revocation-1 b 1700000000 c2lnbmVk");
         Settings taken = add(new Offers(false, List.of(), Map.of(), enforced), restored);
@@ -185,8 +203,7 @@ class OffersTest {
     }
 
     private static Settings ruled(Settings settings, long viewer, @Nullable Priority priority) {
-        return SettingsEdits.withOverrides(
-                settings, 0, SettingsEdits.overridesOf(settings, 0).with(viewer, priority));
+        return SettingsEdits.withOverride(settings, 0, viewer, priority);
     }
 
     private static NetworkConfig network(int channels, long... uplinksKbps) {

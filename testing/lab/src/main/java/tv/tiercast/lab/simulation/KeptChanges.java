@@ -86,9 +86,8 @@ final class KeptChanges {
         Settings next = settings;
         for (SiteConfig site : later.getSitesList()) {
             if (isRevoked(next, site.getId(), viewer) != revoked) {
-                PriorityOverrides ruled = SettingsEdits.overridesOf(next, site.getId());
-                next = SettingsEdits.withOverrides(
-                        next, site.getId(), ruled.with(viewer, revoked ? PriorityOverrides.REVOKED : null));
+                next = SettingsEdits.withOverride(
+                        next, site.getId(), viewer, revoked ? PriorityOverrides.REVOKED : null);
             }
         }
         return next;
