@@ -51,6 +51,26 @@ class UplinkDampingTest {
                 .isGreaterThanOrEqualTo(before);
     }
 
+    @Test
+    void theFirstCutAfterAnUpgradeOfAScarceUplinkHasTheShortHold() {
+        TestSite site = new TestSite(LINEUP, 2_000);
+        site.tune(1, 1, "tv", Priority.CRITICAL);
+        site.run(1_000);
+        int scarceKbps = site.kbps(1);
+        site.budget(AMPLE_KBPS);
+        site.run(10_000);
+        int goalKbps = site.kbps(1);
+        assertThat(goalKbps).isGreaterThan(scarceKbps);
+
+        site.budget(2_000);
+        site.run(1_000);
+        assertThat(site.kbps(1)).isEqualTo(scarceKbps);
+        site.budget(AMPLE_KBPS);
+        site.run(3_000);
+
+        assertThat(site.kbps(1)).isEqualTo(goalKbps);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void aDipCostsOneMoveDownAndAtMostTwoUp(int seed) {

@@ -60,7 +60,7 @@ final class UplinkDamper {
         for (long dueMs = earlyWaveMs(); nowMs >= dueMs; dueMs = earlyWaveMs()) {
             lateWaveMs = Math.min(lateWaveMs, dueMs + WAVE_GAP_MS);
             earlyKbps = rises.takeDue(dueMs);
-            recovered |= scarce;
+            recovered |= scarce && uncutLoadKbps > 0; // a rise that follows no cut is no recovery
             wave = true;
         }
         // After the early wave, which would otherwise hold this one back when both are due at once.
