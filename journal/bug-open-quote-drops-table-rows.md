@@ -6,8 +6,10 @@
 
 **Cause.** The CSV library ends an open quote at the end of the file by default, and the swallowed rows lay in a cell that nobody read.
 
-**Fix.** The library is told to refuse an unclosed quote. Ditto marks make valid CSV, so they need a rule of our own. A cell of several lines is refused if its first line would complete its row, and its last line would reach the same column again.
+**Fix.** The library is told to refuse an unclosed quote. Ditto marks make valid CSV, so they need a rule of our own. A cell of several lines is refused if each of its quotes would stand alone in a cell of the same column.
 
 The tester proposed a warning for any later line with many separators. That would question real notes, such as a postal address in a table of three columns, and a warning would still lose the rows.
 
 **Test.** `TableTest.aQuotationMarkSwallowsNoRows`.
+
+**A first rule was wrong both ways.** It only counted separators. The `decision-fixes` tester, a model, showed that it refused a two-line postal address (`two-line-cell-refused`), and missed ditto marks in rows that leave out an empty last cell (`ditto-marks-drop-rows`). `TableTest.dittoMarksAreToldFromAnAddressOfTwoLines` has both.

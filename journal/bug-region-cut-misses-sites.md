@@ -11,3 +11,5 @@
 **Test.** `NetworkFileTest.noPunctuationPartsARegionButTwoNumbersStayTwo`.
 
 **Cost.** Regions that differ only in spaces or punctuation are now one, in a running configuration too.
+
+The `decision-fixes` tester, a model, found that the first fix kept only ASCII digits apart (`region-cut-hits-other-region`). It now keeps those of any script. `Ward I/II` and `Ward III` are still one region, which is a known issue.

@@ -12,4 +12,6 @@ The tester proposed believing any row that still bears its name. The walk is the
 
 **Test.** `SnmpGaugeTest.aCutCountsThoughAWalkDoesNotEnd` and `aRowThatLingersAfterARenumberingIsNoCut`.
 
-**What is left.** A large device that leaves such a row and keeps its `ifNumber` gives a false cut until the walk ends.
+The `wire-fixes` tester, a model, then parked a site with a device whose `ifNumber` stayed equal or was hidden (`snmp-moved-row-parks-the-site`). So a reading of 0 now always waits for the walk, which costs nothing on a link that is really dead. `SnmpGaugeTest.noRowParksTheSiteBeforeAWalkHasEnded` shows it.
+
+**What is left.** With several members, such a device gives a false partial cut until the walk ends.

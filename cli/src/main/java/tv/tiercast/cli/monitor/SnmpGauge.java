@@ -60,7 +60,9 @@ final class SnmpGauge implements CapacityGauge {
             Map<String, List<Row>> rows = open.read();
             if (!rows.equals(lastRows) || rows.isEmpty()) {
                 // An old row may say "down" while its name has moved to another, but a cut cannot wait for a long walk.
-                boolean settled = rows.keySet().equals(lastRows.keySet()) && !rows.isEmpty() && !open.mayBeRenumbered();
+                boolean settled = rows.keySet().equals(lastRows.keySet())
+                        && rows.values().stream().anyMatch(named -> Row.kbpsOf(named) > 0)
+                        && !open.mayBeRenumbered();
                 open.startWalk();
                 rows = open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE) ? open.read() : rows;
                 walkedNs = System.nanoTime();

@@ -80,6 +80,17 @@ class SnmpGaugeTest implements CommandResponder {
     }
 
     @Test
+    void noRowParksTheSiteBeforeAWalkHasEnded() throws Exception {
+        row(1, "a", UP);
+        SnmpGauge gauge = gauge("a");
+        assertThat(gauge.first().kbps()).isEqualTo(100_000);
+
+        walksEnd = false;
+        row(1, "a", DOWN);
+        assertThat(gauge.next()).matches(reading -> reading.kbps() == 100_000 && reading.inDoubt());
+    }
+
+    @Test
     void aNameMayEndInNulOrHaveAnAccent() throws IOException {
         row(1, "eth0\0", UP);
         row(2, "liaison-\u00e9t\u00e9", UP);

@@ -9,7 +9,7 @@ public final class Regions {
     /** With the accents and modifier letters that are typed for an apostrophe. */
     private static final Pattern GAPS = Pattern.compile("[\\p{Z}\\s\\p{P}\\p{Cf}`\\u00B4\\u02BC\\u2212]+");
 
-    private static final Pattern GAPS_BUT_BETWEEN_DIGITS = Pattern.compile("(?<!\\d) | (?!\\d)");
+    private static final Pattern GAPS_BUT_BETWEEN_DIGITS = Pattern.compile("(?<!\\p{Nd}) | (?!\\p{Nd})");
 
     private Regions() {}
 

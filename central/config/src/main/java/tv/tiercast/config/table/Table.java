@@ -89,20 +89,20 @@ public final class Table {
     /** Two ditto marks in a column are also the quotes of one cell, which holds all the rows between them. */
     private void requireOneRow(CsvRecord record) {
         CharMatcher separator = CharMatcher.is(header.separator());
-        int full = columns().size() - 1;
         for (int column = 0; column < record.getFieldCount(); column++) {
-            int[] separators = Splitter.onPattern("\\R")
-                    .splitToStream(record.getField(column))
-                    .mapToInt(separator::countIn)
-                    .toArray();
-            if (separators.length > 1
-                    && separators[0] == full - column
-                    && separators[separators.length - 1] == column) {
+            List<String> lines = Splitter.onPattern("\\R").splitToList(record.getField(column));
+            String first = lines.get(0);
+            String last = lines.get(lines.size() - 1);
+            // Each mark stands alone in its cell, and in the same column.
+            if (lines.size() > 1
+                    && (first.isEmpty() || first.charAt(0) == header.separator())
+                    && (last.isEmpty() || last.charAt(last.length() - 1) == header.separator())
+                    && separator.countIn(last) == column) {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
                         "a quotation mark in column " + (column + 1) + " makes one cell of this row and the next "
-                                + (separators.length - 1) + "; remove it, or write it as \"\"\"\"");
+                                + (lines.size() - 1) + "; remove it, or write it as \"\"\"\"");
             }
         }
     }

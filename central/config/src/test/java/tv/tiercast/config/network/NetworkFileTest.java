@@ -207,6 +207,7 @@ class NetworkFileTest extends NetworkFolder {
                         .map(Regions::key))
                 .containsOnly("stjohns");
         assertThat(Regions.key("Zone 1-2")).isEqualTo(Regions.key("zone1 / 2")).isNotEqualTo(Regions.key("Zone 12"));
+        assertThat(Regions.key("\u0661-\u0662")).isNotEqualTo(Regions.key("\u0661\u0662"));
     }
 
     @Test

@@ -87,6 +87,18 @@ class TableTest {
     }
 
     @Test
+    void dittoMarksAreToldFromAnAddressOfTwoLines() throws IOException {
+        Headings headings = new Headings(List.of("site", "mbps"), List.of());
+        List<Long> lines = new ArrayList<>();
+        Table.open(write("site,mbps,notes\n0,1,\"Hotel\n12 High Street, Leeds, UK\"\n"), headings, warnings::add)
+                .forEach(row -> lines.add(row.line()));
+        assertThat(lines).containsExactly(2L);
+
+        Table shortRows = Table.open(write("site,mbps,region,notes\n0,1,\"\n2,8,\"\n"), headings, warnings::add);
+        assertThatThrownBy(() -> shortRows.forEach(row -> {})).hasMessageContaining("a quotation mark in column 3");
+    }
+
+    @Test
     void aWrongFileIsRefusedWithItsCause() throws IOException {
         Path file = write("title\nviewer,channel,device,priority\n");
         assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1, warnings::add))
