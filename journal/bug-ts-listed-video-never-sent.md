@@ -11,3 +11,5 @@
 **Test.** `OddStreamsTest.soundPlaysThoughTheListedPictureIsNotSent`.
 
 **Cost.** Such a service starts 3 s late.
+
+**The first fix had two faults**, which the `wire-fixes` tester, a model, found. A scrambled picture never begins a frame, so its clear sound took the lead and `watch` no longer said why there was no picture (`ts-scrambled-picture-goes-unexplained`). The sound now leads only if the picture's PID has had no content at all. And a picture that began later was written from the middle of its GOP (`ts-returning-picture-starts-mid-gop`), so it now waits for a key frame. `OddStreamsTest` has a case for each.

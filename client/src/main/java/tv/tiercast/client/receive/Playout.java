@@ -24,6 +24,9 @@ final class Playout {
     private int programNumber;
     private long tablesMs;
 
+    /** The sound has led so far, and the picture has just begun. */
+    private boolean awaitsKey;
+
     Playout(Consumer<byte[]> sink) {
         this.muxer = new Muxer(sink);
     }
@@ -68,11 +71,18 @@ final class Playout {
             programNumber = next.number();
         }
         nextChange = Change.TABLES;
+        awaitsKey = program != null
+                && (awaitsKey || !program.lead().isVideo())
+                && next.lead().isVideo();
         program = next;
         muxer.describe(streamId, programNumber, next.mapBody(pids::of));
     }
 
     private void playFrame(MediaFrame frame) {
+        awaitsKey &= !(frame.isOfLead() && frame.key);
+        if (awaitsKey && frame.isOfLead()) {
+            return;
+        }
         if (frame.leads() && time.jumpsAt(frame)) {
             enterAt(frame);
         }

@@ -31,6 +31,7 @@ final class ProgramFinder {
     private final Map<Integer, Sections> sectionsByPid = new HashMap<>(Map.of(0, new Sections()));
     private final Map<Listing, TsProgram> programs = new HashMap<>();
     private final BitSet sentPids = new BitSet();
+    private final BitSet filledPids = new BitSet();
     private final BitSet framedPids = new BitSet();
     private final BitSet listedPids = new BitSet();
     private List<Listing> listings = List.of();
@@ -45,6 +46,9 @@ final class ProgramFinder {
         firstHeardMs = sentPids.isEmpty() ? nowMs : firstHeardMs;
         heardMs = nowMs;
         sentPids.set(pid);
+        if (TsPackets.hasContent(data, at)) {
+            filledPids.set(pid);
+        }
         if (TsPackets.startsFrame(data, at)) {
             framedPids.set(pid);
         }
@@ -70,7 +74,7 @@ final class ProgramFinder {
 
     private @Nullable TsProgram asSent(Listing listing) {
         TsProgram listed = programs.get(listing);
-        if (listed == null || framedPids.get(listed.lead().pid()) || heardMs - firstHeardMs < PICTURE_MS) {
+        if (listed == null || filledPids.get(listed.lead().pid()) || heardMs - firstHeardMs < PICTURE_MS) {
             return listed;
         }
         return listed.tracks().stream()

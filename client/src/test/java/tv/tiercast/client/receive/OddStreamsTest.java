@@ -7,9 +7,11 @@ import static tv.tiercast.client.receive.LoopbackHeadEnd.hex;
 import static tv.tiercast.client.receive.LoopbackHeadEnd.piecesOf;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ts.KeyFrames;
+import tv.tiercast.protocol.ts.TsPackets;
 
 /** Streams with a flaw or an unusual form, which other players get through. */
 class OddStreamsTest {
@@ -57,6 +59,40 @@ class OddStreamsTest {
                 .played();
 
         assertThat(piecesOf(output, MediaFrame.class)).hasSizeGreaterThan(100);
+    }
+
+    @Test
+    void aPictureThatBeginsLateIsPlayedFromAKeyFrame() {
+        byte[] output = head.send(0, i -> {
+                    head.programStep(i, 0, 1, i < 110 ? "" : "A", VIDEO, SOUND);
+                    head.frame(SOUND, i * FRAME_TICKS, 's', true, "");
+                })
+                .played();
+
+        assertThat(piecesOf(output, MediaFrame.class))
+                .filteredOn(frame -> frame.track.isVideo())
+                .hasSize(75)
+                .first()
+                .matches(frame -> frame.key);
+    }
+
+    @Test
+    void aScrambledPictureIsNamedThoughItsSoundIsClear() {
+        head.programStep(0, 0, 1, "As", VIDEO, SOUND);
+        byte[] stream = head.bytes();
+        for (int at = 0; at < stream.length; at += TsPackets.BYTES) {
+            if (TsPackets.pid(stream, at) == VIDEO.pid()) {
+                stream[at + 3] |= (byte) 0x80;
+                stream[TsPackets.payloadAt(stream, at)] = 0x55;
+            }
+        }
+        Demuxer demuxer = new Demuxer(0);
+        demuxer.onDatagram(stream, stream.length, 0);
+        head.frame(SOUND, FRAME_TICKS, 's', true, "");
+        byte[] later = Arrays.copyOfRange(head.bytes(), stream.length, head.bytes().length);
+        demuxer.onDatagram(later, later.length, 4_000);
+
+        assertThat(demuxer.obstacle()).isEqualTo("it is scrambled");
     }
 
     @Test
