@@ -8,6 +8,7 @@ import secrets
 import select
 import socket
 import sys
+import threading
 import time
 
 from wire import Ticket, fixed64, nested, number, parse, repeated
@@ -52,6 +53,7 @@ class Viewer:
         self.agent, self.standbys = address(agent), [address(standby)] if standby else []
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
         self.agent_name, self.look_up_at = agent, now() + LOOK_UP_EVERY_S
+        self.found: list[tuple[str, list[tuple[str, int]]]] = []  # names and their addresses, from look_up
         self.at_stand_in = False
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
         self.checked_in: set[int] = set()  # the ids of those that have answered the open check-in
@@ -83,8 +85,11 @@ class Viewer:
     def send_what_is_due(self):
         if now() >= self.look_up_at:  # reports get no reply, so nothing else would show that the name has moved
             self.look_up_at = now() + LOOK_UP_EVERY_S
-            with contextlib.suppress(OSError):
-                self.agent = address(self.agent_name)
+            threading.Thread(target=self.look_up, args=(self.agent_name,), daemon=True).start()
+        while self.found:
+            name, agents = self.found.pop(0)
+            if name == self.agent_name and self.agent not in agents:  # it may name standbys too, in any order
+                self.agent = agents[0]
         if self.clock_id is None or now() - self.welcomed_at > RESYNC_S:
             self.greet()
         if self.clock_id is not None and self.channel is not None and not self.request:
@@ -99,6 +104,11 @@ class Viewer:
                 retry.poll()
         if self.clock_id is not None and now() >= self.check_in_at:
             self.check_in()
+
+    def look_up(self, name):
+        """Runs on a thread of its own, because a silent name server blocks it for seconds."""
+        with contextlib.suppress(OSError):
+            self.found.append((name, addresses(name)))
 
     def check_in(self):
         """Tells each standby where we are, which also keeps a NAT open for it."""
@@ -195,10 +205,17 @@ class Viewer:
 
 
 def address(text):
+    return addresses(text)[0]
+
+
+def addresses(text):
     host, _, port = text.rpartition(":")
     if not host or not port.isdigit() or int(port) > 65535:
         raise ValueError(f"'{text}' is not host:port")
-    return host.strip("[]") if ":" in host else socket.gethostbyname(host), int(port)
+    if ":" in host:
+        return [(host.strip("[]"), int(port))]
+    found = socket.getaddrinfo(host, None, socket.AF_INET, socket.SOCK_DGRAM)
+    return [(where[0], int(port)) for *_, where in found]
 
 
 def show(channel, kbps, group, reason, source):

@@ -24,6 +24,11 @@ public record KnownAgents(InetSocketAddress agent, List<InetSocketAddress> other
         return of(next, others, List.of(agent));
     }
 
+    /** After a look-up of the agent's name. It may name standbys too, in any order, so an agent among them stays. */
+    KnownAgents foundAt(List<InetSocketAddress> addresses) {
+        return addresses.isEmpty() || addresses.contains(agent) ? this : movedTo(addresses.get(0));
+    }
+
     public KnownAgents withStandbys(List<InetSocketAddress> named) {
         return of(agent, named, others);
     }

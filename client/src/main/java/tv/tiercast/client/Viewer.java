@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.InetAddresses;
 import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +50,8 @@ public final class Viewer {
     /** The open request, then at most one that waits for it. */
     private final List<Wish> wishes = new ArrayList<>();
 
-    private final Function<Address, InetSocketAddress> resolver;
+    /** Gives all the addresses of a name, and none if it is not known. */
+    private final Function<Address, List<InetSocketAddress>> resolver;
 
     /** All that have no answer yet, even those that have not reached the loop. */
     private final Queue<Wish> owed = new ConcurrentLinkedQueue<>();
@@ -75,7 +79,7 @@ public final class Viewer {
             Ticket ticket,
             String device,
             ViewerListener listener) {
-        this(platform, agent, standby, ticket, device, listener, Address::resolve);
+        this(platform, agent, standby, ticket, device, listener, Viewer::addressesOf);
     }
 
     Viewer(
@@ -85,19 +89,19 @@ public final class Viewer {
             Ticket ticket,
             String device,
             ViewerListener listener,
-            Function<Address, InetSocketAddress> resolver) {
+            Function<Address, List<InetSocketAddress>> resolver) {
         if (device.length() > MAX_DEVICE_CHARS) {
             throw new BadInputException("a device's name has at most " + MAX_DEVICE_CHARS + " characters");
         }
-        InetSocketAddress first = resolver.apply(agent);
+        this.resolver = resolver;
+        InetSocketAddress first = firstAddressOf(agent);
         if (first.isUnresolved()) {
             throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
         }
         this.agents = standby == null
                 ? new KnownAgents(first)
-                : new KnownAgents(first).withStandbys(List.of(resolver.apply(standby)));
+                : new KnownAgents(first).withStandbys(List.of(firstAddressOf(standby)));
         this.agentName = agent;
-        this.resolver = resolver;
         this.platform = platform;
         this.listener = new GuardedListener(listener);
         this.loop = platform.newLoop("viewer");
@@ -200,12 +204,27 @@ public final class Viewer {
         lookingUp = true;
         lookUps = lookUps != null ? lookUps : platform.newLoop("look-ups");
         lookUps.execute(() -> {
-            InetSocketAddress found = resolver.apply(name);
+            List<InetSocketAddress> found = resolver.apply(name);
             loop.execute(() -> {
                 lookingUp = false;
-                agents = name.equals(agentName) ? agents.movedTo(found) : agents;
+                agents = name.equals(agentName) ? agents.foundAt(found) : agents;
             });
         });
+    }
+
+    private InetSocketAddress firstAddressOf(Address name) {
+        List<InetSocketAddress> found = resolver.apply(name);
+        return found.isEmpty() ? InetSocketAddress.createUnresolved(name.host(), name.port()) : found.get(0);
+    }
+
+    private static List<InetSocketAddress> addressesOf(Address name) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(name.host()))
+                    .map(host -> new InetSocketAddress(host, name.port()))
+                    .toList();
+        } catch (UnknownHostException unknown) {
+            return List.of();
+        }
     }
 
     private long nowUs() {
@@ -248,12 +267,12 @@ public final class Viewer {
         @Override
         public void onRedirect(Address next) {
             agentName = next;
-            agents = agents.movedTo(resolver.apply(next));
+            agents = agents.movedTo(firstAddressOf(next));
         }
 
         @Override
         public void onAgentLost() {
-            onRedirect(agentName);
+            agents = agents.foundAt(resolver.apply(agentName));
         }
 
         @Override
@@ -263,7 +282,8 @@ public final class Viewer {
 
         @Override
         public void onStandbys(List<Address> standbys) {
-            agents = agents.withStandbys(standbys.stream().map(resolver).toList());
+            agents = agents.withStandbys(
+                    standbys.stream().map(Viewer.this::firstAddressOf).toList());
         }
 
         @Override

@@ -9,6 +9,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -45,7 +47,13 @@ class ViewerTest {
         InetSocketAddress[] named = {Address.loopback(7499).resolve()};
         Machine box = world.machine("box");
         Viewer sleeper = new Viewer(
-                box.boot(), new Address("agent.example", 7500), null, TICKET, "tv", place -> {}, name -> named[0]);
+                box.boot(),
+                new Address("agent.example", 7500),
+                null,
+                TICKET,
+                "tv",
+                place -> {},
+                name -> List.of(named));
         box.sleep();
         world.runFor(Duration.ofSeconds(40));
         named[0] = AGENT.resolve();
@@ -65,7 +73,7 @@ class ViewerTest {
                 TICKET,
                 "tv",
                 place -> {},
-                name -> named[0]);
+                name -> List.of(named));
         world.runUntil("the join", Duration.ofSeconds(1), watcher.tune(5)::isDone);
         List<InetSocketAddress> senders = new ArrayList<>();
         Address next = Address.loopback(7501);
@@ -74,6 +82,30 @@ class ViewerTest {
         world.runFor(Duration.ofSeconds(12));
 
         assertThat(senders).isNotEmpty();
+    }
+
+    @Test
+    void aViewerKeepsItsAgentWhileTheNameStillHasItsAddress() {
+        InetSocketAddress[] named = {AGENT.resolve(), Address.loopback(7501).resolve()};
+        Viewer watcher = new Viewer(
+                world.machine("box").boot(),
+                new Address("agent.example", 7500),
+                null,
+                TICKET,
+                "tv",
+                place -> {},
+                name -> List.of(named));
+        world.runUntil("the join", Duration.ofSeconds(1), watcher.tune(5)::isDone);
+        Collections.reverse(Arrays.asList(named));
+        world.runFor(Duration.ofMillis(30_500));
+        assertThat(reports).isEqualTo(30);
+
+        world.network().setDatagramFaults(new DatagramFaults(1, 0, 0, Duration.ZERO));
+        CompletableFuture<Answer> left = watcher.leave();
+        world.runFor(Duration.ofSeconds(5));
+        world.network().setDatagramFaults(new DatagramFaults(0, 0, 0, Duration.ZERO));
+        world.runFor(Duration.ofSeconds(4));
+        assertThat(left).isCompleted();
     }
 
     @Test
