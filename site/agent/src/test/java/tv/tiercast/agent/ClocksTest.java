@@ -6,6 +6,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,23 +50,22 @@ class ClocksTest {
     /** A client of 0.1.0 never sets its estimate back under one clock id. */
     @Test
     void aCrowdWhoseReportsAreNoLongerLateIsSoonMeasuredAgain() {
-        List<Player> crowd = new ArrayList<>();
-        for (int id = 2; id < 3_002; id++) {
-            crowd.add(rig.player(id));
-            crowd.get(id - 2).ask(5);
-            rig.run(id % 3 == 0 ? 1 : 0);
-        }
-        rig.run(1_000);
-        crowd.forEach(player -> player.reportDelayMs = 4_500);
-        rig.run(17_000);
-        crowd.forEach(player -> {
-            player.reportDelayMs = 0;
-            player.hints.clear();
-        });
-        rig.run(2_100);
+        List<Player> crowd = crowdJustAfterADelayOf(4_500);
+
         assertThat(crowd.stream().filter(player -> player.hints.isEmpty()).count())
                 .as("not yet asked for a Hello")
                 .isZero();
+    }
+
+    @Test
+    void aCrowdWhoseReportsWereALittleLateIsMeasuredSoonAfter() {
+        crowdJustAfterADelayOf(1_500);
+
+        assertThat(LongStream.range(2, 3_002)
+                        .filter(id -> LinkState.isFresh(rig.controllers.measurements.link(id)))
+                        .count())
+                .as("measured")
+                .isEqualTo(3_000);
     }
 
     @Test
@@ -259,6 +259,25 @@ class ClocksTest {
         SiteRequest request = rig.controllers.settled.get(rig.controllers.settled.size() - 1);
         assertThat(LinkState.ceilingKbps(request.getLink())).isLessThanOrEqualTo(ScriptedControllers.JOIN_KBPS);
         assertThat(clockIdInUse()).isNotEqualTo(before);
+    }
+
+    /** Viewers 2 to 3,001, whose reports were late for 17 s and have been prompt for 2.1 s. */
+    private List<Player> crowdJustAfterADelayOf(int delayMs) {
+        List<Player> crowd = new ArrayList<>();
+        for (int id = 2; id < 3_002; id++) {
+            crowd.add(rig.player(id));
+            crowd.get(id - 2).ask(5);
+            rig.run(id % 3 == 0 ? 1 : 0);
+        }
+        rig.run(1_000);
+        crowd.forEach(player -> player.reportDelayMs = delayMs);
+        rig.run(17_000);
+        crowd.forEach(player -> {
+            player.reportDelayMs = 0;
+            player.hints.clear();
+        });
+        rig.run(2_100);
+        return crowd;
     }
 
     private int ceilingKbps() {
