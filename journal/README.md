@@ -146,6 +146,8 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 - [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
 - [generations](generations.md): One design for restore and recovery.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
+- [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Two stricter checks that are not in use.
+- [two-seeds-left-open](two-seeds-left-open.md): Two seeds that are left open.
 - [what-a-successor-knows](what-a-successor-knows.md): What a successor knows of a viewer.
 
 The bugs, by name:
@@ -154,6 +156,7 @@ The bugs, by name:
 - [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
 - [bug-audit-forgets-budgets-of-removed-site](bug-audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [bug-backup-lacks-confirmed-budgets](bug-backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
+- [bug-bridge-handoff-takes-the-new-tier-back](bug-bridge-handoff-takes-the-new-tier-back.md): A handoff takes the new tier back.
 - [bug-bridge-hidden-entry-after-adding-source](bug-bridge-hidden-entry-after-adding-source.md): A line kept two groups after a group was given a source.
 - [bug-bridge-join-starved-by-zapping](bug-bridge-join-starved-by-zapping.md): An admitted viewer waited for its group as long as others changed channel.
 - [bug-bridge-keeps-temporary-entry](bug-bridge-keeps-temporary-entry.md): A viewer's own temporary entry was taken for the forwarder's.
@@ -179,6 +182,7 @@ The bugs, by name:
 - [bug-crash-during-add-strands-shard](bug-crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
 - [bug-cut-off-controller-confirms-rollback](bug-cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
 - [bug-cut-off-controller-says-in-force](bug-cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.
+- [bug-cut-parks-for-a-weak-link](bug-cut-parks-for-a-weak-link.md): A cut parks neighbours for one viewer's weak link.
 - [bug-dark-boxes-block-the-agent](bug-dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
 - [bug-data-folders-are-world-readable](bug-data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [bug-departed-viewers-fill-the-site](bug-departed-viewers-fill-the-site.md): Viewers that had left filled the site.
@@ -222,14 +226,17 @@ The bugs, by name:
 - [bug-later-restore-revokes-kept-token](bug-later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
 - [bug-listed-controller-stops-expiries](bug-listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [bug-listener-throw-hangs-every-viewer](bug-listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
+- [bug-lone-restored-controller-never-serves](bug-lone-restored-controller-never-serves.md): A controller restored without all others waits for them.
 - [bug-lowered-for-an-equal](bug-lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [bug-lowered-share-commits-for-ever](bug-lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [bug-m3u-entry-dropped-unnamed](bug-m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [bug-many-shards-lose-quorum-to-reads](bug-many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
 - [bug-monitor-exempt-tv-counted-as-shaped](bug-monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
+- [bug-monitor-mirrored-tv-counted-as-shaped](bug-monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV is counted as shaped.
 - [bug-monitor-two-overwrite-each-other](bug-monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
 - [bug-move-to-another-forwarder-never-settles](bug-move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
+- [bug-name-of-two-agents-strands-viewers](bug-name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
 - [bug-new-key-ticket-is-not-genuine](bug-new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
 - [bug-odd-address-kills-every-controller](bug-odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [bug-old-disk-ended-reading](bug-old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
@@ -249,6 +256,7 @@ The bugs, by name:
 - [bug-priority-change-ends-loss-hold](bug-priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [bug-priority-flood-empties-audit](bug-priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [bug-python-example-dies-offline](bug-python-example-dies-offline.md): The Python example died when its box had no address.
+- [bug-python-example-stalls-without-name-server](bug-python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
 - [bug-raised-share-misses-standing-reading](bug-raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
 - [bug-reading-keeps-old-tv-share](bug-reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
 - [bug-recover-forks-ledger](bug-recover-forks-ledger.md): A recovery forked a site's ledger.
@@ -295,6 +303,7 @@ The bugs, by name:
 - [bug-snmp-cut-waits-for-a-walk](bug-snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
 - [bug-snmp-name-with-nul-or-accent](bug-snmp-name-with-nul-or-accent.md): An `ifName` with a NUL or an accent was said not to exist.
 - [bug-snmp-sixteen-members-too-big](bug-snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
+- [bug-socket-hears-of-expiry-that-never-was](bug-socket-hears-of-expiry-that-never-was.md): A socket player that never watched hears that its session expired.
 - [bug-socket-misses-expiry](bug-socket-misses-expiry.md): A socket was never told that its session had expired.
 - [bug-stale-reading-after-partition](bug-stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
 - [bug-stand-in-names-no-standby](bug-stand-in-names-no-standby.md): A stand-in named no standby.
@@ -315,11 +324,13 @@ The bugs, by name:
 - [bug-two-late-raises](bug-two-late-raises.md): Two late raises whose fixes had lacked tests.
 - [bug-two-tickets-flap-a-neighbour](bug-two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
 - [bug-uncommitted-cut-parks-viewers](bug-uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
+- [bug-undated-web-reports-are-dropped-silently](bug-undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never count.
 - [bug-unhosted-site-looks-ok](bug-unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
 - [bug-unplanned-requests-are-never-refused](bug-unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [bug-unplayable-for-max-groups](bug-unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
 - [bug-unsaved-forwarder-called-safe](bug-unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
 - [bug-unspent-claim-blocks-all](bug-unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
+- [bug-upgrade-counted-as-recovery](bug-upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
 - [bug-web-players-use-up-the-descriptors](bug-web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
 - [bug-what-players-still-suffer](bug-what-players-still-suffer.md): Three faults of players that stay.
 - [bug-why-blames-a-line-without-evidence](bug-why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
