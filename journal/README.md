@@ -147,6 +147,7 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 - [generations](generations.md): One design for restore and recovery.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
 - [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Two stricter checks that are not in use.
+- [testing-the-fixes](testing-the-fixes.md): What testing the fixes found.
 - [two-seeds-left-open](two-seeds-left-open.md): Two seeds that are left open.
 - [what-a-successor-knows](what-a-successor-knows.md): What a successor knows of a viewer.
 
