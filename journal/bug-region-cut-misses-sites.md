@@ -12,4 +12,4 @@
 
 **Cost.** Regions that differ only in spaces or punctuation are now one, in a running configuration too.
 
-The `decision-fixes` tester, a model, found that the first fix kept only ASCII digits apart (`region-cut-hits-other-region`). It now keeps those of any script. `Ward I/II` and `Ward III` are still one region, which is a known issue.
+The `decision-fixes` tester, a model, found that the first fix kept only ASCII digits apart (`region-cut-hits-other-region`). It now keeps those of any script. It also merged `Ward I/II` with `Ward III`, so a gap between two Roman numerals stays too. I did not keep every gap between letters, since `North East` and `Northeast` are the same slip that this fix is for.

@@ -9,13 +9,17 @@ public final class Regions {
     /** With the accents and modifier letters that are typed for an apostrophe. */
     private static final Pattern GAPS = Pattern.compile("[\\p{Z}\\s\\p{P}\\p{Cf}`\\u00B4\\u02BC\\u2212]+");
 
-    private static final Pattern GAPS_BUT_BETWEEN_DIGITS = Pattern.compile("(?<!\\p{Nd}) | (?!\\p{Nd})");
+    private static final Pattern GAP_BETWEEN_NUMBERS =
+            Pattern.compile("(\\p{Nd}) (?=\\p{Nd})|(?<![^ ])([ivx]+) (?=[ivx]+(?![^ ]))");
 
     private Regions() {}
 
-    /** Equal for names that differ only in letter case, spaces, punctuation or how accents are encoded. 1-2 is not 12. */
+    /** Equal for names that differ only in letter case, spaces, punctuation or how accents are encoded. 1-2 is not 12, nor I/II III. */
     public static String key(String region) {
         String words = Normalizer.normalize(GAPS.matcher(region).replaceAll(" "), Normalizer.Form.NFKC);
-        return GAPS_BUT_BETWEEN_DIGITS.matcher(words).replaceAll("").toLowerCase(Locale.ROOT);
+        return GAP_BETWEEN_NUMBERS
+                .matcher(words.toLowerCase(Locale.ROOT))
+                .replaceAll("$1$2-")
+                .replace(" ", "");
     }
 }

@@ -207,6 +207,11 @@ class NetworkFileTest extends NetworkFolder {
                         .map(Regions::key))
                 .containsOnly("stjohns");
         assertThat(Regions.key("Zone 1-2")).isEqualTo(Regions.key("zone1 / 2")).isNotEqualTo(Regions.key("Zone 12"));
+        assertThat(Regions.key("Ward I/II"))
+                .isEqualTo(Regions.key("ward i - ii"))
+                .isNotEqualTo(Regions.key("Ward III"));
+        assertThat(Regions.key("Ward I, II, V")).isNotEqualTo(Regions.key("Ward I/IIV"));
+        assertThat(Regions.key("Ward III")).isEqualTo(Regions.key("WardIII"));
         assertThat(Regions.key("\u0661-\u0662")).isNotEqualTo(Regions.key("\u0661\u0662"));
     }
 
