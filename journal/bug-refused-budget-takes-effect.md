@@ -6,8 +6,10 @@
 
 **Cause.** Only the leader judged that there was no room. The followers held the declaration for 3 s more, and the next leader planned it.
 
-**Fix.** A follower forgets a declaration for which its own ledger has no room. It applies the same records as the leader, so it passes through the state in which the leader refused. If it was wrong to forget, the caller's next repeat brings the declaration back.
+**First fix.** A follower forgot a declaration for which its own ledger had no room. I believed that what was left needed a delayed link and a change of leader together. A test showed that the leader itself took a late copy, once a withdrawal had made room.
 
-**What is left.** A copy that reaches a follower only after room has come free is still held for 3 s. That needs a delayed link, a full site, a withdrawal and a change of leader together. Committing each refusal would close it, at the price of a new kind of record that 0.4.0 cannot read.
+**Fix.** The refusal is committed. The budget lists the last 256 calls that found no room, and no copy of those is taken. I had ruled this out as a new kind of record that 0.4.0 could not read, but a new field of the budget does it. It replaced both the followers' forgetting and the leader's proof before a refusal. A repeat by the caller is dated later, so it is judged afresh.
 
-**Test.** `DeclarationTest.oneThatWasRefusedIsNotPlannedByTheNextLeader`. There is no cost.
+**Test.** `DeclarationTest.oneThatWasRefusedIsNotPlannedByTheNextLeader` and `aLateCopyOfOneThatWasRefusedIsRefusedThoughThereIsRoomByThen`.
+
+**Cost.** A refusal takes a record, and a budget grows by at most 2 kB.

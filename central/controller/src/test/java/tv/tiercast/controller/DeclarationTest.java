@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.wire.PeerMessage;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.FallbackNotice;
@@ -213,7 +213,7 @@ class DeclarationTest {
 
     @Test
     void oneThatWasRefusedIsNotPlannedByTheNextLeader() {
-        for (int source = 0; source < Budgets.MAX_SOURCES; source++) {
+        for (int source = 0; source < SourceQuota.MAX_SOURCES; source++) {
             cluster.declare(leader, 0, declaration(1, BASE_KBPS).setSource("source-" + source));
         }
         assertThat(cluster.declare(follower, 0, declaration(1, CUT_KBPS)).getState())
@@ -222,6 +222,21 @@ class DeclarationTest {
         cluster.controllers.get(leader).kill();
         cluster.run(1000);
         assertThat(agent.ledger.budgetKbps()).isEqualTo(BASE_KBPS);
+    }
+
+    @Test
+    void aLateCopyOfOneThatWasRefusedIsRefusedThoughThereIsRoomByThen() {
+        for (int source = 0; source < SourceQuota.MAX_SOURCES; source++) {
+            cluster.declare(leader, 0, declaration(1, BASE_KBPS).setSource("source-" + source));
+        }
+        Declaration.Builder cut = declaration(1, CUT_KBPS).setMadeWallMs(1);
+        assertThat(cluster.declare(follower, 0, cut).getError()).contains("64 live declarations");
+        cluster.declare(follower, 0, declaration(2, 0).setSource("source-0").setWithdrawn(true));
+        assertThat(cluster.declare(follower, 0, cut).getState()).isEqualTo(State.ERROR);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(BASE_KBPS);
+        assertThat(cluster.declare(follower, 0, cut.setMadeWallMs(2)).getState())
+                .as("the caller's own repeat")
+                .isEqualTo(State.IN_FORCE);
     }
 
     @ParameterizedTest

@@ -14,8 +14,8 @@ import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.controller.restore.Seals;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
@@ -192,13 +192,13 @@ class LostHistoryTest {
     void aBackupWhoseDeclarationsWouldNotFitTheSettingsIsRestored() {
         agent.machine.kill();
         Settings.Builder backedUp = TestCluster.firstSettings().toBuilder();
-        for (int row = 0; row < 4 * Budgets.MAX_SOURCES; row++) {
+        for (int row = 0; row < 4 * SourceQuota.MAX_SOURCES; row++) {
             backedUp.addRestoredDeclarations(SiteDeclaration.newBuilder()
                     .setSite(row % 4)
                     .setDeclaration(declaration(1, 9_000 - row).setSource(row / 4 + "x".repeat(30_000))));
         }
         cluster.found(Generations.restored(backedUp.build()));
-        assertThat(cluster.ledger(0, 3).budget().getDeclarationsCount()).isEqualTo(Budgets.MAX_SOURCES);
+        assertThat(cluster.ledger(0, 3).budget().getDeclarationsCount()).isEqualTo(SourceQuota.MAX_SOURCES);
         assertThat(cluster.ledger(0, 3).budgetKbps()).isEqualTo(9_000 - 255);
         assertThat(cluster.operator(0).settings().getSerializedSize()).isLessThan(100_000);
     }

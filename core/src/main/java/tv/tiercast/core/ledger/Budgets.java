@@ -1,7 +1,7 @@
 package tv.tiercast.core.ledger;
 
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
@@ -9,10 +9,8 @@ import tv.tiercast.protocol.ledger.Declaration;
 
 /** The rules of a site's budget. A function that changes nothing returns the very budget it was given. */
 public final class Budgets {
-    /** Sources remembered per site, withdrawn ones included: so many of declarations, and as many of link readings. */
-    public static final int MAX_SOURCES = 64;
-    /** The sources of a site's link readings that one token may have. */
-    public static final int MAX_READINGS_PER_TOKEN = 16;
+    /** As many as a replica holds unanswered, so that none is pushed out before it is answered. */
+    public static final int MAX_REFUSALS = 256;
 
     // An operator's sources cannot contain a space, which keeps these apart from them.
     private static final String READING_PREFIX = "reading ";
@@ -62,24 +60,6 @@ public final class Budgets {
         return index < 0 ? null : budget.getDeclarations(index);
     }
 
-    /** Whether {@link #declare} has room for it: its source is known, or another can be forgotten. */
-    public static boolean hasRoomFor(Budget budget, Declaration declaration) {
-        Predicate<Declaration> live = other -> !other.getLinkReading() && !other.getWithdrawn();
-        if (budget.getDeclarationsCount() > MAX_SOURCES
-                && live.test(declaration)
-                && count(budget, live.and(other -> !other.getSource().equals(declaration.getSource())))
-                        >= MAX_SOURCES) {
-            return false;
-        }
-        Predicate<Declaration> quota = fullQuota(budget, declaration);
-        return quota == null || oldestWithdrawn(budget, quota) >= 0;
-    }
-
-    /** Whether its source is new, and another would have to be forgotten for it. */
-    public static boolean isFullFor(Budget budget, Declaration declaration) {
-        return fullQuota(budget, declaration) != null;
-    }
-
     /**
      * Whether {@code next} would replace {@code known}, which has the same source. Two tokens' readings go by when they
      * were made, since otherwise a high sequence would silence the source even after its token was revoked.
@@ -108,26 +88,16 @@ public final class Budgets {
         return (isNewer(placed.build(), known) ? placed : placed.setMadeWallMs(known.getMadeWallMs() + 1)).build();
     }
 
-    /**
-     * Replaces the source's declaration if this one {@link #isNewer}. When a quota is full, the source in it that has been
-     * withdrawn for longest is forgotten.
-     *
-     * @throws IllegalStateException unless {@link #hasRoomFor} the declaration
-     */
+    /** Replaces the source's declaration if this one {@link #isNewer}, whether or not the site has room for it. */
     public static Budget declare(Budget budget, Declaration declaration) {
         if (!isNewer(declaration, find(budget, declaration.getSource()))) {
             return budget;
         }
-        Predicate<Declaration> quota = fullQuota(budget, declaration);
-        int replaced = quota == null ? indexOf(budget, declaration.getSource()) : oldestWithdrawn(budget, quota);
-        if (quota != null && replaced < 0) {
-            throw new IllegalStateException("the site has no room for the source " + declaration.getSource());
-        }
-        Budget.Builder next = budget.toBuilder();
-        if (replaced >= 0) {
-            next.removeDeclarations(replaced);
-        }
-        return next.addDeclarations(declaration).build();
+        return budget.toBuilder()
+                .clearDeclarations()
+                .addAllDeclarations(SourceQuota.othersKept(budget, declaration))
+                .addDeclarations(declaration)
+                .build();
     }
 
     /**
@@ -136,7 +106,7 @@ public final class Budgets {
      */
     public static Budget take(Budget budget, Declaration declaration) {
         Declaration before = find(budget, declaration.getSource());
-        if (!isNewer(declaration, before)) {
+        if (!isNewer(declaration, before) || wasRefused(budget, declaration)) {
             return budget;
         }
         Budget next = budget;
@@ -153,13 +123,26 @@ public final class Budgets {
                 taken = declaration.toBuilder().setFoundNothing(true).build();
             }
         }
-        if (hasRoomFor(next, taken)) {
-            return declare(next, taken);
-        }
         // The withdrawal of a reading is kept even at a full site.
-        return next.equals(budget)
-                ? budget
-                : next.toBuilder().addDeclarations(taken).build();
+        return !next.equals(budget) || SourceQuota.objection(budget, taken) == null ? declare(next, taken) : budget;
+    }
+
+    /** As {@link #take}, but one that finds no room is noted, so that no copy of it is taken once there is room. */
+    public static Budget takeOrRefuse(Budget budget, Declaration declaration) {
+        Budget next = take(budget, declaration);
+        if (!isNewer(declaration, find(next, declaration.getSource())) || wasRefused(budget, declaration)) {
+            return next;
+        }
+        List<Long> earlier = budget.getRefusedList();
+        return budget.toBuilder()
+                .clearRefused()
+                .addAllRefused(earlier.subList(Math.max(0, earlier.size() + 1 - MAX_REFUSALS), earlier.size()))
+                .addRefused(identity(declaration))
+                .build();
+    }
+
+    public static boolean wasRefused(Budget budget, Declaration declaration) {
+        return budget.getRefusedList().contains(identity(declaration));
     }
 
     public static Budget withdraw(Budget budget, String source, long sequence) {
@@ -304,29 +287,9 @@ public final class Budgets {
         return -1;
     }
 
-    /** The declarations of which one must go before this one's source is added; null if none must. */
-    private static @Nullable Predicate<Declaration> fullQuota(Budget budget, Declaration added) {
-        if (budget.getDeclarationsCount() < MAX_READINGS_PER_TOKEN || indexOf(budget, added.getSource()) >= 0) {
-            return null;
-        }
-        Predicate<Declaration> ofKind = other -> other.getLinkReading() == added.getLinkReading();
-        Predicate<Declaration> ofToken = ofKind.and(other -> other.getWho().equals(added.getWho()));
-        if (added.getLinkReading() && count(budget, ofToken) >= MAX_READINGS_PER_TOKEN) {
-            return ofToken;
-        }
-        return count(budget, ofKind) >= MAX_SOURCES ? ofKind : null;
-    }
-
-    private static long count(Budget budget, Predicate<Declaration> which) {
-        return budget.getDeclarationsList().stream().filter(which).count();
-    }
-
-    private static int oldestWithdrawn(Budget budget, Predicate<Declaration> among) {
-        for (int i = 0; i < budget.getDeclarationsCount(); i++) {
-            if (budget.getDeclarations(i).getWithdrawn() && among.test(budget.getDeclarations(i))) {
-                return i;
-            }
-        }
-        return -1;
+    /** The same for all copies of one call. A repeat by the caller is made later, and is judged afresh. */
+    private static long identity(Declaration declaration) {
+        long named = (long) declaration.getSource().hashCode() << Integer.SIZE;
+        return named ^ declaration.getCall() ^ (31 * declaration.getMadeWallMs() + declaration.getSequence());
     }
 }

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.testing.KnownBug;
 
 class BudgetsTest {
     private final Budget base = Budgets.of(1000);
@@ -67,15 +68,65 @@ class BudgetsTest {
     @Test
     void sourcesAreBoundedAndOnlyWithdrawnOnesAreForgotten() {
         Budget full = base;
-        for (int source = 0; source < Budgets.MAX_SOURCES; source++) {
+        for (int source = 0; source < SourceQuota.MAX_SOURCES; source++) {
             full = Budgets.declare(full, declaration("s" + source, 1, 500).build());
         }
-        assertThat(Budgets.hasRoomFor(full, declaration("new", 1, 400).build())).isFalse();
+        Declaration next = declaration("new", 1, 400)
+                .setMadeWallMs(SourceQuota.REMEMBERED_MS)
+                .build();
+        assertThat(Budgets.take(full, next)).isSameAs(full);
 
-        Budget next = Budgets.declare(
-                Budgets.withdraw(full, "s3", 2), declaration("new", 1, 400).build());
-        assertThat(next.getDeclarationsCount()).isEqualTo(Budgets.MAX_SOURCES);
-        assertThat(Budgets.find(next, "s3")).isNull();
+        Budget replaced = Budgets.take(Budgets.withdraw(full, "s3", 2), next);
+        assertThat(replaced.getDeclarationsCount()).isEqualTo(SourceQuota.MAX_SOURCES);
+        assertThat(Budgets.find(replaced, "s3")).isNull();
+    }
+
+    @Test
+    void aLateCopyStaysSupersededHoweverManySourcesCameThatDay() {
+        Declaration cut = declaration("noc", 1, 500).build();
+        Budget budget = Budgets.withdraw(Budgets.take(base, cut), "noc", 2);
+        int most = SourceQuota.REMEMBERED_PER_LIVE * SourceQuota.MAX_SOURCES;
+        Declaration.Builder ended = declaration("", 1, 0).setWithdrawn(true);
+        for (int source = 0; source < 2 * most; source++) {
+            budget = Budgets.take(budget, ended.setSource("s" + source).build());
+        }
+        assertThat(budget.getDeclarationsCount()).isEqualTo(most);
+        assertThat(Budgets.take(budget, cut)).isSameAs(budget);
+
+        Declaration.Builder unknown = declaration("new", 1, 400);
+        assertThat(SourceQuota.objection(budget, unknown.build())).contains("512 sources");
+        assertThat(Budgets.effectiveKbps(
+                        Budgets.take(budget, declaration("noc", 3, 300).build())))
+                .as("a name that the site knows")
+                .isEqualTo(300);
+        Budget nextDay = Budgets.take(
+                budget, unknown.setMadeWallMs(SourceQuota.REMEMBERED_MS).build());
+        assertThat(Budgets.effectiveKbps(nextDay)).isEqualTo(400);
+        assertThat(nextDay.getDeclarationsCount()).isEqualTo(SourceQuota.MAX_SOURCES);
+    }
+
+    @Test
+    void aPollerThatKeepsChangingItsNameShutsOutNoOther() {
+        Budget budget = base;
+        for (int source = 0; source < 2000; source++) {
+            Declaration lapsing = reading("s" + source, "flood", 1, 900).toBuilder()
+                    .setExpiresWallMs(2)
+                    .build();
+            budget = Budgets.expire(Budgets.take(budget, lapsing), 2);
+        }
+        assertThat(Budgets.effectiveKbps(Budgets.take(budget, reading("snmp", "other", 1, 600))))
+                .isEqualTo(600);
+    }
+
+    @Test
+    @KnownBug("a withdrawal without a sequence cannot tell a cut that is on its way from the source's next one")
+    void aWithdrawalWithoutASequenceStopsACutThatIsOnItsWay() {
+        Declaration withdrawal = Budgets.after(
+                Declaration.getDefaultInstance(),
+                declaration("noc", 0, 0).setWithdrawn(true).build());
+        Budget budget = Budgets.take(
+                Budgets.take(base, withdrawal), declaration("noc", 1, 500).build());
+        assertThat(Budgets.effectiveKbps(budget)).isEqualTo(1000);
     }
 
     @Test
@@ -111,17 +162,17 @@ class BudgetsTest {
     @Test
     void aPollerCrowdsOutNeitherOperatorsNorOtherPollers() {
         Budget flooded = base;
-        for (int source = 0; source < 2 * Budgets.MAX_SOURCES; source++) {
+        for (int source = 0; source < 2 * SourceQuota.MAX_SOURCES; source++) {
             flooded = Budgets.take(flooded, reading("s" + source, "flood", 1, 900));
         }
-        assertThat(flooded.getDeclarationsCount()).isEqualTo(Budgets.MAX_READINGS_PER_TOKEN);
+        assertThat(flooded.getDeclarationsCount()).isEqualTo(SourceQuota.MAX_READINGS_PER_TOKEN);
         assertThat(Budgets.effectiveKbps(Budgets.take(flooded, reading("snmp", "other", 1, 600))))
                 .isEqualTo(600);
 
-        for (int source = 0; source < 2 * Budgets.MAX_SOURCES; source++) {
+        for (int source = 0; source < 2 * SourceQuota.MAX_SOURCES; source++) {
             flooded = Budgets.take(flooded, reading("t" + source, "token" + source, 1, 900));
         }
-        assertThat(flooded.getDeclarationsCount()).isEqualTo(Budgets.MAX_SOURCES);
+        assertThat(flooded.getDeclarationsCount()).isEqualTo(SourceQuota.MAX_SOURCES);
         assertThat(Budgets.effectiveKbps(
                         Budgets.take(flooded, declaration("noc", 1, 300).build())))
                 .isEqualTo(300);
@@ -161,7 +212,7 @@ class BudgetsTest {
                         .setSource(Budgets.readingOf("snmp"))
                         .setLinkReading(true)
                         .build());
-        for (int source = 0; source < Budgets.MAX_SOURCES; source++) {
+        for (int source = 0; source < SourceQuota.MAX_SOURCES; source++) {
             budget = Budgets.take(budget, cut.setSource("source-" + source).build());
         }
         budget = Budgets.take(

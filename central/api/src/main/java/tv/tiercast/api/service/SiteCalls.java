@@ -55,7 +55,7 @@ public final class SiteCalls {
                 .setBudgetPending(state.getBudgetPending() || state.getAgent().isEmpty() || state.getUnreported())
                 .setAgent(state.getAgent())
                 .setSentBytes(state.getSentBytes())
-                .setBudget(copy.getLedger().getBudget())
+                .setBudget(copy.getLedger().getBudget().toBuilder().clearRefused())
                 .addAllSeries(copy.getSeriesList());
         for (Declaration reading : site.getBudget().getDeclarationsList()) {
             if (!reading.getWithdrawn()

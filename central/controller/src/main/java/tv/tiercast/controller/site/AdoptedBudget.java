@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -27,7 +28,7 @@ final class AdoptedBudget {
 
     /** Whether the site lacks the source because it has ended, and later ones have taken its place. */
     private static boolean isForgotten(Declaration declaration, Budget sites) {
-        return Budgets.isFullFor(sites, declaration)
+        return SourceQuota.mayHaveForgotten(sites, declaration)
                 && sites.getDeclarationsList().stream()
                         .anyMatch(other -> other.getMadeWallMs() > declaration.getMadeWallMs());
     }

@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -10,13 +12,14 @@ import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /**
  * A site's declarations that await an answer. Every replica holds them, so a new leader has them from its
  * first turn. Answers rest on the committed ledger and the site's own word. Any replica may confirm the very copy that
- * it sees committed. A repeat or a refusal may rest on a ledger that is out of date, and takes a leader that has proved itself.
+ * it sees committed. So it may with a refusal, which is committed too. A repeat may rest on a ledger that is out of date, and takes a leader that has proved itself.
  */
 final class HeldDeclarations {
     /** How long a committed declaration waits for a connected site before it is called pending. */
@@ -24,7 +27,7 @@ final class HeldDeclarations {
 
     private static final long HOLD_MS = 3000;
     private static final long CLOCK_SLACK_MS = 1000;
-    private static final int MAX_HELD = 256;
+    private static final int MAX_HELD = Budgets.MAX_REFUSALS;
 
     private static final class Held {
         final long call;
@@ -94,7 +97,7 @@ final class HeldDeclarations {
     Budget addTo(Budget budget) {
         Budget next = budget;
         for (int i = 0; i < held.size(); i++) {
-            next = Budgets.take(next, held.get(i).declaration);
+            next = Budgets.takeOrRefuse(next, held.get(i).declaration);
         }
         return next;
     }
@@ -112,9 +115,7 @@ final class HeldDeclarations {
         held.removeIf(one -> {
             DeclarationOutcome.Builder outcome = judge(one, log, contact, host);
             if (outcome == null) {
-                // The leader refuses one that has no room, so its successor must not find it here.
-                return host.nowMs() - one.heardAtMs > HOLD_MS
-                        || (!host.isLeading() && hasNoRoom(one, log.ledger().budget()));
+                return host.nowMs() - one.heardAtMs > HOLD_MS;
             }
             Declaration replaced = log.declared.replacedBy(one.declaration.getSource());
             if (replaced != null && one.version != 0) {
@@ -143,8 +144,11 @@ final class HeldDeclarations {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (committed == null || Budgets.isNewer(one.declaration, committed)) {
-            return hasNoRoom(one, budget) && isProven(one, host)
-                    ? outcome(State.ERROR).setError(noRoomFor(one.declaration))
+            return Budgets.wasRefused(budget, one.declaration)
+                    ? outcome(State.ERROR)
+                            .setError(requireNonNullElse(
+                                    SourceQuota.objection(budget, one.declaration),
+                                    "the site had no room for another source"))
                     : null;
         }
         if (!isSame(committed, one.declaration) || (one.unnumbered && !isSameCall(committed, one.declaration))) {
@@ -179,18 +183,6 @@ final class HeldDeclarations {
             });
         }
         return one.proven;
-    }
-
-    private static boolean hasNoRoom(Held one, Budget budget) {
-        return Budgets.isNewer(one.declaration, Budgets.find(budget, one.declaration.getSource()))
-                && Budgets.take(budget, one.declaration).equals(budget);
-    }
-
-    private static String noRoomFor(Declaration declaration) {
-        return declaration.getLinkReading()
-                ? "a site takes live link readings from " + Budgets.MAX_READINGS_PER_TOKEN
-                        + " sources of one token, and from " + Budgets.MAX_SOURCES + " in all"
-                : "the site already has " + Budgets.MAX_SOURCES + " live declarations";
     }
 
     /** A call that was hedged to two controllers has its expiry worked out twice, so only its length is compared. */

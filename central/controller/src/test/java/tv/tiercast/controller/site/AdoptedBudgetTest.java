@@ -3,8 +3,10 @@ package tv.tiercast.controller.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -31,14 +33,16 @@ class AdoptedBudgetTest {
     void aSourceThatTheSiteHasForgottenStaysEndedButOneThatItNeverHeardOfIsAdded() {
         Declaration ended = made("first", 1, 10).build();
         Budget sites = Budgets.withdraw(Budgets.take(Budgets.of(BASE_KBPS), ended), "first", 2);
-        for (int source = 0; source < Budgets.MAX_SOURCES; source++) {
+        long laterMs = TimeUnit.DAYS.toMillis(2);
+        for (int source = 0; source < SourceQuota.MAX_SOURCES; source++) {
             sites = Budgets.take(
-                    sites, made("later" + source, 1, 20).setWithdrawn(true).build());
+                    sites, made("later" + source, 1, laterMs).setWithdrawn(true).build());
         }
+        assertThat(Budgets.find(sites, "first")).isNull();
         assertThat(Budgets.effectiveKbps(AdoptedBudget.of(sites, List.of(ended))))
                 .isEqualTo(BASE_KBPS);
-        assertThat(Budgets.effectiveKbps(
-                        AdoptedBudget.of(sites, List.of(made("pending", 1, 30).build()))))
+        assertThat(Budgets.effectiveKbps(AdoptedBudget.of(
+                        sites, List.of(made("pending", 1, laterMs + 10).build()))))
                 .isEqualTo(3);
     }
 
