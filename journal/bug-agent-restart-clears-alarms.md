@@ -14,4 +14,6 @@ The tester proposed to carry `replaced` itself over. The agent and the leader bo
 
 **Cost.** A site whose standby was removed on purpose keeps the warning, as the manual says.
 
-**Left.** A restarted agent still waits 60 s before it raises `no_standby`. A standby that never owned the site is written down only with the next claim, so it is forgotten if the leader restarts after the standby's death and before that claim.
+A restarted agent at first still waited the 60 s that a new site gets before `no_standby`. It now reads the same note, and waits the 10 s that any standby gets to restart (`LoneAgentTest.aRestartedAgentDoesNotWaitAMinuteForAStandbyThatTheSiteHasLost`).
+
+**Left.** A standby that never owned the site is written down only with the next claim, so it is forgotten if the leader restarts after the standby's death and before that claim.

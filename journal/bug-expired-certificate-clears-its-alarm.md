@@ -12,4 +12,4 @@
 
 **Cost.** Each controller raises its own alarm. A node that is retired in its last 30 days is named until it is revoked.
 
-**Left.** The memory ends once all controllers have restarted. Learning from failed handshakes would last, but TLS shows a certificate before it proves the key, so anyone could raise the alarm. An expired forwarder shows only as `forwarder_down`.
+**After a restart.** That memory ended once all controllers had restarted. Learning from failed handshakes would last, but TLS shows a certificate before it proves the key, so anyone could raise the alarm. The ledger's owner now has its certificate's end. A renewal makes no new claim, so that date may be out of date, and it counts only for a site that the controller has never heard (`AlarmsTest.anExpiredOwnerIsNamedByControllersThatNeverHeardIt`). An expired forwarder shows only as `forwarder_down`.

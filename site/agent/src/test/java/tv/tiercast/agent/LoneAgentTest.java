@@ -26,6 +26,15 @@ class LoneAgentTest {
         assertThat(noStandbyAfter(15_000).getAdvice()).isFalse();
     }
 
+    @Test
+    void aRestartedAgentDoesNotWaitAMinuteForAStandbyThatTheSiteHasLost() {
+        rig.watching(1, 5);
+        rig.controllers.hadSecondAgent = true;
+        rig.agent.kill();
+        rig.agent.restart();
+        assertThat(noStandbyAfter(15_000).getAdvice()).isFalse();
+    }
+
     private Concern noStandbyAfter(int ms) {
         rig.run(ms);
         rig.await("vitals", 3_000, () -> rig.controllers.lastDigest.getVitalsCount() > 0);

@@ -72,6 +72,7 @@ final class ScriptedControllers {
     boolean withholding;
     boolean deafToStrangers;
     String replaced = "";
+    boolean hadSecondAgent;
     boolean mendsAreStale;
     long staleAgeMs = 6_000;
     boolean takesFallbacks;
@@ -227,6 +228,7 @@ final class ScriptedControllers {
                                             ledger.owner().getEpoch())
                                     + 1)
                             .setReplaced(replaced)
+                            .setHadSecondAgent(hadSecondAgent)
                             .setFormerAddress(ledger.owner().getViewerAddress())
                             .setClockId(message.getClockId())
                             .setViewerAddress(attach.getViewerAddress())));

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -103,6 +104,14 @@ final class Alarms {
                         Collectors.mapping(SiteState::getSite, Collectors.toSet())))
                 .forEach((who, taken) -> sites(
                         "agent_takeover", false, site -> taken.contains(site.getSite()), "newly taken over by " + who));
+        // Controllers name the certificates that they have seen expire, but a restart ends that memory.
+        sites(
+                "certificate",
+                true,
+                site -> site.getUnheard()
+                        && site.getOwner().getCertificateEndsWallS() != 0
+                        && site.getOwner().getCertificateEndsWallS() < TimeUnit.MILLISECONDS.toSeconds(wallMs),
+                "not heard since the controllers started, and last claimed with a certificate that has now expired");
         SiteSet unreported = SiteSet.of(
                 view.states().stream().filter(SiteState::getUnreported).mapToInt(SiteState::getSite));
         sites(

@@ -2,6 +2,7 @@ package tv.tiercast.api.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,27 @@ class AlarmsTest {
         assertThat(Alarms.of(Status.getDefaultInstance(), view, Map.of()))
                 .extracting(alarm -> alarm.getName() + " " + Metrics.severity(alarm))
                 .containsExactly("agent_takeover warning", "no_standby warning");
+    }
+
+    @Test
+    void anExpiredOwnerIsNamedByControllersThatNeverHeardIt() {
+        long nowS = Instant.now().getEpochSecond();
+        List<SiteState> sites = List.of(
+                claimed(0, true, nowS - 60),
+                claimed(1, true, nowS + 3600),
+                claimed(2, true, 0),
+                claimed(3, false, nowS - 60));
+
+        assertThat(Alarms.of(
+                        Status.getDefaultInstance(), new FleetQueries.View(List.of(), Map.of(), sites, 0), Map.of()))
+                .extracting(alarm -> alarm.getName() + " " + alarm.getSites())
+                .containsExactly("certificate 0");
+    }
+
+    private static SiteState claimed(int site, boolean unheard, long certificateEndsS) {
+        SiteState.Builder state = SiteState.newBuilder().setSite(site).setUnheard(unheard);
+        state.getOwnerBuilder().setCertificateEndsWallS(certificateEndsS);
+        return state.build();
     }
 
     @Test

@@ -75,12 +75,16 @@ public final class AgentLink {
 
     /** A claim names its agent's certificate on our word, never on the agent's. */
     FromSite vouchFor(FromSite message) {
-        return message.hasAttach()
-                ? message.toBuilder()
-                        .setAttach(message.getAttach().toBuilder()
-                                .setCertificate(link.peer().certificate()))
-                        .build()
-                : message;
+        if (!message.hasAttach()) {
+            return message;
+        }
+        Identity agent = link.peer();
+        return message.toBuilder()
+                .setAttach(message.getAttach().toBuilder()
+                        .setCertificate(agent.certificate())
+                        .setCertificateEndsWallS(
+                                agent.serial().isEmpty() ? 0 : agent.expires().getEpochSecond()))
+                .build();
     }
 
     /** Whether a message is more than routine digests and requests. Call it once for each, on the link's loop. */

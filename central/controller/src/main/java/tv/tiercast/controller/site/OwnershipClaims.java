@@ -113,6 +113,7 @@ final class OwnershipClaims {
         }
         return next.setHadSecondAgent(present.getHadSecondAgent() || heardSecondAgent)
                 .setCertificate(attach.getCertificate())
+                .setCertificateEndsWallS(attach.getCertificateEndsWallS())
                 .setReplaced(sameAgent ? "" : replaced)
                 .setFormerAddress(present.getViewerAddress())
                 .setSinceWallMs(host.node().wallMs().getAsLong())

@@ -445,7 +445,10 @@ public final class AgentSite implements Standing {
             audience.onGained(former, nowMs);
             // An agent that restarts with a renewed certificate also counts as replacing its former self.
             boolean elsewhere = !before.getViewerAddress().equals(lane.viewerAddress());
-            concerns.onGained(elsewhere && !owner.getReplaced().isEmpty(), nowMs);
+            concerns.onGained(
+                    owner.getHadSecondAgent()
+                            || (elsewhere && !owner.getReplaced().isEmpty()),
+                    nowMs);
             String cause = claimer.onGained();
             if (!owner.getReplaced().isEmpty()) {
                 lane.log().warn(id, "taken over from " + owner.getReplaced() + ", because " + cause);

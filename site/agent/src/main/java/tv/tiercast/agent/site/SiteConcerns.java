@@ -40,9 +40,9 @@ final class SiteConcerns {
         this.log = log;
     }
 
-    void onGained(boolean tookOver, long nowMs) {
-        hadSecondAgent |= tookOver;
-        standbyDueMs = nowMs + (tookOver ? NO_STANDBY_MS : FIRST_STANDBY_MS);
+    void onGained(boolean knowsOfSecondAgent, long nowMs) {
+        hadSecondAgent |= knowsOfSecondAgent;
+        standbyDueMs = nowMs + (hadSecondAgent ? NO_STANDBY_MS : FIRST_STANDBY_MS);
     }
 
     List<Concern> review(boolean hasStandby, List<String> failures, long nowMs) {
