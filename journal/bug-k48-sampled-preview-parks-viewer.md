@@ -14,4 +14,4 @@ I considered keeping the sample for moves, with a cheap test for parking at ever
 
 **Cost.** The earlier measurement of a whole fleet, 3,000 sites of 80 viewers, was 2.7 s in place of 0.1 s. Two million viewers were not measured; a command waits up to 120 s. A preview now fails if any site concerned has no leader.
 
-**Left.** A viewer who turns to a removed channel between the preview and the change is parked unasked. So are the unknown viewers of a site that has not reported since a restore.
+**Left.** A viewer who turns to a removed channel between the preview and the change is parked unasked (`tools/known-bugs/site/change-parks-after-its-preview.py`). The settings and the sites' ledgers are separate logs, so no check at the time of the change can close that window; it only moves it. Closing it takes a channel that is shut to joins at every site before it is removed, which is a new feature, and a cut-off site would hold up every such change. Rolling back by itself would not spare the viewer its slate either. Had the change come first, that viewer would have been refused the channel.

@@ -16,4 +16,4 @@ The list is a message, not a repeated field, so it is absent until a controller 
 
 **Cost.** Commands of 0.4.0 cannot read a profile that has the list.
 
-**Left.** Earlier profiles, browsers and other HTTP clients still trust the certificate. A forwarder learns of a revocation only from an agent, as it has no other link.
+**Left.** Earlier profiles, browsers and other HTTP clients still trust the certificate. A forwarder learns of a revocation only from an agent, as it has no other link. We see no fix for either: nothing has reached them that could tell them. `TrustTest.anEarlierProfileSendsNoTokenToARevokedController` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Tests.** `PlaceExplanationTest.aNewOwnerBlamesNoLineForWhatCameBeforeIt` and `noLineIsBlamedWhereTheSiteCannotKnow`. It was not rerun on real processes, where it needs a bridge.
 
-**Left** of the same record. Under a standing fallback, `why` says that the tier is not known, and `lowered` is a lower bound. A controller that restarts during a cut-off overestimates the site's need, and calls it an estimate. A `simulated` site's `sent_kbps` is what its groups would cost, as the API's description says.
+**The rest** of the same record is no wrong answer, since each says what it does not know, and no controller could know more (`StandingFallbackTest.whyClaimsNoTierButTheSlate`, `SiteReplanTest.aSiteThatIsCutOffNeedsWhatItNeededWhenLastHeard`). Under a standing fallback, `why` says that the tier is not known, and `lowered` is a lower bound. A controller that restarts during a cut-off overestimates the site's need, and calls it an estimate. A `simulated` site's `sent_kbps` is what its groups would cost, as the API's description says.

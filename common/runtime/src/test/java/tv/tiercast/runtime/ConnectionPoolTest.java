@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.testing.KnownBug;
 
 class ConnectionPoolTest {
     private final List<String> closed = new ArrayList<>();
@@ -26,5 +27,12 @@ class ConnectionPoolTest {
         assertThat(pool.remove("c")).isTrue();
         pool.add("e", "e");
         assertThat(closed).containsExactly("b");
+    }
+
+    @Test
+    @KnownBug("a flood from more addresses than the pool holds turns it over before a caller can show its token")
+    void aCallerOutlastsAFloodFromManyAddresses() {
+        List.of("caller", "a", "b", "c").forEach(name -> pool.add(name, name));
+        assertThat(closed).doesNotContain("caller");
     }
 }

@@ -25,6 +25,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.testing.KnownBug;
 
 /** A server at a controller's address notes the tokens that it is sent. */
 class TrustTest {
@@ -59,6 +60,16 @@ class TrustTest {
         call(profile.distrusting(revoked("controller-0", issuedMs))
                 .distrusting(revoked("controller-1", Long.MAX_VALUE)));
         assertThat(tokens).containsExactly("Bearer " + profile.contents().getToken());
+    }
+
+    @Test
+    @KnownBug("a profile that was handed out before a controller's revocation cannot know of it")
+    void anEarlierProfileSendsNoTokenToARevokedController() {
+        ClientProfile earlier = ClientProfile.load(keys.profile());
+        serveWith(keys.controllerKeys(0));
+        keys.revoke("controller-0", false);
+
+        assertThatThrownBy(() -> call(earlier)).hasMessageContaining("is revoked");
     }
 
     @Test
