@@ -10,8 +10,10 @@
 
 Dating a socket's report by the arrival of the one before it was rejected: after a stall, only the first of the burst would look old.
 
-**What stays.** CMCD is still dated on arrival. Its calls come once a segment on an open connection, so with segments of 4 s the same bound would leave every such player unmeasured. Closing idle connections would mend that, and would race with the clients that reuse them. The agent also cannot see a wait before the connection was accepted, a wait in front of a proxy, or the delay of a socket that answers no ping.
+[A later fix](bug-undated-web-reports-are-dropped-silently.md) keeps the bound tight for players that report seldom, and extends it to CMCD and to the wait before a connection is accepted.
+
+**What stays.** The agent cannot see a wait in front of a proxy, the delay of a socket that answers no ping, or the age of the samples behind a CMCD player's `mtp`. Nothing that reaches it differs between a prompt call and a late one.
 
 **Test.** `UndatedReportsTest`, and a script that holds reports up in a relay.
 
-**Cost.** An undated report on a reused connection counts as a period older. A tune after a silence of 5 s on one is placed without its undated measurement.
+**Cost.** An undated report on a reused connection counts as a period older. A tune over HTTP after a silence of 4 s on one is placed without its undated measurement.

@@ -1,7 +1,18 @@
-# A socket player that never watched hears that its session expired
+# A socket player that never watched heard that its session had expired
 
-**Found by** the `player-fixes` tester, a model. It is open, and no fix has been tried.
+**Found by** the model tester `player-fixes`. It came with [the fix that tells a socket of its expiry](bug-socket-misses-expiry.md).
 
-A player of 0.4.0 that reports before it tunes gets `ended`. The agent cannot tell it from one that slept, unless the hello gives `after`. It came with the fix that tells a socket of its expiry.
+**How it showed.** A page of 0.4.0 whose first join was refused, or that reported before it tuned, got `ended` with the reason `expired`.
 
-**Test.** `socket-hears-of-expiry-that-never-was.py` in `tools/known-bugs`, which is expected to fail.
+**Cause.** Such a page does not say what it holds, and the agent took any report without a session for that of a sleeper.
+
+**Fix.** Every agent of a site remembers the last 100,000 viewers whose sessions expired (`ExpiredViewers`), and tells those.
+An agent that started later than the site cannot know of earlier expiries. It tells a socket that has sent ten reports and has asked for nothing.
+
+**What stays.** At such an agent, a page without `after` that idles in a menu and reports sends the very bytes of one that has slept, so no answer is right for both.
+We chose the harmless error: the idle page hears that it has no session, which is true, with a reason that may not be. The other choice leaves the sleeper with a dead picture for good.
+
+**Tests.** `WebPlayersTest.aSocketThatNeverWatchedHearsOfNoEnd` and `aSocketThatOnlyReportsIsToldOfAnEndThatANewAgentMayHaveMissed`, and
+`ConnectedViewerTest.aPlayerThatDoesNotSayWhatItHoldsHearsOfAnExpiryLongPast`. They replace the last part of `aPlayerWhoseSessionIsForgottenHearsThatItHasEnded`, which expected the bug.
+
+**Cost.** Up to 4 MB for a site. After a restart of all its agents, a sleeper without `after` is told 10 s later.

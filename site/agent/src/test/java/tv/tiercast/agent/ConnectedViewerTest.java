@@ -1,5 +1,8 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.protocol.ledger.Reason;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +18,7 @@ import tv.tiercast.protocol.viewer.ToViewer;
 /** A viewer on a connection, as the web port presents it, over times too long for a real socket. */
 class ConnectedViewerTest implements ViewerEndpoint {
     private final AgentRig rig = new AgentRig();
+    private final List<ToViewer> heard = new ArrayList<>();
 
     @Test
     void anyCallIsASignOfLife() {
@@ -29,8 +33,27 @@ class ConnectedViewerTest implements ViewerEndpoint {
         assertThat(rig.controllers.ledger.contains(1)).isTrue();
     }
 
+    @Test
+    void aPlayerThatDoesNotSayWhatItHoldsHearsOfAnExpiryLongPast() {
+        rig.watching(1, 5).reporting = false;
+        rig.run(600_000);
+        Entrance lane = rig.agent.program(AgentNode.class).entrances().get(0);
+        ViewerMessageHandler reception = requireNonNull(lane.reception(SITE));
+        Credential ticket =
+                requireNonNull(reception.keyring().credential(1, rig.ticket(1).claimBytes()));
+        lane.loop().execute(() -> {
+            reception.onCall(1, ticket, 0, this, lane.siteTimeUs() / 1_000);
+            reception.lookForExpiry(1, false, this, lane.siteTimeUs() / 1_000);
+        });
+        rig.run(10);
+
+        assertThat(heard).extracting(message -> message.getAssignment().getReason()).contains(Reason.EXPIRED);
+    }
+
     @Override
-    public void send(ToViewer message) {}
+    public void send(ToViewer message) {
+        heard.add(message);
+    }
 
     @Override
     public long fingerprint() {

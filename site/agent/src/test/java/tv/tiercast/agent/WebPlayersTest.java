@@ -228,11 +228,48 @@ class WebPlayersTest {
         BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
         say(connect(inbox), "{'type': 'hello', 'after': 1, 'ticket': '" + site.ticket(3) + "'}");
         awaitText(inbox, "\"ended\"");
+    }
 
-        WebSocket withoutNumber = connect(inbox);
-        say(withoutNumber, "{'type': 'hello', 'ticket': '" + site.ticket(4) + "'}");
-        say(withoutNumber, "{'type': 'report', 'bandwidth_kbps': 9000}");
+    @Test
+    void aSocketThatNeverWatchedHearsOfNoEnd() throws Exception {
+        settled("/v1/tune", TUNE);
+        BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        WebSocket socket = reportWithoutNumber(2, 12, inbox);
+        say(socket, "{'type': 'tune', 'channel': 5, 'device': 'tv'}");
+
+        assertThat(awaitText(inbox, "\"assignment\"")).contains("watching");
+    }
+
+    @Test
+    void aSocketThatOnlyReportsIsToldOfAnEndThatANewAgentMayHaveMissed() throws Exception {
+        settled("/v1/tune", TUNE);
+        origin = "http://" + site.startAgent(WebSettings.PLAIN);
+        BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        say(reportWithoutNumber(2, 3, inbox), "{'type': 'tune', 'channel': 5, 'device': 'tv'}");
+        assertThat(awaitText(inbox, "\"assignment\"")).contains("watching");
+
+        reportWithoutNumber(3, 10, inbox);
         awaitText(inbox, "\"ended\"");
+    }
+
+    @Test
+    void aPlayerThatReportsSeldomAndUndatedIsMeasuredOnAKeptConnection() throws Exception {
+        settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 9000}");
+        call("/v1/assignment", null);
+        Thread.sleep(4_500);
+        site.await(cluster -> !LinkState.isFresh(cluster.measurements.link(1)));
+
+        assertThat(call("/v1/report", "{'bandwidth_kbps': 9000}").body.has("unmeasured")).isFalse();
+        site.await(cluster -> LinkState.isFresh(cluster.measurements.link(1)));
+    }
+
+    @Test
+    void aCmcdCallOnAnIdleConnectionMayBeOldAndItsPlayerIsToldSo() throws Exception {
+        settled("/v1/tune", TUNE);
+        Thread.sleep(4_500);
+
+        assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null).body.path("unmeasured").asText()).contains("ms old");
+        assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null).body.has("unmeasured")).isFalse();
     }
 
     @Test
@@ -341,16 +378,26 @@ class WebPlayersTest {
                 .join();
     }
 
+    private WebSocket reportWithoutNumber(long viewer, int reports, BlockingQueue<String> inbox) {
+        WebSocket socket = connect(inbox);
+        say(socket, "{'type': 'hello', 'ticket': '" + site.ticket(viewer) + "'}");
+        for (int i = 0; i < reports; i++) {
+            say(socket, "{'type': 'report', 'bandwidth_kbps': 9000}");
+        }
+        return socket;
+    }
+
     private static void say(WebSocket socket, String singleQuoted) {
         socket.sendText(json(singleQuoted), true).join();
     }
 
-    private static void awaitText(BlockingQueue<String> inbox, String wanted) throws InterruptedException {
+    private static String awaitText(BlockingQueue<String> inbox, String wanted) throws InterruptedException {
         String text = "";
         while (!text.contains(wanted)) {
             text = inbox.poll(30, SECONDS);
             assertThat(text).as("a message with " + wanted).isNotNull();
         }
+        return text;
     }
 
     private static void expect(int status, String cause, Reply reply) {

@@ -1,5 +1,8 @@
 package tv.tiercast.runtime.real;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -45,6 +48,18 @@ public final class Transport {
                 listener.config().setOption(LISTENER_TCLASS, CONTROL_TOS);
             }
         }
+    }
+
+    /**
+     * For a connection that has just been accepted: for how long its caller can have been sending. That is the last round
+     * trip of the handshake, and the wait in the listener's queue. It is 0 where the kernel does not tell.
+     */
+    public static long openForNanos(Channel accepted) {
+        if (!(accepted instanceof EpollSocketChannel socket)) {
+            return 0;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return MILLISECONDS.toNanos(info.lastDataSent()) + MICROSECONDS.toNanos(info.rtt());
     }
 
     public static IoHandlerFactory ioHandlers() {

@@ -21,6 +21,7 @@ public final class Session extends SessionRow {
     private @Nullable TicketRivalry rivalry;
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
+    private @Nullable ReportPace undatedPace;
 
     // What it holds, beside its tier.
     long address;
@@ -72,6 +73,12 @@ public final class Session extends SessionRow {
     /** The ticket with this secret, if it is the one in use. */
     public @Nullable Credential holderOf(DatagramKey secret) {
         return credential != null && credential.hasKey(secret) ? credential : null;
+    }
+
+    /** Only web players have one. */
+    public ReportPace undatedPace() {
+        undatedPace = undatedPace != null ? undatedPace : new ReportPace();
+        return undatedPace;
     }
 
     /** Whether it should read the site's clock again. */

@@ -35,6 +35,7 @@ final class Sessions {
     private static final long MAX_CARRIED_MS = SILENCE_MS - 10_000;
 
     final SessionTable table = new SessionTable();
+    final ExpiredViewers expired = new ExpiredViewers();
 
     private final Long2ObjectLinkedOpenHashMap<Session> turnedAway = new Long2ObjectLinkedOpenHashMap<>(0);
     private final LongSet ended = new LongOpenHashSet(0);
@@ -239,6 +240,7 @@ final class Sessions {
             }
         }
         if (whole) {
+            expired.onWhole(ledger);
             for (int slot = 0; slot < ledger.size(); slot++) {
                 place(ledger, slot, fromDisk, nowMs);
             }
@@ -260,6 +262,7 @@ final class Sessions {
         }
         if (!session.isMember()) {
             ended.remove(session.viewer);
+            expired.onJoined(session.viewer);
             doubtPriority(session);
         }
         if (session.keepsPlace(ledger, slot)) {
@@ -298,6 +301,7 @@ final class Sessions {
         session.reason = reason;
         doubtPriority(session);
         if (reason == Reason.EXPIRED) {
+            expired.add(session.viewer);
             onExpiry.run();
         }
         announcer.owe(session);

@@ -90,6 +90,19 @@ public final class ViewerMessageHandler {
         onHello(viewer, ticket, 0, from, nowMs);
     }
 
+    /**
+     * Tells a player that does not say what it holds that its session has expired, if it has. Where this agent may have
+     * missed that, it goes by how the player acts.
+     */
+    public void lookForExpiry(long viewer, boolean actsAsWatcher, ViewerEndpoint from, long nowMs) {
+        Session session = sessions.find(viewer);
+        boolean expired = sessions.expired.contains(viewer) || (actsAsWatcher && !sessions.expired.isComplete());
+        if (expired && session != null && session.number() == 0) {
+            noteUnseenEnd(session, 1, false);
+            announcer.send(session, from, ToViewer.newBuilder(), nowMs);
+        }
+    }
+
     /** The assignment with this number has gone out in a response, which its viewer has no way to confirm. */
     public void onResponded(long viewer, long number) {
         Session session = sessions.find(viewer);

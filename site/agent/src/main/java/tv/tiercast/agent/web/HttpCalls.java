@@ -34,11 +34,12 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     private final String scheme;
     private @Nullable HttpExchange exchange;
     /** Without pipelining, no request is sent before its connection opens, or before the last response. */
-    private long idleSinceNanos = System.nanoTime();
+    private long idleSinceNanos;
 
-    HttpCalls(WebProtocolAdapter door, String scheme) {
+    HttpCalls(WebProtocolAdapter door, String scheme, long openedNanos) {
         this.door = door;
         this.scheme = scheme;
+        this.idleSinceNanos = openedNanos;
     }
 
     @Override
@@ -84,9 +85,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
             answerReadiness(context, Ints.tryParse(path.substring(READY_PATH.length())));
             return null;
         }
-        Call call = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/")
-                ? cmcd(request, query)
-                : route(path, request).sentAfter(idleSinceNanos);
+        boolean isCmcd = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/");
+        Call call = (isCmcd ? cmcd(request, query) : route(path, request)).sentAfter(idleSinceNanos);
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Ticket ticket = ticket(request, query);

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.web;
 
+import io.netty.handler.codec.http.HttpUtil;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -40,6 +41,8 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private @Nullable Assignment assignment;
     private @Nullable Answer answer;
     private Standby standby = Standby.getDefaultInstance();
+    private @Nullable String unmeasured;
+    private boolean keepsConnection = true;
     private boolean taken;
     private boolean over;
 
@@ -61,6 +64,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         this.door = door;
         this.visit = new WebProtocolAdapter.Visit(ticket, this, channel, proxied);
         this.call = call;
+        this.unmeasured = call.unmeasured() == null ? null : call.unmeasured().why();
         this.afterNumber = afterNumber;
         this.urlAt = urlAt;
         this.respond = respond;
@@ -107,6 +111,17 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     public void onTaken() {
         taken = true;
         concludeIfAssigned();
+    }
+
+    @Override
+    public void onUnmeasured(String why) {
+        unmeasured = why;
+    }
+
+    /** A report on this connection would be dated from this response. One on a new connection is dated from its opening. */
+    @Override
+    public void onSeldomReports() {
+        keepsConnection = false;
     }
 
     @Override
@@ -171,10 +186,9 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
             case REFUSED -> HttpResponseStatus.CONFLICT;
             default -> HttpResponseStatus.ACCEPTED;
         };
-        Cmcd.Unmeasured unmeasured = call.unmeasured();
         if (unmeasured != null) {
             // Not by its status: dash.js sends an event that got any error again with each later one, for ever.
-            body.put("unmeasured", unmeasured.why());
+            body.put("unmeasured", unmeasured);
         }
         if (assignment != null && !over) {
             door.onResponded(visit, assignment.getNumber());
@@ -185,6 +199,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private void finish(FullHttpResponse response) {
         if (!over) {
             abandon();
+            HttpUtil.setKeepAlive(response, keepsConnection);
             respond.accept(response);
         }
     }

@@ -20,6 +20,9 @@ import tv.tiercast.protocol.viewer.Welcome;
 final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> implements WebProtocolAdapter.Visitor {
     static final int MAX_MESSAGES_PER_S = 50;
 
+    /** A player that has sent this many reports, and has asked for nothing, acts as if it had a channel. */
+    static final int REPORTS_OF_A_WATCHER = 10;
+
     private final WebProtocolAdapter door;
     private final Channel channel;
     private final SocketPings pings;
@@ -30,20 +33,21 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     private Welcome welcome = Welcome.getDefaultInstance();
     private long heldNumber;
     private boolean heldStated;
+    private boolean hasAsked;
+    private int blindReports;
     private long standbyId;
     private long second;
     private int messagesInSecond;
 
-    SocketCalls(WebProtocolAdapter door, Channel channel) {
+    SocketCalls(WebProtocolAdapter door, Channel channel, SocketPings pings) {
         this.door = door;
         this.channel = channel;
-        this.pings = new SocketPings(channel);
+        this.pings = pings;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
         if (frame instanceof PongWebSocketFrame) {
-            pings.onPong(frame.content());
             return;
         }
         String type = null;
@@ -66,7 +70,6 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof HandshakeComplete handshake) {
             proxied = handshake.requestHeaders().contains(WebProtocolAdapter.PROXY_HEADER);
-            pings.ping();
         }
         context.fireUserEventTriggered(event);
     }
@@ -122,6 +125,11 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     }
 
     @Override
+    public void onUnmeasured(String why) {
+        send("unmeasured", PlayerJson.object().put("why", why));
+    }
+
+    @Override
     public void onRejected(Rejection rejection) {
         report(rejection, null);
         closeUnlessForgiven(rejection);
@@ -162,9 +170,12 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
             case "leave" -> PlayerJson.leave(message);
             default -> throw Rejection.badRequest("'type' must be hello, check_in, tune, report or leave");
         };
+        hasAsked |= call.wish() != null;
+        door.call(visit, pings.date(call), heldNumber);
         // A player that reports, and has not said what it holds, may believe in an assignment from an earlier socket.
-        boolean mayHoldOne = !heldStated && type.equals("report");
-        door.call(visit, pings.date(call), Math.max(heldNumber, mayHoldOne ? 1 : 0));
+        if (!heldStated && heldNumber == 0 && type.equals("report")) {
+            door.lookForExpiry(visit, !hasAsked && ++blindReports >= REPORTS_OF_A_WATCHER);
+        }
     }
 
     private void greet(ObjectNode message) {

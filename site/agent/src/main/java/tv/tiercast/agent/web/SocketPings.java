@@ -1,33 +1,57 @@
 package tv.tiercast.agent.web;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds a socket's messages' time on the way: one that comes after a pong was sent after that pong's ping. */
+/**
+ * Bounds a socket's messages' time on the way: one that comes after a pong was sent after that pong's ping. It pings every
+ * second, unless the player has shown that it needs no such bound.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
-final class SocketPings {
+final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> {
+    /** A player that does not read its socket is not sent ever more. */
+    private static final int MOST_UNANSWERED = 8;
+
     private final Channel channel;
     private final long openedNanos = System.nanoTime();
     /** When the newest ping that has been answered was sent, after the opening; 0 if none has been. */
     private long answeredNanos;
 
+    private int unanswered;
+    private @Nullable Future<?> next;
+
     SocketPings(Channel channel) {
         this.channel = channel;
     }
 
-    void ping() {
-        channel.writeAndFlush(new PingWebSocketFrame(Unpooled.copyLong(System.nanoTime() - openedNanos)));
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof HandshakeComplete) {
+            ping();
+        }
+        context.fireUserEventTriggered(event);
     }
 
-    /** A player may also send pongs unasked, which prove nothing. */
-    void onPong(ByteBuf echo) {
-        if (echo.readableBytes() == Long.BYTES) {
-            long pingedNanos = echo.getLong(echo.readerIndex());
-            if (pingedNanos > answeredNanos && pingedNanos <= System.nanoTime() - openedNanos) {
-                answeredNanos = pingedNanos;
-            }
+    /** A player may also send pongs unasked. They prove nothing, but keep its socket open. Those that we drew do not. */
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, PongWebSocketFrame pong) {
+        ByteBuf echo = pong.content();
+        long pingedNanos = echo.readableBytes() == Long.BYTES ? echo.getLong(echo.readerIndex()) : 0;
+        if (pingedNanos > answeredNanos && pingedNanos <= System.nanoTime() - openedNanos) {
+            answeredNanos = pingedNanos;
+            unanswered = 0;
+        } else {
+            context.fireChannelRead(pong.retain());
         }
     }
 
@@ -35,7 +59,27 @@ final class SocketPings {
     Call date(Call call) {
         if (call.hasUndatedReading()) {
             ping();
+        } else if (call.reading() != null || call.checksIn()) {
+            stop();
         }
         return answeredNanos > 0 ? call.sentAfter(openedNanos + answeredNanos) : call;
+    }
+
+    void ping() {
+        stop();
+        if (!channel.isActive()) {
+            return;
+        }
+        next = channel.eventLoop().schedule(this::ping, 1, SECONDS);
+        if (unanswered < MOST_UNANSWERED) {
+            unanswered++;
+            channel.writeAndFlush(new PingWebSocketFrame(Unpooled.copyLong(System.nanoTime() - openedNanos)));
+        }
+    }
+
+    private void stop() {
+        if (next != null) {
+            next.cancel(false);
+        }
     }
 }

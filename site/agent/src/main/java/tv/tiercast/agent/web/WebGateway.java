@@ -90,6 +90,8 @@ public final class WebGateway extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
+        long openedNanos = System.nanoTime() - Transport.openForNanos(channel);
+        SocketPings pings = new SocketPings(channel);
         connections.onOpened(channel);
         channel.pipeline().addLast(unfinished.counter());
         if (tls != null) {
@@ -103,9 +105,10 @@ public final class WebGateway extends ChannelInitializer<Channel> {
                         new WebSocketServerProtocolHandler(SOCKET),
                         new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
                         unfinished.releaser(),
+                        pings,
                         new ReadTimeoutHandler(SILENCE_S), // counts whole messages, so a trickle does not pass
-                        new HttpCalls(door, tls == null ? "http" : "https"),
-                        new SocketCalls(door, channel),
+                        new HttpCalls(door, tls == null ? "http" : "https", openedNanos),
+                        new SocketCalls(door, channel, pings),
                         new Closer());
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.web;
 
+import tv.tiercast.core.link.LinkFilter;
+import tv.tiercast.agent.viewer.ReportPace;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
@@ -46,6 +48,12 @@ final class WebProtocolAdapter {
 
         /** The call's dates are off, so the player should take the time from its Welcome. */
         default void onOutOfStep() {}
+
+        /** The call's report is of no use. */
+        void onUnmeasured(String why);
+
+        /** The viewer sends undated reports, too far apart for one to be dated from the last. */
+        default void onSeldomReports() {}
 
         void onRejected(Rejection rejection);
 
@@ -126,6 +134,16 @@ final class WebProtocolAdapter {
         });
     }
 
+    /** Follows a call of a player that does not say what it holds. See {@link ViewerMessageHandler#lookForExpiry}. */
+    void lookForExpiry(Visit visit, boolean actsAsWatcher) {
+        lane.loop().execute(() -> {
+            Mailbox mailbox = mailboxOf(visit);
+            if (visits.containsEntry(mailbox, visit)) {
+                receptionOf(visit).lookForExpiry(visit.viewer, actsAsWatcher, mailbox, lane.siteTimeUs() / 1_000);
+            }
+        });
+    }
+
     /** A response has carried the assignment with this number. */
     void onResponded(Visit visit, long number) {
         lane.loop().execute(() -> receptionOf(visit).onResponded(visit.viewer, number));
@@ -171,6 +189,7 @@ final class WebProtocolAdapter {
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
+        reviewDating(visit, call, session.undatedPace(), nowUs / 1_000);
         TierInUse tier = session.tierInUse(lane.ladders(), nowUs / 1_000);
         FromViewer message = translate(visit, call, tier, reception.clockId(session), nowUs)
                 .setHeldNumber(heldNumber)
@@ -180,6 +199,23 @@ final class WebProtocolAdapter {
         }
         if (session.isOutOfStep()) {
             visit.channel.eventLoop().execute(visit.visitor::onOutOfStep);
+        }
+    }
+
+    private static void reviewDating(Visit visit, Call call, ReportPace pace, long nowMs) {
+        Call.Reading reading = call.reading();
+        if (reading != null && call.hasUndatedReading()) {
+            pace.onReport(nowMs);
+            long ageMs = reading.ageNowMs();
+            if (ageMs > LinkFilter.WINDOW_MS) {
+                String why = "the report may be " + ageMs + " ms old; date it with 'clock' and 'measured_ms'";
+                visit.channel.eventLoop().execute(() -> visit.visitor.onUnmeasured(why));
+            }
+        } else if (reading != null) {
+            pace.onDatedReport();
+        }
+        if (pace.isSeldom()) {
+            visit.channel.eventLoop().execute(visit.visitor::onSeldomReports);
         }
     }
 
