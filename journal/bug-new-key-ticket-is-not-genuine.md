@@ -10,4 +10,6 @@
 
 **Test.** `WebPlayersTest.aKeyThatTheSiteHasNotHeardOfIsNoForgeryAndCostsASocketNothing`.
 
-**Cost.** Another cluster's ticket with a higher key id gets 503 for ever, with words that name the key.
+**Cost.** Another cluster's ticket with a higher key id, or a made-up one, at first got 503 for ever. It now gets 401 from the owner once the leader has left its key out
+for 30 s after it was shown (`AwaitedKeys`). The count is for each ticket, so that a made-up one cannot spoil the next real key. Time without word from the leader does not count.
+A leader that had not heard of a rotation for all that time would make the answer wrong. `KeyringTest.aTicketUnderAHigherKeyIsGivenUpOnlyOnceTheLeaderHasLongLeftThatKeyOut` tests it.

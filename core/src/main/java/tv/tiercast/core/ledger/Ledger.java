@@ -43,6 +43,7 @@ public final class Ledger {
     private long configVersion;
     private SavedHolds holds = new SavedHolds();
     private Departures departures = new Departures(List.of());
+    private RecentRefusals refusals = new RecentRefusals(List.of());
     private int unusedSum;
 
     /** An empty ledger at version 0, with a budget of nothing. */
@@ -66,6 +67,7 @@ public final class Ledger {
         configVersion = original.configVersion;
         holds = new SavedHolds(original.holds.toMessage());
         departures = new Departures(original.departures);
+        refusals = new RecentRefusals(original.refusals);
     }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
@@ -81,6 +83,7 @@ public final class Ledger {
         snapshot.getDeviceNamesList().forEach(name -> ledger.deviceNames.add(name.intern()));
         ledger.holds = new SavedHolds(snapshot.getHolds());
         ledger.departures = new Departures(snapshot.getDeparturesList());
+        ledger.refusals = new RecentRefusals(snapshot.getRefusalsList());
         IntSet rationed = new IntOpenHashSet(snapshot.getRationedList());
         for (int i = 0; i < snapshot.getViewerCount(); i++) {
             if (ledger.contains(snapshot.getViewer(i))) {
@@ -166,7 +169,8 @@ public final class Ledger {
                 .setThroughSeq(throughSeq)
                 .setConfigVersion(configVersion)
                 .addAllDeviceNames(deviceNames)
-                .addAllDepartures(departures.all());
+                .addAllDepartures(departures.all())
+                .addAllRefusals(refusals.all());
         if (holds.saved().hasUplink()) {
             header.setHolds(holds.toMessage());
         }
@@ -259,6 +263,10 @@ public final class Ledger {
 
     public Departures departures() {
         return departures;
+    }
+
+    public RecentRefusals refusals() {
+        return refusals;
     }
 
     public boolean contains(long viewer) {
@@ -382,6 +390,7 @@ public final class Ledger {
         stamp = record.getStamp();
         holds.apply(record, this);
         departures.apply(record);
+        refusals.apply(record);
         if (record.hasBudget()) {
             setBudget(record.getBudget());
         }

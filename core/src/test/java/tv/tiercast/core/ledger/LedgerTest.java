@@ -40,11 +40,11 @@ class LedgerTest {
                 .addChanges(gone.setViewer(2).setRequestKey(12).setReason(Reason.EXPIRED))
                 .build());
         ledger = new Ledger(Ledger.fromSnapshot(ledger.snapshot()));
-        ledger.apply(next().setWallMs(1_000 + Departures.LIFE_MS).build());
+        ledger.apply(next().setWallMs(1_000 + RecentByViewer.LIFE_MS).build());
         assertThat(ledger.departures().keyOf(1)).isEqualTo(11);
         assertThat(ledger.departures().keyOf(2)).isZero();
 
-        ledger.apply(next().setWallMs(1_001 + Departures.LIFE_MS).build());
+        ledger.apply(next().setWallMs(1_001 + RecentByViewer.LIFE_MS).build());
         assertThat(ledger.departures().keyOf(1)).isZero();
     }
 

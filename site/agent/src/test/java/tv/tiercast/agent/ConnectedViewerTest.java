@@ -1,18 +1,18 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.protocol.ledger.Reason;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.agent.viewer.Credential;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.ViewerEndpoint;
 import tv.tiercast.agent.viewer.ViewerMessageHandler;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 /** A viewer on a connection, as the web port presents it, over times too long for a real socket. */
@@ -47,7 +47,9 @@ class ConnectedViewerTest implements ViewerEndpoint {
         });
         rig.run(10);
 
-        assertThat(heard).extracting(message -> message.getAssignment().getReason()).contains(Reason.EXPIRED);
+        assertThat(heard)
+                .extracting(message -> message.getAssignment().getReason())
+                .contains(Reason.EXPIRED);
     }
 
     @Override

@@ -25,6 +25,8 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Identify;
+import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
 
 class DatagramsTest {
@@ -201,7 +203,6 @@ class DatagramsTest {
     }
 
     @Test
-    @KnownBug("a restarted agent no longer knows a retired key, so the member's session expires")
     void aMemberWhoseKeyIsRetiredWatchesOnThroughARestart() {
         rig.controllers.masters = List.of(MasterKeys.generate(2, rig.world.random()::nextLong));
         rig.run(35_000);
@@ -209,15 +210,101 @@ class DatagramsTest {
         rig.run(300_000);
 
         assertThat(rig.holdings).containsKey(1L);
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
+        assertThat(viewer.tune(0).getOutcome()).isEqualTo(ADMITTED);
     }
 
     @Test
-    @KnownBug("a copy of a report that overtakes it draws the viewer's assignments away until its next report")
+    void aMemberWatchesOnIfItsKeyIsRetiredWhileItsAgentIsDown() {
+        rig.agent.kill();
+        rig.controllers.masters = List.of(MasterKeys.generate(2, rig.world.random()::nextLong));
+        viewer.reporting = false;
+        rig.agent.restart();
+        rig.run(40_000);
+        rig.agent.restart();
+        rig.run(10_000);
+        viewer.reporting = true;
+        rig.run(300_000);
+
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void aRetiredKeyCountsForNobodyButItsHoldersAfterARestart() {
+        TicketKey next = MasterKeys.generate(2, rig.world.random()::nextLong);
+        rig.controllers.masters = List.of(next);
+        Player renewed = new Player(rig, SiteKey.derive(next, SITE).issue(3, Priority.BASIC, 0));
+        renewed.tune(5);
+        rig.run(10_000);
+        renewed.reporting = false;
+        rig.agent.restart();
+        rig.run(1_000);
+
+        for (Player thief : List.of(rig.player(3), stranger)) {
+            thief.ask(0);
+            rig.run(2_000);
+            assertThat(thief.hints).containsOnly(Identify.Cause.BAD_TICKET);
+        }
+        assertThat(rig.holdings).containsOnlyKeys(1L, 3L);
+    }
+
+    @Test
+    void aRetryGetsTheSameRefusalFromTheNextAgent() {
+        rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(JOIN_KBPS)));
+        Answer refusal = viewer.tune(6);
+        rig.agent.restart();
+
+        assertThat(refusal.getReason()).isEqualTo(Reason.BUDGET);
+        assertThat(answerToRetry(refusal, 6)).isEqualTo(refusal);
+    }
+
+    @Test
+    @KnownBug("a refusal that the agent made by itself is saved nowhere, so the next agent gives another reason")
+    void aRetryGetsTheSameRefusalThatACutOffAgentGave() {
+        SimNetwork.Partition cut = rig.cutOff();
+        rig.run(3_000);
+        Answer refusal = viewer.tune(6);
+        rig.agent.restart();
+        cut.heal();
+
+        assertThat(answerToRetry(refusal, 6)).isEqualTo(refusal);
+    }
+
+    @Test
+    @KnownBug("a session that has ended leaves no trace after 260 s, so the join that began it is then refused")
+    void anAdmittedJoinIsNotRefusedLongAfterItsSessionHasEnded() {
+        Answer admission = viewer.settled;
+        viewer.reporting = false;
+        rig.run(600_000);
+        rig.homeLoop.execute(() -> viewer.session.onWake(rig.homeLoop.nowNanos() / 1_000));
+
+        assertThat(answerToRetry(admission, 5).getOutcome()).isNotEqualTo(REFUSED);
+    }
+
+    @Test
+    void aViewerWhoseReportsAreOutrunFromSeveralAddressesStillHearsOfItsMoves() {
+        viewer.reporting = false;
+        rig.run(1_000);
+        stranger.sendRaw(nextReport());
+        rig.run(1_000);
+        stranger.changeAddress();
+        stranger.sendRaw(nextReport());
+        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.run(1_000);
+        byte[] report = nextReport();
+        stranger.sendRaw(report);
+        rig.run(5);
+        viewer.sendRaw(report);
+        rig.run(20);
+
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+    }
+
+    @Test
     void aRacedCopyOfAReportDivertsNothing() {
         viewer.reporting = false;
         rig.run(1_000);
-        viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0);
-        byte[] report = Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
+        byte[] report = nextReport();
         stranger.sendRaw(report);
         rig.run(5);
         viewer.sendRaw(report);
@@ -226,6 +313,27 @@ class DatagramsTest {
         rig.run(500);
 
         assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+    }
+
+    private byte[] nextReport() {
+        viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0);
+        return Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
+    }
+
+    /** Repeats a settled request, once the viewer has the present agent's clock. */
+    private Answer answerToRetry(Answer first, int channel) {
+        rig.run(10_000);
+        byte[] report = nextReport();
+        viewer.answers.clear();
+        viewer.sendSealed(Datagrams.readFromViewer(report, report.length).toBuilder()
+                .setRequest(Request.newBuilder()
+                        .setMadeUnder(first.getMadeUnder())
+                        .setId(first.getId())
+                        .setChannel(channel)
+                        .setDevice("tv"))
+                .build());
+        rig.await("an answer", 1_000, () -> !viewer.answers.isEmpty());
+        return viewer.answers.get(0);
     }
 
     private void replayAndExpectNothing() {

@@ -259,7 +259,8 @@ class WebPlayersTest {
         Thread.sleep(4_500);
         site.await(cluster -> !LinkState.isFresh(cluster.measurements.link(1)));
 
-        assertThat(call("/v1/report", "{'bandwidth_kbps': 9000}").body.has("unmeasured")).isFalse();
+        assertThat(call("/v1/report", "{'bandwidth_kbps': 9000}").body.has("unmeasured"))
+                .isFalse();
         site.await(cluster -> LinkState.isFresh(cluster.measurements.link(1)));
     }
 
@@ -268,8 +269,13 @@ class WebPlayersTest {
         settled("/v1/tune", TUNE);
         Thread.sleep(4_500);
 
-        assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null).body.path("unmeasured").asText()).contains("ms old");
-        assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null).body.has("unmeasured")).isFalse();
+        assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null)
+                        .body
+                        .path("unmeasured")
+                        .asText())
+                .contains("ms old");
+        assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null).body.has("unmeasured"))
+                .isFalse();
     }
 
     @Test

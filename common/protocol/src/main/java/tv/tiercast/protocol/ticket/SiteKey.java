@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
@@ -34,6 +36,16 @@ public final class SiteKey {
                 .asBytes();
         return new SiteKey(
                 site, master.toBuilder().setSecret(ByteString.copyFrom(secret)).build());
+    }
+
+    /** Null if none of them has this id. */
+    public static @Nullable SiteKey find(List<SiteKey> keys, int id) {
+        for (SiteKey key : keys) {
+            if (key.id() == id) {
+                return key;
+            }
+        }
+        return null;
     }
 
     public int id() {

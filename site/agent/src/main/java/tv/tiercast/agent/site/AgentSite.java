@@ -23,6 +23,7 @@ import tv.tiercast.agent.viewer.ViewerClock;
 import tv.tiercast.agent.viewer.ViewerMessageHandler;
 import tv.tiercast.core.ledger.Departures;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
@@ -317,6 +318,11 @@ public final class AgentSite implements Standing {
     @Override
     public Departures departures() {
         return backlog.installed().departures();
+    }
+
+    @Override
+    public RecentRefusals refusals() {
+        return backlog.installed().refusals();
     }
 
     @Override

@@ -222,14 +222,19 @@ final class AgentRequestQueue {
         underWay.add(ask);
     }
 
-    /** A refusal that reached us only inside a snapshot has lost its reason. */
+    /** A refusal that reached us only inside a snapshot may have lost its reason. */
     private static Answer.Builder outcome(PendingRequest ask, Ledger ledger, @Nullable Refusal refusal) {
         int slot = ledger.slotOf(ask.session.viewer);
         if (ask.isLeave() ? slot == Ledger.NONE : slot != Ledger.NONE && ledger.requestKey(slot) == ask.key()) {
             return ask.admitted();
         }
+        return refused(
+                ask, refusal != null ? refusal : ledger.refusals().of(ask.session.viewer, ask.key()), Reason.OVERLOAD);
+    }
+
+    private static Answer.Builder refused(PendingRequest ask, @Nullable Refusal refusal, Reason ifUnknown) {
         if (refusal == null) {
-            return ask.refused(Reason.OVERLOAD);
+            return ask.refused(ifUnknown);
         }
         return ask.refused(refusal.getReason())
                 .setNeededKbps(refusal.getNeededKbps())
@@ -275,7 +280,7 @@ final class AgentRequestQueue {
             return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been done, and forgotten
         }
         history.judgedInheritedKey = ask.key();
-        return ask.refused(Reason.AGENT_CHANGED);
+        return refused(ask, site.refusals().of(ask.session.viewer, ask.key()), Reason.AGENT_CHANGED);
     }
 
     /** Whether the viewer has had a session, and the ledger no longer shows how that ended. */

@@ -32,7 +32,7 @@ public final class Audience {
         queue = new AgentRequestQueue(announcer, site, addresses);
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, site.whereabouts(), lane.notices());
         briefs = new ViewerBriefs(id, sessions, lane);
-        silence = new SilenceWatch(sessions, site.whereabouts(), keyring.members);
+        silence = new SilenceWatch(sessions, site.whereabouts(), keyring);
         sessions.onExpiry(silence::onExpiry);
         reception = new ViewerMessageHandler(
                 sessions,

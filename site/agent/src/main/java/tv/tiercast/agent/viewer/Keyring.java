@@ -29,8 +29,10 @@ public final class Keyring {
     private static final long NEVER = Long.MIN_VALUE;
 
     final MemberFacts members;
+    final RetiredKeys retired;
 
     private final int site;
+    private final AwaitedKeys awaited = new AwaitedKeys();
     private final LongSupplier wallMs;
     private List<SiteKey> keys = List.of();
     private @Nullable ByteString note;
@@ -48,15 +50,16 @@ public final class Keyring {
         this.site = site;
         this.wallMs = wallMs;
         this.members = new MemberFacts(wallMs);
+        this.retired = new RetiredKeys(site);
     }
 
     public boolean isEmpty() {
         return keys.isEmpty();
     }
 
-    /** Whether a key with this id may have been made since the site last heard of its keys. */
-    public boolean mayLack(int keyId) {
-        return keys.stream().allMatch(key -> key.id() < keyId);
+    /** Whether the key of these claims may have been made since the site last heard of its keys. */
+    public boolean mayLack(TicketClaims claims) {
+        return keys.stream().allMatch(key -> key.id() < claims.getKeyId()) && !awaited.isGivenUp(claims);
     }
 
     public long version() {
@@ -70,8 +73,10 @@ public final class Keyring {
 
     /** The keys and the facts about members, as the forwarder keeps them for the next agent. */
     public ByteString note() {
-        if (note == null || members.changed()) {
-            note = keyBytes.concat(members.write(overrides, MAX_NOTE_BYTES - keyBytes.size()));
+        if (note == null || members.changed() || retired.changed()) {
+            note = keyBytes.concat(retired.writeKeys());
+            note = note.concat(members.write(overrides, MAX_NOTE_BYTES - note.size()));
+            note = note.concat(retired.writeHolders(MAX_NOTE_BYTES - note.size()));
         }
         return keyBytes.isEmpty() ? keyBytes : note;
     }
@@ -86,6 +91,9 @@ public final class Keyring {
         if (sent.getVersion() >= version || mayGoBack) {
             set(sent);
             confirmedMs = nowMs;
+            if (fromLeader) {
+                awaited.onKeys(nowMs);
+            }
         }
         doubted = false;
     }
@@ -104,6 +112,8 @@ public final class Keyring {
                 set(noted);
             }
             members.read(found, overridesOf(noted));
+            retired.read(found);
+            retired.onReplaced(usableIn(noted), keys);
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("Site {}: the forwarder's note is unreadable; waiting for keys from a controller", site);
         }
@@ -111,6 +121,12 @@ public final class Keyring {
 
     /** What a genuine ticket with these claims would give; null if none could be genuine here. */
     public @Nullable Credential credential(long viewer, ByteString claimBytes) {
+        return credential(viewer, claimBytes, false);
+    }
+
+    /** @param unheardMember it has shown this agent no ticket yet, and may watch on under a key that has been retired */
+    @Nullable
+    Credential credential(long viewer, ByteString claimBytes, boolean unheardMember) {
         TicketClaims claims;
         try {
             claims = TicketClaims.parseFrom(claimBytes);
@@ -121,6 +137,7 @@ public final class Keyring {
             return null;
         }
         SiteKey key = find(claims.getKeyId());
+        key = key == null && unheardMember ? retired.find(viewer, claims.getKeyId()) : key;
         if (key == null) {
             doubted = true;
             return null;
@@ -184,11 +201,17 @@ public final class Keyring {
             confirmedMs = next.getVersion() == version ? confirmedMs : NEVER;
             version = next.getVersion();
             overrides = overridesOf(next);
-            keys = next.getKeysList().stream()
-                    .filter(key -> !key.getSecret().isEmpty())
-                    .map(key -> new SiteKey(site, key))
-                    .toList();
+            List<SiteKey> earlier = keys;
+            keys = usableIn(next);
+            retired.onReplaced(earlier, keys);
         }
+    }
+
+    private List<SiteKey> usableIn(SiteKeys sent) {
+        return sent.getKeysList().stream()
+                .filter(key -> !key.getSecret().isEmpty())
+                .map(key -> new SiteKey(site, key))
+                .toList();
     }
 
     /** The very ones in use, if they are the same. */
@@ -203,11 +226,6 @@ public final class Keyring {
     }
 
     private @Nullable SiteKey find(int id) {
-        for (SiteKey key : keys) {
-            if (key.id() == id) {
-                return key;
-            }
-        }
-        return null;
+        return SiteKey.find(keys, id);
     }
 }

@@ -23,6 +23,9 @@ public final class Session extends SessionRow {
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;
 
+    /** That of the endpoint that it last moved from; 0 if none. */
+    long formerFingerprint;
+
     // What it holds, beside its tier.
     long address;
     int source;

@@ -19,6 +19,7 @@ public final class SilenceWatch {
     private final Sessions sessions;
     private final AgentAddresses agents;
     private final MemberFacts facts;
+    private final RetiredKeys retiredKeys;
     private final List<Session> stranded = new ArrayList<>();
     private @Nullable String lastOwner;
     private long gainedAtMs;
@@ -28,10 +29,11 @@ public final class SilenceWatch {
     private int expired;
     private long waveEndsMs;
 
-    SilenceWatch(Sessions sessions, AgentAddresses agents, MemberFacts facts) {
+    SilenceWatch(Sessions sessions, AgentAddresses agents, Keyring keyring) {
         this.sessions = sessions;
         this.agents = agents;
-        this.facts = facts;
+        this.facts = keyring.members;
+        this.retiredKeys = keyring.retired;
         sessions.onHeardAgain(session -> facts.onHeard(session.viewer));
     }
 
@@ -90,6 +92,7 @@ public final class SilenceWatch {
         if (nowMs >= countAtMs) {
             countAtMs = nowMs + COUNT_EVERY_MS;
             count(nowMs);
+            retiredKeys.count(sessions.all());
         }
     }
 

@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Departures;
+import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** What the viewers' side needs to know of its site. */
@@ -13,6 +14,9 @@ public interface Standing {
 
     /** Those of the installed ledger. */
     Departures departures();
+
+    /** Likewise. */
+    RecentRefusals refusals();
 
     /** Why a join or channel change must be refused now, if it must. */
     @Nullable

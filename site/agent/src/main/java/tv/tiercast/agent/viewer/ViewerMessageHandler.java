@@ -2,8 +2,10 @@ package tv.tiercast.agent.viewer;
 
 import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.FromViewer;
@@ -61,6 +63,13 @@ public final class ViewerMessageHandler {
 
     public @Nullable Session find(long viewer) {
         return sessions.find(viewer);
+    }
+
+    /** What a genuine ticket with these claims would give this viewer; null if none could be genuine. */
+    public @Nullable Credential credential(long viewer, ByteString claimBytes) {
+        Session session = sessions.find(viewer);
+        return keyring.credential(
+                viewer, claimBytes, session != null && session.isMember() && session.credential() == null);
     }
 
     /** Whether a ticket may still be of use. A lapsed one is only for a member, and only the owner knows who is none. */
@@ -206,6 +215,7 @@ public final class ViewerMessageHandler {
             return false;
         }
         noteHeld(session, message.getHeldNumber());
+        undoRacedMove(session, ticket, stampMs, from, nowMs);
         if (message.hasRequest()) {
             onRequest(session, ticket, message, from, nowMs);
         } else if (locate(session, ticket, stampMs, from)) {
@@ -226,10 +236,13 @@ public final class ViewerMessageHandler {
             return false;
         }
         noteHeld(session, report.heldNumber);
+        undoRacedMove(session, ticket, report.stampMs, from, nowMs);
         if (measure(session, report, nowMs)) {
             locate(session, ticket, report.stampMs, from);
             noteUnseenEnd(session, report.heldNumber, false);
             onSignOfLife(session, report.heldNumber, from, nowMs);
+        } else if (report.heldNumber < session.number() && mayBeOvertaken(session, report, from, nowMs)) {
+            announcer.send(session, from, ToViewer.newBuilder(), nowMs);
         }
         return true;
     }
@@ -361,8 +374,27 @@ public final class ViewerMessageHandler {
         return true;
     }
 
+    /** A viewer that has really moved does not send the same message from its old address too, so a copy outran this one. */
+    private void undoRacedMove(Session session, Credential ticket, long stampMs, ViewerEndpoint from, long nowMs) {
+        if (stampMs == session.newestMessageMs()
+                && from.fingerprint() == session.formerFingerprint
+                && !from.isLossless()) {
+            settle(session, ticket, from);
+            session.formerFingerprint = 0;
+            onSignOfLife(session, session.heldNumber(), from, nowMs);
+        }
+    }
+
+    /** Whether the newest report has come again from elsewhere. Either sender may be the viewer, so both are answered. */
+    private static boolean mayBeOvertaken(Session session, FlatMessage report, ViewerEndpoint from, long nowMs) {
+        return report.stampMs == session.newestReportMs()
+                && nowMs - report.stampMs <= LinkFilter.WINDOW_MS
+                && from.fingerprint() != session.fingerprint();
+    }
+
     private void settle(Session session, Credential ticket, ViewerEndpoint from) {
         boolean moved = session.proven() && session.fingerprint() != from.fingerprint();
+        session.formerFingerprint = moved ? session.fingerprint() : session.formerFingerprint;
         session.settleAt(ticket, from);
         if (moved && !from.isLossless()) {
             standbyAnnouncer.askForCheckIn(from);

@@ -180,13 +180,9 @@ public final class ViewerUdpPort implements ViewerLane.Door {
             return Cause.NOT_READY;
         }
         Hello hello = message.getHello();
-        Credential ticket = reception
-                .keyring()
-                .credential(
-                        viewer,
-                        message.hasHello()
-                                ? hello.getClaims()
-                                : message.getCheckIn().getClaims());
+        Credential ticket = reception.credential(
+                viewer,
+                message.hasHello() ? hello.getClaims() : message.getCheckIn().getClaims());
         Session session = reception.find(viewer);
         if (ticket == null && session != null && session.isMember()) {
             ticket = session.sealerOf(data, length); // a member watches on when its key has been retired

@@ -1,7 +1,5 @@
 package tv.tiercast.agent.web;
 
-import tv.tiercast.core.link.LinkFilter;
-import tv.tiercast.agent.viewer.ReportPace;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
@@ -14,10 +12,12 @@ import io.netty.channel.Channel;
 import java.util.function.Consumer;
 import tv.tiercast.agent.viewer.Credential;
 import tv.tiercast.agent.viewer.Entrance;
+import tv.tiercast.agent.viewer.ReportPace;
 import tv.tiercast.agent.viewer.Session;
 import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.agent.viewer.ViewerEndpoint;
 import tv.tiercast.agent.viewer.ViewerMessageHandler;
+import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.Confirm;
@@ -232,9 +232,9 @@ final class WebProtocolAdapter {
         Session session = reception.find(ticket.viewer());
         Credential credential = session == null ? null : session.holderOf(ticket.key());
         if (credential == null) {
-            credential = reception.keyring().credential(ticket.viewer(), ticket.claimBytes());
+            credential = reception.credential(ticket.viewer(), ticket.claimBytes());
         }
-        if (credential == null && reception.keyring().mayLack(ticket.claims().getKeyId())) {
+        if (credential == null && (reception.keyring().mayLack(ticket.claims()) || !reception.canAnswer())) {
             throw new Rejection(SERVICE_UNAVAILABLE, "the agent does not have the key of this ticket yet");
         }
         if (credential == null || !credential.hasKey(ticket.key())) {

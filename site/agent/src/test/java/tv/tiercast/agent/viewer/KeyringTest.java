@@ -16,6 +16,7 @@ import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.viewer.TicketClaims;
 
 class KeyringTest {
     private static final List<Long> VIEWERS = LongStream.range(0, PriorityOverrides.MAX_PER_SITE)
@@ -79,6 +80,25 @@ class KeyringTest {
         owner.onKeys(keys.setVersion(5).build(), true, 0, 10);
         owner.onKeys(keys.setVersion(4).build(), true, 20, 30);
         assertThat(owner.kept().getVersion()).isEqualTo(5);
+    }
+
+    @Test
+    void aTicketUnderAHigherKeyIsGivenUpOnlyOnceTheLeaderHasLongLeftThatKeyOut() {
+        SiteKeys keys = MasterKeys.forSite(List.of(MasterKeys.generate(1, () -> 7)), 1, 0);
+        TicketClaims madeUp = TicketClaims.newBuilder().setViewer(1).setKeyId(2).build();
+        owner.onKeys(keys, true, 0, 0);
+        assertThat(owner.mayLack(madeUp)).isTrue();
+        owner.onKeys(keys, true, 0, 600_000);
+        owner.onKeys(keys, false, 0, 700_000);
+        assertThat(owner.mayLack(madeUp))
+                .as("after a cut-off, and a follower's word")
+                .isTrue();
+
+        owner.onKeys(keys, true, 0, 700_000);
+        assertThat(owner.mayLack(madeUp)).isFalse();
+        assertThat(owner.mayLack(madeUp.toBuilder().setViewer(2).build()))
+                .as("one that may be newer")
+                .isTrue();
     }
 
     private MemberFacts successor() {

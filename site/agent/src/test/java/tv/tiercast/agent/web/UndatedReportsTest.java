@@ -1,25 +1,25 @@
 package tv.tiercast.agent.web;
 
-import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
-import tv.tiercast.runtime.real.Transport;
-import java.util.concurrent.CompletableFuture;
-import java.net.InetAddress;
-import java.net.Socket;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.EventLoopGroup;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.Channel;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.epoll.Epoll;
-import static org.assertj.core.api.Assumptions.assumeThat;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.runtime.real.Transport;
 
 class UndatedReportsTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
@@ -98,7 +98,8 @@ class UndatedReportsTest {
     }
 
     private void answerPing() {
-        channel.writeInbound(new PongWebSocketFrame(channel.<PingWebSocketFrame>readOutbound().content()));
+        channel.writeInbound(new PongWebSocketFrame(
+                channel.<PingWebSocketFrame>readOutbound().content()));
     }
 
     private long sentNanos() {

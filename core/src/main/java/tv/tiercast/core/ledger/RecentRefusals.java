@@ -1,0 +1,47 @@
+package tv.tiercast.core.ledger;
+
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ledger.KeptRefusal;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** Each viewer's last committed refusal, so that any agent gives a retry the same reason. */
+public final class RecentRefusals {
+    static final int MAX_SIZE = 1_024;
+
+    private final RecentByViewer<KeptRefusal> byViewer;
+
+    RecentRefusals(List<KeptRefusal> saved) {
+        byViewer = new RecentByViewer<>(MAX_SIZE, KeptRefusal::getWallMs);
+        saved.forEach(kept -> byViewer.put(kept.getRefusal().getViewer(), kept));
+    }
+
+    RecentRefusals(RecentRefusals original) {
+        byViewer = new RecentByViewer<>(original.byViewer);
+    }
+
+    /** Null unless the viewer's last refusal is remembered, and is of this request. */
+    public @Nullable Refusal of(long viewer, long requestKey) {
+        KeptRefusal last = byViewer.get(viewer);
+        return last != null && last.getRefusal().getRequestKey() == requestKey ? last.getRefusal() : null;
+    }
+
+    Collection<KeptRefusal> all() {
+        return byViewer.all();
+    }
+
+    void apply(SiteRecord record) {
+        byViewer.dropLapsed(record.getWallMs());
+        for (int i = 0; i < record.getRefusalsCount(); i++) {
+            Refusal refusal = record.getRefusals(i);
+            byViewer.put(
+                    refusal.getViewer(),
+                    KeptRefusal.newBuilder()
+                            .setRefusal(refusal)
+                            .setWallMs(record.getWallMs())
+                            .build());
+        }
+    }
+}
