@@ -41,6 +41,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     private static final long FALLBACKS_FOR_OTHERS_PER_S = 40;
     private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
 
+    private final Platform platform;
     private final Loop loop;
     private final SiteClock clock;
     private final Controllers controllers;
@@ -54,6 +55,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     private List<GuardedSite> woken = new ArrayList<>();
 
     AgentLane(Platform platform, Loop loop, Loop pulses, LaneSettings settings, AgentSettings agent) {
+        this.platform = platform;
         this.loop = loop;
         clock = new SiteClock(platform, loop);
         controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
@@ -61,7 +63,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         door = new ViewerUdpPort(platform.network(), settings.listen(), this);
         id = platform.randomLong() | 1;
         pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);
-        loop.execute(() -> start(platform, settings, agent));
+        loop.execute(() -> start(settings, agent));
     }
 
     @Override
@@ -93,6 +95,16 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     public @Nullable ViewerMessageHandler reception(int number) {
         AgentSite site = site(number);
         return site == null ? null : site.reception();
+    }
+
+    @Override
+    public void onFailure(int number, RuntimeException error) {
+        GuardedSite guarded = sites.get(number);
+        if (guarded != null) {
+            guarded.startAfresh(error);
+        } else {
+            platform.survive("a message for site " + number + ", which is not served here, has failed", error);
+        }
     }
 
     @Override
@@ -165,7 +177,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         return guarded == null ? null : guarded.site();
     }
 
-    private void start(Platform platform, LaneSettings settings, AgentSettings agent) {
+    private void start(LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
         LaneServices services = new LaneServices(
                 platform,

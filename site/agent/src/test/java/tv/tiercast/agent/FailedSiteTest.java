@@ -6,6 +6,8 @@ import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import org.junit.jupiter.api.Test;
+import tv.tiercast.agent.viewer.BrokenSessions;
+import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -62,6 +64,32 @@ class FailedSiteTest {
         assertThat(rig.controllers.missedFallbacks.get(FallbackObstacle.OTHER_CATALOG_VALUE))
                 .isEqualTo(1);
         assertThat(rig.controllers.lastDigest.getLinkCapacityKbps()).isEqualTo(1_000);
+    }
+
+    @Test
+    void aHelloThatThrowsCostsOnlyAFreshStart() {
+        rig.agent.expectBugs();
+        BrokenSessions.breakSession(lane(), SITE, 1);
+        viewer.renew(rig.ticket(1));
+        assertTheSiteStartsAfresh();
+    }
+
+    @Test
+    void aReportThatThrowsCostsOnlyAFreshStart() {
+        rig.agent.expectBugs();
+        BrokenSessions.breakSession(lane(), SITE, 1);
+        assertTheSiteStartsAfresh();
+    }
+
+    private void assertTheSiteStartsAfresh() {
+        rig.run(5_000);
+        assertThat(rig.controllers.ledger.owner().getEpoch()).isEqualTo(2);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    private Entrance lane() {
+        return rig.agent.program(AgentNode.class).entrances().get(0);
     }
 
     /** Its budget is below the load, and it moves nobody. */

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.agent.viewer.BrokenSessions;
+import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
@@ -90,6 +92,17 @@ class WebPlayersTest {
         assertThat(settled("/v1/tune", again).status).isEqualTo(200);
         assertThat(settled("/v1/tune", again).status).isEqualTo(200);
         site.script(cluster -> assertThat(cluster.ledger.throughSeq()).isEqualTo(1));
+    }
+
+    @Test
+    void aCallThatThrowsCostsOnlyAFreshStartOfItsSite() {
+        assertThat(settled("/v1/tune", TUNE).status).isEqualTo(200);
+        Entrance lane = site.newestAgent();
+        lane.loop().execute(() -> BrokenSessions.breakSession(lane, ScriptedControllers.SITE, 1));
+        assertThat(send("/v1/report", "{'bandwidth_kbps': 900}")).failsWithin(30, SECONDS);
+
+        site.await(cluster -> cluster.ledger.owner().getEpoch() == 2);
+        site.await(cluster -> call("/v1/assignment", null).body.at("/assignment/kbps").asInt() == JOIN_KBPS);
     }
 
     @Test

@@ -45,6 +45,7 @@ final class WebSite implements AutoCloseable {
     private final Address forwarder;
     private final RealPlatform cluster;
     private final RealPlatform forwarding;
+    private Entrance newestAgent;
 
     WebSite(Path folder) {
         this.folder = folder;
@@ -76,7 +77,12 @@ final class WebSite implements AutoCloseable {
                         List.of(new LaneSettings(AgentRig.SITES, freeForTcpAndUdp(), forwarder)),
                         StartingRole.TAKE_OVER));
         WebGateway.start(platform, agent.entrances(), web);
-        return agent.entrances().get(0);
+        newestAgent = agent.entrances().get(0);
+        return newestAgent;
+    }
+
+    Entrance newestAgent() {
+        return newestAgent;
     }
 
     void stopForwarder() {

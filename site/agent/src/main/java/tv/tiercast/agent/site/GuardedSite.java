@@ -75,7 +75,7 @@ public final class GuardedSite {
         }
     }
 
-    private void startAfresh(RuntimeException error) {
+    public void startAfresh(RuntimeException error) {
         lane.platform().survive("site " + id + " has failed, and starts afresh", error);
         long nowMs = lane.clock().nowMs();
         boolean again = failure.count() > 0 && nowMs - failure.atMs() < CALM_MS;

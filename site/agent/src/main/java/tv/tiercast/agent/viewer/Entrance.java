@@ -24,6 +24,9 @@ public interface Entrance {
     /** Whether this agent hears neither the forwarder nor a controller, and so cannot know if it has been replaced. */
     boolean isIsolated(int site);
 
+    /** Something that a viewer of this site sent has thrown, and may have left the site's state half changed. */
+    void onFailure(int site, RuntimeException error);
+
     /** Null if the lane does not have the site. */
     @Nullable
     ViewerMessageHandler reception(int site);

@@ -73,26 +73,40 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         if (port.readInARow() % SLEEP_CHECK_EVERY == 1) {
             sleptUntilMs = lane.sleptUntilMs();
         }
-        take(from, data, length, port.readInARow());
+        try {
+            take(from, data, length, port.readInARow());
+        } catch (RuntimeException e) {
+            lane.onFailure(Datagrams.site(data), e);
+        }
     }
 
     private void onBatch(DatagramBatch batch, int backlog) {
         sleptUntilMs = lane.sleptUntilMs();
         long nowMs = lane.siteTimeUs() / 1_000;
-        shortWay.begin(batch, DatagramEndpoint.fingerprintOf(port.replyPort()), sleptUntilMs, nowMs);
+        long recipient = DatagramEndpoint.fingerprintOf(port.replyPort());
+        shortWay.begin(batch, recipient, sleptUntilMs, nowMs);
         for (int i = 0; i < batch.size(); i++) {
-            ViewerMessageHandler reception = shortWay.reception(i);
-            if (reception != null) {
-                noteBacklog(reception, backlog, nowMs);
+            try {
+                take(batch, i, backlog, nowMs);
+            } catch (RuntimeException e) {
+                lane.onFailure(Datagrams.site(batch.data(i)), e);
+                shortWay.begin(batch, recipient, sleptUntilMs, nowMs); // that site's rows are gone
             }
-            byte[] data = batch.data(i);
-            ShortWay.Outcome outcome = shortWay.take(batch, i);
-            if (outcome == ShortWay.Outcome.UNUSUAL) {
-                take(batch.sender(i), data, batch.length(i), backlog);
-            } else if (outcome == ShortWay.Outcome.WRONG_CLOCK
-                    && shedder.wantsMessage(batch.fingerprint(i), Datagrams.viewer(data), nowMs)) {
-                askForHello(batch.sender(i), data, Cause.WRONG_CLOCK);
-            }
+        }
+    }
+
+    private void take(DatagramBatch batch, int index, int backlog, long nowMs) {
+        ViewerMessageHandler reception = shortWay.reception(index);
+        if (reception != null) {
+            noteBacklog(reception, backlog, nowMs);
+        }
+        byte[] data = batch.data(index);
+        ShortWay.Outcome outcome = shortWay.take(batch, index);
+        if (outcome == ShortWay.Outcome.UNUSUAL) {
+            take(batch.sender(index), data, batch.length(index), backlog);
+        } else if (outcome == ShortWay.Outcome.WRONG_CLOCK
+                && shedder.wantsMessage(batch.fingerprint(index), Datagrams.viewer(data), nowMs)) {
+            askForHello(batch.sender(index), data, Cause.WRONG_CLOCK);
         }
     }
 

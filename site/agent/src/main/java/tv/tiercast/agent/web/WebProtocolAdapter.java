@@ -112,7 +112,7 @@ final class WebProtocolAdapter {
 
     /** Makes a call for a player whose newest assignment is {@code heldNumber}. */
     void call(Visit visit, Call call, long heldNumber) {
-        lane.loop().execute(() -> {
+        onLane(visit, () -> {
             try {
                 take(visit, call, heldNumber);
                 visit.channel.eventLoop().execute(visit.visitor::onTaken);
@@ -124,7 +124,7 @@ final class WebProtocolAdapter {
 
     /** The visit's later calls are made with this ticket of the same viewer, if it is good. */
     void renew(Visit visit, Ticket ticket) {
-        lane.loop().execute(() -> {
+        onLane(visit, () -> {
             try {
                 authenticate(receptionOf(visit), ticket, false);
                 visit.ticket = ticket;
@@ -146,7 +146,7 @@ final class WebProtocolAdapter {
 
     /** A response has carried the assignment with this number. */
     void onResponded(Visit visit, long number) {
-        lane.loop().execute(() -> receptionOf(visit).onResponded(visit.viewer, number));
+        onLane(visit, () -> receptionOf(visit).onResponded(visit.viewer, number));
     }
 
     /** Answers, on the lane's loop, whether this agent is the one for a site's players. */
@@ -156,6 +156,19 @@ final class WebProtocolAdapter {
 
     void end(Visit visit) {
         lane.loop().execute(() -> visits.remove(mailboxOf(visit), visit));
+    }
+
+    /** A failure closes the connection, since nobody can say what became of a request. Its player asks again. */
+    @SuppressWarnings("FutureReturnValueIgnored") // nothing waits for the close
+    private void onLane(Visit visit, Runnable work) {
+        lane.loop().execute(() -> {
+            try {
+                work.run();
+            } catch (RuntimeException e) {
+                lane.onFailure(visit.site, e);
+                visit.channel.close();
+            }
+        });
     }
 
     private void take(Visit visit, Call call, long heldNumber) {
