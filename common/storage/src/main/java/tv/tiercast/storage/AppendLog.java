@@ -143,6 +143,12 @@ public final class AppendLog {
         loop.execute(this::startWriting);
     }
 
+    /** Queues several records before it starts a write, so that one sync can take them all. */
+    public void appendAll(List<byte[]> records) {
+        records.forEach(this::enqueue);
+        startWriting();
+    }
+
     /** No thread is woken under the lock, which it would at once wait for. */
     private void startWriting() {
         synchronized (this) {

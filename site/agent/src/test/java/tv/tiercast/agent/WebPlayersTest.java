@@ -102,7 +102,8 @@ class WebPlayersTest {
         assertThat(send("/v1/report", "{'bandwidth_kbps': 900}")).failsWithin(30, SECONDS);
 
         site.await(cluster -> cluster.ledger.owner().getEpoch() == 2);
-        site.await(cluster -> call("/v1/assignment", null).body.at("/assignment/kbps").asInt() == JOIN_KBPS);
+        site.await(cluster ->
+                call("/v1/assignment", null).body.at("/assignment/kbps").asInt() == JOIN_KBPS);
     }
 
     @Test

@@ -97,7 +97,7 @@ final class ForwarderLane {
             return; // the newer link's calls overtook these on the way from another loop
         }
         followLog();
-        List<byte[]> entries = new ArrayList<>();
+        List<TableEntry> entries = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
         for (ForwarderCall call : calls) {
             ForwardedSite known = byId.get(call.getSite());
@@ -139,15 +139,15 @@ final class ForwarderLane {
     /** Writes every site's whole table to the log, a few at a time, so that older entries can go. */
     void checkpoint(int fromIndex, Runnable whenSaved) {
         followLog();
-        List<byte[]> entries = new ArrayList<>();
+        List<TableEntry> entries = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
         int index = fromIndex;
         for (int bytes = 0; index < sites.size() && bytes < CHECKPOINT_BYTES_PER_TURN; index++) {
             ForwardedSite site = sites.get(index);
-            byte[] entry = entry(site, site.validator().checkpoint());
+            TableEntry entry = entry(site, site.validator().checkpoint());
             entries.add(entry);
             answers.add(durability(site));
-            bytes += entry.length;
+            bytes += entry.bytes().length;
         }
         int next = index;
         Runnable more = () -> loop.schedule(CHECKPOINT_PAUSE_MS, MILLISECONDS, () -> checkpoint(next, whenSaved));
@@ -155,7 +155,7 @@ final class ForwarderLane {
         afterSaving(entries, answers);
     }
 
-    private Runnable install(Link link, ForwardedSite site, ForwarderCall call, List<byte[]> entries) {
+    private Runnable install(Link link, ForwardedSite site, ForwarderCall call, List<TableEntry> entries) {
         long acceptedUs = clockUs.getAsLong();
         Install install = call.getInstall();
 
@@ -182,7 +182,7 @@ final class ForwarderLane {
     }
 
     private void read(
-            Link monitor, ForwardedSite site, LinkCapacity reading, List<byte[]> entries, List<Runnable> answers) {
+            Link monitor, ForwardedSite site, LinkCapacity reading, List<TableEntry> entries, List<Runnable> answers) {
         if (!site.onReading(monitor, reading, clockUs.getAsLong(), wallMs.getAsLong())) {
             return;
         }
@@ -200,19 +200,19 @@ final class ForwarderLane {
         }
     }
 
-    private byte[] readingsEntry(ForwardedSite site) {
+    private TableEntry readingsEntry(ForwardedSite site) {
         return entry(
                 site, Install.newBuilder().setEpoch(site.validator().epoch()).build());
     }
 
     /** A site's first entry is whole, so that reading the log can always start from a snapshot. New readings go with any. */
-    private byte[] entry(ForwardedSite site, Install install) {
+    private TableEntry entry(ForwardedSite site, Install install) {
         Install.Builder logged = (wholeInLog.add(site.id()) ? site.validator().checkpoint() : install)
                 .toBuilder().clearSavedReadings();
         if (SavedTable.needsReadings(logged.build()) || !site.readings().isSaved()) {
             logged.setSavedReadings(site.readings().save());
         }
-        return TableLog.entry(site.id(), logged.build());
+        return TableEntry.of(site.id(), logged.build());
     }
 
     /** To be run once all that the site has accepted so far has been through the present log. */
@@ -234,7 +234,7 @@ final class ForwarderLane {
         }
     }
 
-    private void afterSaving(List<byte[]> entries, List<Runnable> answers) {
+    private void afterSaving(List<TableEntry> entries, List<Runnable> answers) {
         if (entries.isEmpty() && (batchesAtDisk == 0 || answers.isEmpty())) {
             answers.forEach(Runnable::run);
         } else {

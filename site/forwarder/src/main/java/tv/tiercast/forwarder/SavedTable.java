@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
@@ -21,6 +22,22 @@ record SavedTable(
                 || install.hasFallback()
                 || install.hasSavedFallback()
                 || install.getRecordsList().stream().anyMatch(SiteRecord::hasBudget);
+    }
+
+    /** Applies a logged entry. Records whose snapshot has been dropped are covered by a later snapshot. */
+    static void replay(TableEntry entry, Map<Integer, SavedTable> tables) {
+        Install install = entry.call().getInstall();
+        SavedTable table = tables.get(entry.site());
+        if (table != null || install.hasSnapshot()) {
+            tables.put(entry.site(), (table != null ? table : empty(entry.site())).after(install));
+        }
+    }
+
+    /** One entry that stands for it. */
+    TableEntry entry() {
+        Install whole = new InstallValidator(this).checkpoint();
+        return TableEntry.of(
+                ledger.site(), whole.toBuilder().setSavedReadings(readings).build());
     }
 
     /** The table after a logged install, which may change this one's ledger. */

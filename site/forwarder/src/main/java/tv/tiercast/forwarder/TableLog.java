@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -10,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.core.ledger.RejectedRecordException;
-import tv.tiercast.protocol.forwarder.ForwarderCall;
-import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.DamagedFileException;
 import tv.tiercast.storage.DiskWatch;
-import tv.tiercast.storage.UnknownFormatException;
+import tv.tiercast.storage.LogRemains;
 
 /**
  * Every accepted install, in one log that all lanes share, so that one sync serves them all. There is
@@ -27,7 +26,7 @@ import tv.tiercast.storage.UnknownFormatException;
 final class TableLog {
     private static final Logger LOG = LoggerFactory.getLogger(TableLog.class);
     static final String NAME = "tables";
-    private static final byte FORMAT = 1;
+    private static final int LOOKS_BEFORE_SEAL = 2;
 
     private final long compactAfterBytes;
     private final AtomicBoolean compacting = new AtomicBoolean();
@@ -35,26 +34,32 @@ final class TableLog {
     private volatile @Nullable AppendLog opened;
     private volatile @Nullable DiskWatch watch;
     private volatile long compactAt;
+    // Once the log is open, its lock guards these.
+    private Register register = new Register();
+    private long looksSinceWrite = LOOKS_BEFORE_SEAL;
 
     TableLog(long compactAfterBytes) {
         this.compactAfterBytes = compactAfterBytes;
     }
 
     /**
-     * Reads the saved tables into {@code tables}. A damaged log is set aside whole: what precedes the
-     * damage could be long out of date, and the agents mend an empty table like any other.
+     * Reads the saved tables into {@code tables}. A damaged log is set aside, and a new one begins with the tables that
+     * the damage has not touched. The agents mend the others, as they do any empty table.
      */
     void open(AppendLog.Loops loops, Disk disk, Map<Integer, SavedTable> tables) throws IOException {
-        AppendLog.Reader reader = (position, entry) -> replay(entry, tables);
+        AppendLog.Reader reader = (position, entry) -> replay(TableEntry.parse(entry), tables);
         int reserveBytes = (int) (compactAfterBytes / 4);
         AppendLog log;
         try {
             log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
         } catch (DamagedFileException e) {
-            LOG.warn("Setting the saved tables aside, for the agents to replace: {}", e.getMessage());
             tables.clear();
+            tables.putAll(salvage(disk));
+            LOG.warn("Setting the log aside, and keeping the tables of {} sites: {}", tables.size(), e.getMessage());
             AppendLog.setAside(disk, NAME);
+            register = new Register();
             log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
+            write(log, tables.values().stream().map(SavedTable::entry).toList());
         }
         compactAt = log.start() + compactAfterBytes;
         opened = log;
@@ -91,27 +96,25 @@ final class TableLog {
         return failure.get();
     }
 
-    static byte[] entry(int site, Install install) {
-        Install.Builder saved = install.toBuilder().clearFallback().clearSavedFallback();
-        if (install.hasFallback()) {
-            saved.setSavedFallback(install.getFallback());
-        }
-        ForwarderCall call =
-                ForwarderCall.newBuilder().setSite(site).setInstall(saved).build();
-        byte[] entry = new byte[1 + call.getSerializedSize()];
-        entry[0] = FORMAT;
-        call.toByteString().copyTo(entry, 1);
-        return entry;
-    }
-
     /** Gives {@code whenSaved} to the loop once these entries and all earlier ones are durable, or the log has failed. */
-    void append(List<byte[]> entries, Loop loop, Runnable whenSaved) {
+    void append(List<TableEntry> entries, Loop loop, Runnable whenSaved) {
         AppendLog log = opened;
         if (log == null) {
             loop.execute(whenSaved);
         } else {
-            entries.forEach(log::append);
+            write(log, entries);
             log.afterSync(loop, whenSaved);
+        }
+    }
+
+    /**
+     * Ends a log that has come to rest with a register of its own, so that damage to the last install cannot pass for a
+     * torn write. Call it about once a second.
+     */
+    synchronized void sealIfIdle() {
+        AppendLog log = opened;
+        if (log != null && ++looksSinceWrite == LOOKS_BEFORE_SEAL) {
+            log.append(counted(register.entry()));
         }
     }
 
@@ -140,22 +143,39 @@ final class TableLog {
         lanes.forEach(lane -> lane.loop().execute(() -> lane.checkpoint(0, laneDone)));
     }
 
-    private static void replay(byte[] entry, Map<Integer, SavedTable> tables) throws IOException {
-        if (entry[0] != FORMAT) {
-            throw new UnknownFormatException(
-                    "its tables are in format " + entry[0] + "; this release reads format " + FORMAT);
+    private synchronized void write(AppendLog log, List<TableEntry> entries) {
+        if (entries.isEmpty()) {
+            return;
         }
-        ForwarderCall call = ForwarderCall.parser().parseFrom(entry, 1, entry.length - 1);
-        SavedTable table = tables.get(call.getSite());
-        // Records whose snapshot has been dropped are covered by a later snapshot.
-        if (table != null || call.getInstall().hasSnapshot()) {
-            try {
-                tables.put(
-                        call.getSite(),
-                        (table != null ? table : SavedTable.empty(call.getSite())).after(call.getInstall()));
-            } catch (RejectedRecordException e) {
-                throw new DamagedFileException(NAME, String.valueOf(e.getMessage()));
-            }
+        looksSinceWrite = 0;
+        List<byte[]> records = new ArrayList<>();
+        entries.forEach(entry -> records.add(counted(entry)));
+        if (register.isDue()) {
+            records.add(counted(register.entry()));
+        }
+        log.appendAll(records);
+    }
+
+    private byte[] counted(TableEntry entry) {
+        register.count(entry);
+        return entry.bytes();
+    }
+
+    private void replay(TableEntry entry, Map<Integer, SavedTable> tables) throws IOException {
+        register.count(entry);
+        looksSinceWrite = entry.isRegister() ? looksSinceWrite : 0;
+        try {
+            SavedTable.replay(entry, tables);
+        } catch (RejectedRecordException e) {
+            throw new DamagedFileException(NAME, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Map<Integer, SavedTable> salvage(Disk disk) throws IOException {
+        try {
+            return TableSalvage.of(LogRemains.read(disk, NAME));
+        } catch (DamagedFileException unreadable) {
+            return Map.of();
         }
     }
 }

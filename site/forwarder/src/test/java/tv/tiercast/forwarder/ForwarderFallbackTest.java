@@ -249,7 +249,7 @@ class ForwarderFallbackTest {
 
     @Test
     void theLogHoldsItWhereTheReleaseBeforeDoesNotLook() throws InvalidProtocolBufferException {
-        byte[] entry = TableLog.entry(0, fallback(FIRST_BY_RULES).build());
+        byte[] entry = TableEntry.of(0, fallback(FIRST_BY_RULES).build()).bytes();
         Install saved =
                 ForwarderCall.parser().parseFrom(entry, 1, entry.length - 1).getInstall();
         assertThat(saved.toBuilder().clearSavedFallback().build())

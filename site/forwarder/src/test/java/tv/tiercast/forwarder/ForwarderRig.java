@@ -35,9 +35,11 @@ import tv.tiercast.simulator.World;
 /** A simulated forwarder of sites 0-7, and peers that speak to it. */
 final class ForwarderRig {
     private static final Address ADDRESS = Address.loopback(7600);
+    private static final SiteSet SITES = SiteSet.parse("0-7");
 
     final World world;
     final Machine forwarder;
+    private final DataPlane.Factory planes;
 
     ForwarderRig(long seed) {
         this(seed, ByteCounters.FACTORY);
@@ -45,10 +47,16 @@ final class ForwarderRig {
 
     ForwarderRig(long seed, DataPlane.Factory planes) {
         world = new World(seed);
-        SiteSet sites = SiteSet.parse("0-7");
-        forwarder = world.machine("forwarder", new Identity(Identity.Role.FORWARDER, "forwarder", sites));
+        forwarder = world.machine("forwarder", new Identity(Identity.Role.FORWARDER, "forwarder", SITES));
+        this.planes = planes;
+        restart();
+    }
+
+    /** Runs the forwarder, whatever its machine ran last. */
+    void restart() {
+        forwarder.kill();
         forwarder.start(platform ->
-                new ForwarderNode(platform, new ForwarderSettings(ADDRESS, Path.of("data"), sites, 2, 4_096), planes));
+                new ForwarderNode(platform, new ForwarderSettings(ADDRESS, Path.of("data"), SITES, 2, 4_096), planes));
     }
 
     Peer connect(Identity.Role role, String sites) {
