@@ -11,6 +11,8 @@ The date on the note's counts of silence had the same mistake between two agents
 
 An agent that has heard no controller since its start, or only ones of 0.4.0, uses its own clock as before. In the first case it admits nobody anyway.
 
+That fix made [a new bug](bug-one-fast-controller-expires-tickets.md).
+
 **Test.** `PriorityChangeTest.ticketsExpireByTheControllersClock`.
 
 **Cost.** Eight bytes in each presence.

@@ -111,7 +111,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             frame.getPresence().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
             // A controller that serves nothing may be alone with a wrong clock.
             if (frame.getPresence().getWallMs() != 0 && shards.values().stream().anyMatch(ShardPresence::getServed)) {
-                clock.onWallTime(frame.getPresence().getWallMs());
+                clock.onWallTime(id, frame.getPresence().getWallMs());
             }
         }
         controllers.onFrame(this, frame);

@@ -19,10 +19,9 @@ public final class SiteClock {
     private final LongSupplier ownWallMs;
     private final SleepWatch sleepWatch;
     private final long offsetUs;
+    private final ToldTime told = new ToldTime();
     private long tickedMs = ORIGIN_MS;
     private long wokeMs;
-    private long toldWallMs;
-    private long toldAtMs;
     private long sleptUntilMs;
 
     public SiteClock(Platform platform, Loop loop) {
@@ -42,12 +41,11 @@ public final class SiteClock {
 
     /** Unix time by the controllers' clocks, or by this machine's until one of them has been heard. */
     public long wallMs() {
-        return toldWallMs == 0 ? ownWallMs.getAsLong() : toldWallMs + nowMs() - toldAtMs;
+        return told.wallMs(ownWallMs.getAsLong(), nowMs());
     }
 
-    void onWallTime(long wallMs) {
-        toldWallMs = wallMs;
-        toldAtMs = nowMs();
+    void onWallTime(int controller, long wallMs) {
+        told.heard(controller, wallMs, ownWallMs.getAsLong(), nowMs());
     }
 
     public void after(long delayMs, Runnable task) {
