@@ -121,6 +121,19 @@ class OwnerSuccessionTest {
     }
 
     @Test
+    void oneStandsInAtASiteThatHearsButIsNotHeard() {
+        rig.controllers.allowFallbacks();
+        rig.controllers.echoedMs = 1_000_001; // each agent's first millisecond
+        rig.run(300);
+        rig.world.network().blockOneWay(List.of(rig.agent, second), List.of(rig.cluster));
+        rig.run(2_000);
+        rig.agent.kill();
+        rig.run(2_000);
+        assertThat(viewer.agent).isEqualTo(SECOND.resolve());
+        assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    @Test
     void aStandInKeepsItsViewersWhenTheForwarderFailsToo() {
         rig.world.network().partition(List.of(rig.agent, second), List.of(rig.cluster));
         rig.agent.kill();

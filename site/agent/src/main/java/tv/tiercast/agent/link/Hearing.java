@@ -22,6 +22,7 @@ public final class Hearing {
     private long stallEndedMs;
     private boolean cutOff;
     private boolean surelyCutOff;
+    private boolean unheard;
 
     /** Call it every few milliseconds. */
     public void look(ShardRoute shard, ForwarderLink forwarder, long nowMs) {
@@ -30,6 +31,7 @@ public final class Hearing {
         quietMs = newestMs > heardMs ? 0 : quietMs + Math.min(LONGEST_STEP_MS, nowMs - lookedMs);
         heardMs = newestMs;
         cutOff = shard.cutOff(nowMs);
+        unheard = shard.isUnheard(forwarder.clock.runningSinceMs(nowMs), nowMs);
         surelyCutOff = cutOff && (surelyCutOff || !forwarder.clock.catchingUp(nowMs));
         connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
 
@@ -52,8 +54,9 @@ public final class Hearing {
         return inTouch() && servedSinceMs < lookedMs && forwarderSinceMs < lookedMs;
     }
 
+    /** In either direction. */
     public boolean isCutOff() {
-        return cutOff;
+        return cutOff || unheard;
     }
 
     /** For how long the site has not been cut off. */
