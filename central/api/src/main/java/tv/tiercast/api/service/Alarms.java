@@ -61,7 +61,7 @@ final class Alarms {
                 "budget_pending",
                 true,
                 Condition.BUDGET_PENDING,
-                "cut off, with a new budget not yet applied: if the link has really shrunk, viewers are losing packets");
+                "cut off, and not known to have applied the newest budget: if the link has really shrunk, viewers are losing packets");
         sites(
                 "forwarder_down",
                 true,
