@@ -2,19 +2,13 @@ package tv.tiercast.core.link;
 
 /**
  * Turns the {@link LinkFilter}s of one site into {@link LinkState}s. For each digest, call {@link #begin}, then
- * {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
+ * {@link #count} for every admitted viewer, then {@link #survey} for each, then {@link #oldestMeasurementMs}.
  *
  * <p>Loss from upstream is left out of the states: all loss while the site's uplink is in doubt, and at other times loss
- * that most of a channel or a site shares. Each digest counts lossy viewers for the next, so that one pass does; a
- * viewer's loss takes longer than that to count.
+ * that most of a channel or a site shares.
  */
 public final class LinkSurvey {
-    /** A census is used for this long, so it takes only reports that will be fresh until then. */
-    private static final long CENSUS_LIFE_MS = 900;
-
-    private LossCensus taken = new LossCensus();
-    private LossCensus underWay = new LossCensus();
-    private long takenMs = Long.MIN_VALUE / 2;
+    private final LossCensus census = new LossCensus();
     private long nowMs = Long.MIN_VALUE / 2;
     private long aheadMs;
     private long oldestMs;
@@ -43,13 +37,17 @@ public final class LinkSurvey {
         this.aheadMs = aheadMs;
         countedMs = servedMs;
         servedMs = 0;
-        LossCensus spare = taken;
-        taken = underWay;
-        takenMs = this.nowMs;
-        underWay = spare;
-        underWay.clear();
+        census.clear();
         this.nowMs = nowMs;
         oldestMs = nowMs;
+    }
+
+    /** Notes whether the viewer loses packets, so that the survey can tell whose loss is shared. */
+    public void count(LinkFilter viewer, int channel, int presentKbps) {
+        int fresh = viewer.count(nowMs);
+        if (fresh > 0 && presentKbps > 0) {
+            census.count(channel, viewer.showsLoss(fresh));
+        }
     }
 
     /**
@@ -60,12 +58,8 @@ public final class LinkSurvey {
      */
     public int survey(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps) {
         int fresh = viewer.countForSurvey(nowMs, aheadMs);
-        int lasting = viewer.count(nowMs + CENSUS_LIFE_MS);
         boolean lossy = viewer.showsLoss(fresh);
-        if (lasting > 0 && presentKbps > 0) {
-            underWay.count(channel, lossy && viewer.showsLoss(lasting));
-        }
-        boolean shared = lossy && nowMs - takenMs <= CENSUS_LIFE_MS && taken.isShared(channel);
+        boolean shared = lossy && census.isShared(channel);
         boolean doubted = nowMs - doubtedUntilMs <= LinkFilter.WINDOW_MS
                 && (lossy || viewer.showsOverflow(fresh))
                 && viewer.liesWithin(doubtedFromMs, doubtedUntilMs, fresh);

@@ -134,6 +134,7 @@ final class ScriptedSite {
     private void digest() {
         Digest.Builder digest = Digest.newBuilder().setSeq(nowMs).setFull(true);
         survey.begin(nowMs);
+        tvs.forEach(tv -> survey.count(tv.filter, tv.channel, tv.kbps));
         tvs.forEach(tv -> tv.state = survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
         List<LineScreen> screens = screens();
         if (oneLine) {

@@ -52,6 +52,12 @@ final class Surveyor {
         survey.begin(nowMs + aheadMs, aheadMs);
         lines.clear();
         for (int slot = 0; slot < sessions.size(); slot++) {
+            SessionRow row = sessions.row(slot);
+            if (!row.requestUnderWay()) {
+                survey.count(row.filter(), row.channel(), row.kbps());
+            }
+        }
+        for (int slot = 0; slot < sessions.size(); slot++) {
             survey(sessions, slot, blind, digest);
         }
         lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, digest));

@@ -192,6 +192,12 @@ final class TiercastRule implements GroupingRule {
         survey.begin(nowMs);
         for (ComparedViewer viewer : present) {
             if (viewer.isAdmitted()) {
+                survey.count(
+                        seats.get(viewer.profile().id()).filter, viewer.ladder().number(), viewer.kbps());
+            }
+        }
+        for (ComparedViewer viewer : present) {
+            if (viewer.isAdmitted()) {
                 Seat seat = seats.get(viewer.profile().id());
                 int channel = viewer.ladder().number();
                 int link = survey.survey(seat.filter, channel, rates.get(channel), viewer.kbps());
