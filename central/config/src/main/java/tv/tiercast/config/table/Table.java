@@ -1,6 +1,5 @@
 package tv.tiercast.config.table;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -74,7 +73,7 @@ public final class Table {
                 List<String> cells =
                         record.getFields().stream().map(Table::trim).toList();
                 if (line > header.line()) {
-                    requireOneRow(record);
+                    requireNoDittoMarks(record);
                 }
                 if (line > header.line() && !cells.stream().allMatch(String::isEmpty)) {
                     rows.accept(new Row(file, line, header.separator(), columns(), cells));
@@ -86,23 +85,27 @@ public final class Table {
         }
     }
 
-    /** Two ditto marks in a column are also the quotes of one cell, which holds all the rows between them. */
-    private void requireOneRow(CsvRecord record) {
-        CharMatcher separator = CharMatcher.is(header.separator());
+    /** Two ditto marks are also the quotes of one cell, which holds all that is between them. */
+    private void requireNoDittoMarks(CsvRecord record) {
+        String separator = String.valueOf(header.separator());
         for (int column = 0; column < record.getFieldCount(); column++) {
             List<String> lines = Splitter.onPattern("\\R").splitToList(record.getField(column));
             String first = lines.get(0);
             String last = lines.get(lines.size() - 1);
-            // Each mark stands alone in its cell, and in the same column.
-            if (lines.size() > 1
-                    && (first.isEmpty() || first.charAt(0) == header.separator())
-                    && (last.isEmpty() || last.charAt(last.length() - 1) == header.separator())
-                    && separator.countIn(last) == column) {
+            boolean standAlone =
+                    (first.isEmpty() || first.startsWith(separator)) && (last.isEmpty() || last.endsWith(separator));
+            boolean swallows = lines.size() > 1
+                    ? lines.stream().anyMatch(line -> line.contains(separator))
+                            && (column == 0 || !(first + last).isEmpty())
+                    : !first.isEmpty() && record.getFieldCount() < columns().size();
+            if (standAlone && swallows) {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
-                        "a quotation mark in column " + (column + 1) + " makes one cell of this row and the next "
-                                + (lines.size() - 1) + "; remove it, or write it as \"\"\"\"");
+                        "a quotation mark in column " + (column + 1)
+                                + " makes one cell of all up to the next mark, in line "
+                                + (record.getStartingLineNumber() + lines.size() - 1)
+                                + "; remove it, or write it as \"\"\"\"");
             }
         }
     }

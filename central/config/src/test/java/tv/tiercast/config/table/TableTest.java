@@ -98,6 +98,26 @@ class TableTest {
         assertThatThrownBy(() -> shortRows.forEach(row -> {})).hasMessageContaining("a quotation mark in column 3");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0,1,',Bo\n1,1,Cora,Bob\n2,1,Dune,'\n", "0,1,',','\n1,1,',','\n", "0,1,','\n"})
+    void dittoMarksInAnyColumnsSwallowNothing(String rows) throws IOException {
+        Table table = withNotes(rows);
+        assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0,1,'\nHotel, Leeds\n',Bo\n", "0,1,',4,7,',Bo\n", "0,1,'Leeds,\nUK,'\n", "0,1,''\n"})
+    void aNoteThatBeginsOrEndsOddlyIsNoDittoMark(String rows) throws IOException {
+        List<Long> lines = new ArrayList<>();
+        withNotes(rows).forEach(row -> lines.add(row.line()));
+        assertThat(lines).containsExactly(2L);
+    }
+
+    private Table withNotes(String rows) throws IOException {
+        Path file = write("site,mbps,vendor,contact\n" + rows.replace('\'', '"'));
+        return Table.open(file, new Headings(List.of("site", "mbps"), List.of()), warnings::add);
+    }
+
     @Test
     void aWrongFileIsRefusedWithItsCause() throws IOException {
         Path file = write("title\nviewer,channel,device,priority\n");
