@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
+import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
@@ -298,6 +299,17 @@ class DeclarationTest {
         List<Long> calls = cluster.read(
                 0, 0, site -> site.declared().stream().map(Declaration::getCall).toList());
         assertThat(calls).containsExactly(13L, 14L);
+    }
+
+    @Test
+    void aWithdrawalAtASiteThatHasNotReportedIsNotSaidToFindNothing() {
+        cluster.declare(0, 0, declaration(1, CUT_KBPS));
+        agent.machine.kill();
+        cluster.found(Generations.restored(TestCluster.firstSettings()));
+
+        DeclarationOutcome outcome = cluster.declare(0, 0, declaration(2, 0).setWithdrawn(true));
+        assertThat(outcome.getState()).isEqualTo(State.PENDING);
+        assertThat(outcome.getNothingToWithdraw()).isFalse();
     }
 
     @Test

@@ -168,9 +168,10 @@ final class HeldDeclarations {
         boolean hopeless = !contact.isConnected(host.nowMs())
                 || contact.forwarderDown()
                 || host.nowMs() - one.committedAtMs >= CONFIRM_MS;
-        return host.isLeading() && hopeless
-                ? outcome(State.PENDING).setNothingToWithdraw(committed.getFoundNothing())
-                : null;
+        // A site that has not reported may hold something to withdraw that our ledger lacks.
+        boolean foundNothing =
+                committed.getFoundNothing() && !log.isUnreported(host.node().fleet());
+        return host.isLeading() && hopeless ? outcome(State.PENDING).setNothingToWithdraw(foundNothing) : null;
     }
 
     /** Whether this ledger has all that was committed before the call came. If not, a leader sets about showing it. */
