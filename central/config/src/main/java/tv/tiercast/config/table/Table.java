@@ -102,9 +102,8 @@ public final class Table {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
-                        "a quotation mark in column " + (column + 1)
-                                + " makes one cell of all up to the next mark, in line "
-                                + (record.getStartingLineNumber() + lines.size() - 1)
+                        "a quotation mark in column " + (column + 1) + " makes one cell of "
+                                + (lines.size() == 1 ? "several" : "this row and the next " + (lines.size() - 1))
                                 + "; remove it, or write it as \"\"\"\"");
             }
         }

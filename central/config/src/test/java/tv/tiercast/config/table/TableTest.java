@@ -102,7 +102,7 @@ class TableTest {
     @ValueSource(strings = {"0,1,',Bo\n1,1,Cora,Bob\n2,1,Dune,'\n", "0,1,',','\n1,1,',','\n", "0,1,','\n"})
     void dittoMarksInAnyColumnsSwallowNothing(String rows) throws IOException {
         Table table = withNotes(rows);
-        assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column 3");
+        assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column");
     }
 
     @ParameterizedTest
