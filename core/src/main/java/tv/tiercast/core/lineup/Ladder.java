@@ -135,6 +135,15 @@ public final class Ladder {
         return device < 0 ? 0 : playableByDevice[device];
     }
 
+    /** Whether all devices that can play the channel have the same lowest tier. */
+    public boolean hasCommonLowestTier() {
+        int lowestTiers = 0;
+        for (int playable : playableByDevice) {
+            lowestTiers |= Integer.lowestOneBit(playable);
+        }
+        return Integer.bitCount(lowestTiers) <= 1;
+    }
+
     /** The tiers at or below a rate, as bits. */
     public int upTo(long rateKbps) {
         int count = 0;

@@ -88,7 +88,7 @@ public final class FallbackPlanner {
                 survey.put(channel, survey(ladder, search));
             }
         }
-        survey.fit(budgetKbps, true, (channel, tiers) -> keepOnly(channel.ladder, tiers));
+        survey.fit(budgetKbps, SiteSurvey.Fit.AFRESH, (channel, tiers) -> keepOnly(channel.ladder, tiers));
         return rules.build();
     }
 

@@ -108,14 +108,12 @@ public final class Measurements {
         return oldestMs;
     }
 
-    /** What a record planned at this site time may use. Viewers count as unmeasured while they are in {@code setAside}. */
-    LinkSource asSource(boolean fresh, long siteNowMs, LongSet setAside) {
+    /** What a record planned at this site time may use. */
+    LinkSource asSource(boolean fresh, long siteNowMs) {
         return new LinkSource() {
             @Override
             public int linkOf(long viewer, long number, int heldKbps) {
-                return fresh && (setAside.isEmpty() || !setAside.contains(viewer))
-                        ? asOf(viewer, number, heldKbps)
-                        : LinkState.NONE;
+                return fresh ? asOf(viewer, number, heldKbps) : LinkState.NONE;
             }
 
             @Override

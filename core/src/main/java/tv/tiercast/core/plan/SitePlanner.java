@@ -1,9 +1,7 @@
 package tv.tiercast.core.plan;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
@@ -59,8 +57,6 @@ public final class SitePlanner {
     private @Nullable Basis expected;
     private @Nullable SiteHolds holds;
     private @Nullable SiteSurvey survey;
-    /** The viewers that the last record could not follow down without parking someone. Each record tries again. */
-    private final LongSet stuck = new LongLinkedOpenHashSet(0);
 
     private boolean wasFresh;
     private long leaptMs;
@@ -68,7 +64,7 @@ public final class SitePlanner {
     /** The last record left too little room for the dearest tier, or someone waiting for uplink. */
     private boolean wasTight;
 
-    /** The last record may have changed who should be parked, or stuck. */
+    /** The last record may have changed who should be parked. */
     private boolean mayResume;
 
     public SitePlanner() {
@@ -97,16 +93,16 @@ public final class SitePlanner {
         boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
         holds.discountLeaps(leaptMs);
         holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty(), fresh);
-        LongList listed = withStuck(measurements.takeChanges());
+        LongList listed = measurements.takeChanges();
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
         Occasion now = new Occasion(
-                ledger, lineup, measurements.asSource(fresh, siteNowMs, stuck), work, changed, new OfferBar());
+                ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
         Decision decision = decide(now, holds);
         while (decision == null) {
-            survey = now.bar.hasRejected() ? null : survey;
+            survey = null;
             decision = decide(now, holds);
         }
         Draft draft = decision.draft();
@@ -136,8 +132,8 @@ public final class SitePlanner {
     /**
      * Drafts the first kind of record that there is cause for. While the budget binds, a record is of one kind only.
      *
-     * @return null if the draft gave a higher priority's room away, or would park someone for a weak link. It must then
-     *     be made again, under the new {@link OfferBar} or with more viewers {@link #stuck}.
+     * @return null if the draft gave a higher priority's room away. It must then be made again, under the new
+     *     {@link OfferBar}.
      */
     private @Nullable Decision decide(Occasion now, SiteHolds holds) {
         Ledger ledger = now.ledger;
@@ -156,9 +152,6 @@ public final class SitePlanner {
             holds.followWaiting(draft, now.changed);
         }
         Rationing rationing = rationing(now, draft, holds);
-        if (rationing.findStuck(stuck)) {
-            return null;
-        }
         rationing.settle(false);
         if (rationing.changesPictures()) {
             return rationing.finish(0);
@@ -188,9 +181,6 @@ public final class SitePlanner {
             DraftRepairs.followLineup(draft);
         }
         Rationing rationing = rationing(now, draft, holds);
-        if (rationing.findStuck(stuck)) {
-            return null;
-        }
         // Solving afresh after a fallback would move its viewers a second time.
         rationing.settle(cut && (mend == null || !mend.getFallen()));
         if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
@@ -230,22 +220,11 @@ public final class SitePlanner {
                 || !basisOf(ledger, lineup).equals(expected)
                 || ledger.configVersion() != lineup.version()
                 || measurements.hasChanges()
-                || (mayResume && (ledger.parked() > 0 || !stuck.isEmpty()))
+                || (mayResume && ledger.parked() > 0)
                 || (!wasFresh && measurements.hasNews())) {
             return 0;
         }
         return holds.dueAtMs(ledger);
-    }
-
-    private @Nullable LongList withStuck(@Nullable LongList changed) {
-        if (changed == null || stuck.isEmpty()) {
-            stuck.clear();
-            return changed;
-        }
-        stuck.addAll(changed);
-        LongList all = new LongArrayList(stuck);
-        stuck.clear();
-        return all;
     }
 
     private SiteHolds holdsFor(Ledger ledger, boolean asExpected) {

@@ -1,6 +1,8 @@
 package tv.tiercast.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.core.plan.SmallLineups.lineup;
+import static tv.tiercast.core.plan.SmallLineups.twoCodecs;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
@@ -10,10 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -51,7 +51,7 @@ class NeighboursTest {
     @ParameterizedTest
     @CsvSource({"4, 1000", "1, 100000"})
     void aWeakLinkParksNobodyAndIsFollowedOnceThereIsRoom(int maxGroups, long budgetKbps) {
-        TestSite site = new TestSite(twoCodecs(maxGroups), budgetKbps);
+        TestSite site = new TestSite(twoCodecs(maxGroups, 1), budgetKbps);
         site.tune(1, 1, "tablet", STANDARD);
         site.tune(2, 1, "tv", PREMIUM);
 
@@ -60,13 +60,62 @@ class NeighboursTest {
         assertThat(rates(site, 2)).containsExactly(900, 900);
 
         site.leave(1);
-        site.run(6_000);
         assertThat(site.kbps(2)).isEqualTo(600);
     }
 
     @Test
+    void aViewerThatCanAtLastFollowItsLinkGetsItsBestOption() {
+        NetworkConfig.Builder network = lineup(1, new int[] {600, 800, 900}).config().toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilder(2).setCodec("h264").putScores("tv", 1.5);
+        network.getDevicesBuilder(1).addCodecs("h264");
+        TestSite site = new TestSite(Lineup.of(network.build()), 100_000);
+        site.tune(1, 1, "tablet", STANDARD);
+        site.tune(2, 1, "tv", PREMIUM);
+        site.report(2, LinkState.of(800, 0));
+        site.run(1_000);
+        assertThat(rates(site, 2)).containsExactly(900, 900);
+
+        site.leave(1);
+
+        assertThat(site.kbps(2)).isEqualTo(800);
+    }
+
+    @Test
+    void roomThatALeaveFreesResumesTheParkedBeforeALinkIsFollowed() {
+        TestSite site = new TestSite(twoCodecs(4, 3), 100_000);
+        site.tune(1, 1, "tablet", PREMIUM);
+        site.tune(2, 1, "tv", PREMIUM);
+        site.join(3, 2, PREMIUM, 600);
+        site.join(4, 3, STANDARD, 600);
+        site.budget(1_500);
+        site.report(2, LinkState.of(600, 0));
+        site.run(1_000);
+        assertThat(rates(site, 4)).containsExactly(900, 900, 600, 0);
+
+        site.leave(3);
+        site.run(500);
+
+        assertThat(List.of(site.kbps(2), site.kbps(4))).containsExactly(900, 600);
+    }
+
+    @Test
+    void theHigherPriorityFollowsItsLinkIfOnlyOneCan() {
+        TestSite site = new TestSite(twoCodecs(4, 2), 2_400);
+        for (int channel = 1; channel <= 2; channel++) {
+            site.tune(channel, channel, "tablet", STANDARD);
+            site.tune(2 + channel, channel, "tv", channel == 1 ? STANDARD : PREMIUM);
+        }
+
+        site.report(3, LinkState.of(600, 0));
+        site.report(4, LinkState.of(600, 0));
+        site.run(500);
+
+        assertThat(rates(site, 4)).containsExactly(900, 900, 900, 600);
+    }
+
+    @Test
     void aDeviceThatNeedsOneGroupTooManyIsNotCalledUnplayable() {
-        TestSite site = new TestSite(twoCodecs(1), 100_000);
+        TestSite site = new TestSite(twoCodecs(1, 1), 100_000);
         site.join(1, 1, STANDARD, 600);
 
         assertThat(site.tune(2, 1, "tablet", STANDARD).getRefusals(0).getReason())
@@ -97,39 +146,7 @@ class NeighboursTest {
         assertThat(rates(site, 4)).containsExactly(2000, 0, 0, 0);
     }
 
-    /** A tablet plays only the upper tier, and a TV both. */
-    private static Lineup twoCodecs(int maxGroups) {
-        NetworkConfig.Builder network = lineup(maxGroups, new int[] {600, 900}).config().toBuilder();
-        network.getChannelsBuilder(0).getTiersBuilder(1).setCodec("h264");
-        network.getDevicesBuilder(1).addCodecs("h264");
-        return Lineup.of(network.build());
-    }
-
     private static List<Integer> rates(TestSite site, int viewers) {
         return LongStream.rangeClosed(1, viewers).mapToObj(site::kbps).toList();
-    }
-
-    /** Each ladder's scores rise with its rates, from 2 to 4.3. */
-    private static Lineup lineup(int maxGroups, int[]... ladders) {
-        NetworkConfig.Builder network = BuiltIn.network(0).toBuilder();
-        network.getPolicyBuilder().setMaxGroups(maxGroups);
-        for (int[] rates : ladders) {
-            int number = network.getChannelsCount() + 1;
-            ChannelConfig.Builder channel = network.addChannelsBuilder()
-                    .setNumber(number)
-                    .setName("ch" + number)
-                    .setComplexity(1);
-            for (int tier = 0; tier < rates.length; tier++) {
-                double share = (double) (rates[tier] - rates[0]) / (rates[rates.length - 1] - rates[0]);
-                channel.addTiersBuilder()
-                        .setKbps(rates[tier])
-                        .setHeight(720)
-                        .setFps(25)
-                        .setCodec("hevc")
-                        .setAddress(BuiltIn.address(number, tier))
-                        .putScores("tv", 2 + 2.3 * share);
-            }
-        }
-        return Lineup.of(network.build());
     }
 }

@@ -132,6 +132,7 @@ final class PriorityOracle {
     static void judgeAtRest(SiteState site) {
         boolean spent = site.budgetKbps() - site.loadKbps() <= site.budgetKbps() / 100;
         for (Watcher viewer : site.viewers()) {
+            require(!site.isAboveItsLink(viewer), "above its ceiling at rest", viewer);
             require(
                     site.passedOverFor(viewer, spent ? site.unspentKbps(viewer) : 0) == 0,
                     "passed over at rest",
@@ -181,7 +182,7 @@ final class PriorityOracle {
                 before = null;
             }
             if (!admitted.contains(viewer.id())) {
-                judgeFreshness(held, after, viewer, before, committed.find(viewer.id()));
+                judgeFreshness(held, after, viewer, before, committed.find(viewer.id()), !admitted.isEmpty());
             }
             if (admitted.contains(viewer.id())) {
                 require(viewer.kbps() > 0, "admitted to the slate", viewer);
@@ -211,7 +212,7 @@ final class PriorityOracle {
             if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
                 Watcher asker = asker(after, refusal, requests);
                 int neededKbps = refusal.getNeededKbps();
-                refused.put(asker.id(), new Refused(asker, neededKbps, lackKbps(after, asker, neededKbps), nowMs));
+                refused.put(asker.id(), new Refused(asker, neededKbps, lackKbps(after.withStuckLinks(), asker, neededKbps), nowMs));
             }
         }
         record.getRefusalsList()
@@ -235,16 +236,18 @@ final class PriorityOracle {
         }
     }
 
-    private void judgeFreshness(SiteState held, SiteState after, Watcher viewer, Watcher before, Watcher committed) {
+    private void judgeFreshness(SiteState held, SiteState after, Watcher viewer, Watcher before, Watcher committed, boolean asked) {
         Ladder ladder = after.ladder(viewer);
         int limitKbps = viewer.isMeasured()
                 ? LinkState.ceilingKbps(viewer.link())
                 : Math.min(committed.kbps(), before == null ? Integer.MAX_VALUE : before.kbps());
-        // A viewer stays above its link only if following the links would park someone.
+        // A viewer stays above its link only if following the links would park someone. Room that a request frees is
+        // left for the next record, if that could resume someone with it.
         boolean stuck = viewer.isMeasured()
                 && before != null
                 && viewer.kbps() <= before.kbps()
                 && viewer.kbps() > limitKbps
+                && (after.isStuck(viewer) || (asked && after.couldResumeAnyone()))
                 && Math.max(held.lowestTiersKbps(), after.lowestTiersKbps()) > after.budgetKbps();
         require(
                 viewer.kbps() == 0
@@ -328,7 +331,7 @@ final class PriorityOracle {
             }
         }
         if (!admitted.isEmpty()) {
-            judgeKeptRoom(rest, after, bestChanged);
+            judgeKeptRoom(rest.withStuckLinks(), after.withStuckLinks(), bestChanged);
         }
         for (Watcher viewer : after.viewers()) {
             Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, claimedLink(viewer));

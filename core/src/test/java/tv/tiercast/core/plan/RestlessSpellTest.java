@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
@@ -36,7 +35,7 @@ class RestlessSpellTest {
         holds.observe(site.ledger, 1_000, OptionalLong.of(site.nowMs), true);
         holds.startReview(site.ledger, true);
         Draft draft =
-                new Draft(site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs, LongSet.of()), false);
+                new Draft(site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), false);
         holds.reviewed(draft, true, bindsAfterwards, false);
     }
 }

@@ -66,12 +66,44 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         return new SiteState(lineup, relinked, budgetKbps);
     }
 
-    /** A viewer that has been left above its link counts as having a link for its tier, and no more. */
+    /** Whether a viewer is above its link, and its own move to any option would exceed the budget or the groups. */
+    boolean isStuck(Watcher viewer) {
+        if (!isAboveItsLink(viewer)) {
+            return false;
+        }
+        Ladder ladder = ladder(viewer);
+        for (int rest = options(viewer); rest != 0; rest &= rest - 1) {
+            SiteState moved = with(viewer.at(ladder.kbps(Integer.numberOfTrailingZeros(rest))));
+            if (moved.loadKbps() <= budgetKbps
+                    && Integer.bitCount(moved.openTiers(ladder, v -> true)) <= lineup.maxGroups()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isAboveItsLink(Watcher viewer) {
+        return viewer.kbps != 0 && (options(viewer) & ladder(viewer).bitOf(viewer.kbps)) == 0;
+    }
+
+    /** A viewer that is stuck above its link counts as having a link for its tier, and no more. */
     SiteState withStuckLinks() {
+        return withLinksForTheirTiers(this::isStuck);
+    }
+
+    /** Whether a parked viewer's lowest tier fits beside those of its equals and betters, if nobody follows its link down. */
+    boolean couldResumeAnyone() {
+        SiteState site = withLinksForTheirTiers(this::isAboveItsLink);
+        return viewers.stream()
+                .filter(parked -> parked.kbps == 0 && options(parked) != 0)
+                .anyMatch(parked -> site.floorKbps(other -> other.rank <= parked.rank)
+                                + costKbps(ladder(parked), Integer.lowestOneBit(options(parked)))
+                        <= budgetKbps);
+    }
+
+    private SiteState withLinksForTheirTiers(Predicate<Watcher> who) {
         List<Watcher> relinked = viewers.stream()
-                .map(v -> v.kbps == 0 || (options(v) & ladder(v).bitOf(v.kbps)) != 0
-                        ? v
-                        : v.withLink(LinkState.of(v.kbps, 0)))
+                .map(v -> who.test(v) ? v.withLink(LinkState.of(v.kbps, 0)) : v)
                 .toList();
         return new SiteState(lineup, relinked, budgetKbps);
     }

@@ -14,9 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -131,9 +131,9 @@ class UplinkDampingTest {
 
             Judge judge = new Judge(LINEUP, site.audience());
             double[] penalty = judge.penalty(site.ledger::kbps);
-            assertThat(penalty[Levels.shortfall(0)] + penalty[Levels.shortfall(1)])
+            assertThat(penalty[Priorities.COUNT] + penalty[Priorities.COUNT + 1])
                     .isZero();
-            assertThat(penalty[Levels.shortfall(2)]).isPositive();
+            assertThat(penalty[Priorities.COUNT + 2]).isPositive();
         }
         assertThat(firstMovesMs).doesNotHaveDuplicates().allMatch(ms -> ms >= 2000 && ms <= 6100);
     }

@@ -16,7 +16,7 @@ public final class ChannelAudience {
     private boolean anyGoalUnknown;
     private boolean strandedAny;
 
-    /** Whoever has a picture on a tier that is no longer an option is given one that is. */
+    /** Whoever has a picture on a tier that is no longer an option, nor a last resort, is given an option. */
     public ChannelAudience(Draft draft, Ladder ladder) {
         this.draft = draft;
         this.ladder = ladder;
@@ -127,7 +127,7 @@ public final class ChannelAudience {
         draft.classify(seat, ladder);
         if (seat.wish().penalty(tierOf(seat)) != 0) {
             anyBelowGoal = true;
-            if (seat.kbps != 0 && !seat.wish().accepts(tierOf(seat))) {
+            if (seat.kbps != 0 && (seat.wish().usable() & ladder.bitOf(seat.kbps)) == 0) {
                 draft.seatCheaply(seat, ladder);
             }
         }

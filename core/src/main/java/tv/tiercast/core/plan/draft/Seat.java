@@ -137,7 +137,8 @@ public final class Seat {
     /** Works the preference out, at first and after the seat was parked or was granted something. */
     void classify(Ladder ladder, MenuCache cache) {
         if (wish == null) {
-            wish = preferenceUpTo(ceilingKbps, ladder, cache);
+            int resortKbps = isMeasured() ? heldKbps : 0;
+            wish = cache.preference(ladder, device, ceilingKbps, resortKbps, LinkState.lossPpm(link), rank);
             heldTier = ladder.tierOf(heldKbps);
         }
         int entitled = entitledKbps == heldKbps ? heldTier : ladder.tierOf(entitledKbps);

@@ -68,7 +68,8 @@ final class Admission {
 
         ChannelSurvey entered = site.surveyOf(seat.channel);
         Obstacle obstacle;
-        if (!entered.menu.parksNobody(entered.menu.last())) {
+        if (!entered.menu.parksNobody(entered.menu.last())
+                || entered.position.beats(entered.menu.last(), Levels.ABOVE_LINK)) {
             // Its device shares no tier with the others', and the channel may have no more groups.
             obstacle = new Obstacle(
                     RequestScreening.refusal(request, Reason.CONSOLIDATION).build(), 0);
@@ -108,7 +109,7 @@ final class Admission {
         long overKbps = site.survey.keptKbps(level) > budgetKbps ? 0 : draft.loadKbps() - budgetKbps;
         swap(seat, present);
         if (overKbps > 0) {
-            site.fit(Math.max(leastKbps, loadKbps - overKbps), false);
+            site.fit(Math.max(leastKbps, loadKbps - overKbps), SiteSurvey.Fit.AS_THEY_STAND);
         }
         return draft.loadKbps() < loadKbps;
     }

@@ -58,7 +58,7 @@ final class ChannelClaims {
             int options = seat.wish().options();
             if (tier >= 0) {
                 members[tier * Priorities.COUNT + seat.rank]++;
-                int fall = (options & ((2 << tier) - 1)) << 2 | seat.rank;
+                int fall = (seat.wish().usable() & ((2 << tier) - 1)) << 2 | seat.rank;
                 if (!falls.contains(fall)) {
                     falls.add(fall);
                 }

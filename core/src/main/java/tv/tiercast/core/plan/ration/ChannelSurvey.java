@@ -38,7 +38,7 @@ public final class ChannelSurvey {
         this.openTiers = openTiers;
         this.openKbps = costKbps(ladder, openTiers);
         this.crowded = Integer.bitCount(openTiers) > maxGroups;
-        this.served = isAsGoodAs(menu.last());
+        this.served = isAsGoodAs(menu.last()) && menu.givesAllAnOption(menu.last());
     }
 
     /** The least uplink that gives up nothing in the levels through this one. */

@@ -16,7 +16,7 @@ public final class OfferBar {
         draftRejected = false;
     }
 
-    public boolean hasRejected() {
+    boolean hasRejected() {
         return draftRejected;
     }
 

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +20,7 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.hold.SiteHolds;
+import tv.tiercast.core.plan.ration.SiteSurvey.Fit;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -44,6 +44,7 @@ public final class Rationing {
     private boolean denied;
     private boolean offered;
     private boolean cut;
+    private boolean asked;
     private int favouredRank = Priorities.COUNT;
 
     /** Brings the survey up to date. It is either empty, or the one that the ledger's last record left. */
@@ -72,23 +73,10 @@ public final class Rationing {
         }
     }
 
-    /**
-     * Adds to {@code kept} the viewers whose links must not be followed, since that would park someone.
-     *
-     * @return whether there were any. The draft must then be made again, with the same survey.
-     */
-    public boolean findStuck(LongSet kept) {
-        if (!WeakLinks.findStuck(site, budgetKbps, kept)) {
-            return false;
-        }
-        site.survey.outdated.addAll(draft.editedChannels());
-        return true;
-    }
-
     /** Fits the budget, and resumes the parked in priority order, parking lower priorities for them if need be. */
     public void settle(boolean cut) {
         this.cut = cut;
-        denied |= !site.fit(budgetKbps, cut);
+        denied |= !site.fit(budgetKbps, cut ? Fit.AFRESH : Fit.AS_THEY_STAND);
         // A fit leaves no room for those that it parked itself, unless they could ride up into an open group.
         boolean mayResume = draft.beganWithParked() || site.strandedAnyone();
         for (int rank = 0; rank < Priorities.COUNT && mayResume; rank++) {
@@ -154,6 +142,7 @@ public final class Rationing {
         if (!RequestScreening.passes(draft, request, present)) {
             return true;
         }
+        asked = true;
         Admission admission = new Admission(site, claims, holds);
         Seat seat = draft.seatFor(request);
         if (seat.isAbsent() || draft.keepsPlace(request)) {
@@ -461,6 +450,6 @@ public final class Rationing {
 
     private void fit() {
         fits++;
-        denied |= !site.fit(budgetKbps, false);
+        denied |= !site.fit(budgetKbps, asked && claims.anyCouldResume() ? Fit.BEFORE_RESUMING : Fit.AS_THEY_STAND);
     }
 }

@@ -21,6 +21,16 @@ import tv.tiercast.core.plan.solve.MenuPosition;
  * that a request there looks at two channels' viewers and not at the site's.
  */
 public final class SiteSurvey {
+    /** How a fit treats what the channels carry now. */
+    public enum Fit {
+        /** It comes within 1% of the budget of the optimum, whatever they carry. */
+        AFRESH,
+        /** It takes nothing from a level unless that no longer fits. */
+        AS_THEY_STAND,
+        /** The same, but those who are above their links stay there, since the parked have the first call on the room. */
+        BEFORE_RESUMING
+    }
+
     /** A live site does not search longer than this for better than the greedy plan: about 0.1 ms. */
     private static final long MAX_SEARCH_STEPS = 4000;
 
@@ -71,10 +81,9 @@ public final class SiteSurvey {
      * Solves the knapsack on the seats' preferences, and tells {@code carry} of each channel that is to have other tiers. The result is maximal, so nobody is
      * left below what it is entitled to who could have more at the cost of lower priorities alone.
      *
-     * @param afresh whether to come within 1% of the budget of the optimum, whatever the channels carry now
      * @return whether everyone has all that it is entitled to
      */
-    public boolean fit(long budgetKbps, boolean afresh, ObjIntConsumer<ChannelSurvey> carry) {
+    public boolean fit(long budgetKbps, Fit fit, ObjIntConsumer<ChannelSurvey> carry) {
         ChannelSurvey[] channels = this.channels.toArray(new ChannelSurvey[0]);
         Menu[] menus = new Menu[channels.length];
         MenuPosition[] positions = new MenuPosition[channels.length];
@@ -83,9 +92,9 @@ public final class SiteSurvey {
             positions[c] = channels[c].position;
         }
         Knapsack knapsack = Knapsack.of(menus);
-        int[] items = afresh
+        int[] items = fit == Fit.AFRESH
                 ? knapsack.solve(budgetKbps, budgetKbps / 100, MAX_SEARCH_STEPS)
-                : knapsack.refill(positions, budgetKbps);
+                : knapsack.refill(positions, budgetKbps, fit != Fit.BEFORE_RESUMING);
 
         record Waste(ChannelSurvey channel, int tiers, int kbps) {}
         List<Waste> wastes = new ArrayList<>();
@@ -93,7 +102,7 @@ public final class SiteSurvey {
         boolean served = true;
         for (int c = 0; c < channels.length; c++) {
             roomKbps -= menus[c].kbps(items[c]);
-            served &= items[c] == menus[c].last();
+            served &= items[c] == menus[c].last() && menus[c].givesAllAnOption(items[c]);
             if (!channels[c].isAsGoodAs(items[c])) {
                 carry.accept(channels[c], menus[c].tiers(items[c]));
             } else if (channels[c].openKbps > menus[c].kbps(items[c])) {

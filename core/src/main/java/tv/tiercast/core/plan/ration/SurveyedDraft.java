@@ -74,8 +74,8 @@ final class SurveyedDraft {
     }
 
     /** Carries out {@link SiteSurvey#fit}, if there is need. */
-    boolean fit(long budgetKbps, boolean afresh) {
-        return (draft.loadKbps() <= budgetKbps && survey.isServed()) || survey.fit(budgetKbps, afresh, this::carry);
+    boolean fit(long budgetKbps, SiteSurvey.Fit fit) {
+        return (draft.loadKbps() <= budgetKbps && survey.isServed()) || survey.fit(budgetKbps, fit, this::carry);
     }
 
     /** Whether anyone was parked who could have ridden up from its lowest tier instead. */

@@ -217,7 +217,7 @@ final class UplinkOffer {
                 && audience.seats.stream()
                         .anyMatch(seat -> seat.kbps() > 0
                                 && Levels.parking(seat.rank) <= level
-                                && (seat.wish().options() & tiers) == 0);
+                                && (seat.wish().usable() & tiers) == 0);
     }
 
     /** Whether a seat that would stay on its lowest tier has to move up, because these tiers leave that out. */

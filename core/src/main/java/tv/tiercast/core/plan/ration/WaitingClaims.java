@@ -114,6 +114,19 @@ final class WaitingClaims {
         return new Above(any, keptKbps);
     }
 
+    /** Whether the lowest tier of a parked viewer fits beside those of its equals and betters. */
+    boolean anyCouldResume() {
+        for (int rank = 0; rank < Priorities.COUNT && draft.beganWithParked(); rank++) {
+            for (ChannelSurvey channel : site.survey.channels) {
+                int kbps = of(channel).resumeKbps[rank];
+                if (kbps > 0 && kbps <= pictureRoomKbps(rank)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** What is left of {@code capKbps} if a rank and those above it stay, and all others fall. */
     long roomKbps(int rank, long capKbps) {
         return capKbps - index().stayKbps(rank);

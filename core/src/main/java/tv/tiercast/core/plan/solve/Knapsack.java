@@ -45,8 +45,10 @@ public final class Knapsack {
     /**
      * The greedy choice that starts from where the channels stand, so that it takes nothing from a level unless what that
      * level has no longer fits.
+     *
+     * @param followsLinks whether uplink may be spent on those who are above their links
      */
-    public int[] refill(MenuPosition[] positions, long budgetKbps) {
+    public int[] refill(MenuPosition[] positions, long budgetKbps, boolean followsLinks) {
         int[] items = new int[menus.length];
         int[] kept = new int[menus.length];
         long left = budgetKbps;
@@ -61,7 +63,7 @@ public final class Knapsack {
                 System.arraycopy(kept, 0, items, 0, items.length);
                 left = budgetKbps - keptKbps;
             }
-            left = climb(level, items, left);
+            left = followsLinks || level != Levels.ABOVE_LINK ? climb(level, items, left) : left;
         }
         return items;
     }

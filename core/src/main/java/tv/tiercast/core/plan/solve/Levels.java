@@ -4,11 +4,12 @@ import tv.tiercast.core.ledger.Priorities;
 
 /**
  * A plan's penalty is a vector of {@link #COUNT} numbers, compared in order: viewers parked for each priority, then
- * squared shortfalls for each priority. A position in that vector is a level.
+ * viewers left above their links, then squared shortfalls for each priority. A position in that vector is a level.
  */
 public final class Levels {
-    public static final int COUNT = 2 * Priorities.COUNT;
+    public static final int COUNT = 2 * Priorities.COUNT + 1;
     public static final int LAST_PARKING = Priorities.COUNT - 1;
+    public static final int ABOVE_LINK = Priorities.COUNT;
     public static final int LAST = COUNT - 1;
 
     private Levels() {}
@@ -18,7 +19,7 @@ public final class Levels {
     }
 
     public static int shortfall(int rank) {
-        return Priorities.COUNT + rank;
+        return ABOVE_LINK + 1 + rank;
     }
 
     /** The first level at which two vectors differ, or {@link #COUNT}. */

@@ -92,7 +92,20 @@ public final class Menu {
 
     /** Whether an item gives a picture to everyone that can have one. */
     public boolean parksNobody(int item) {
-        return Levels.firstDifference(penalties, item * Levels.COUNT, new long[Levels.COUNT], 0) > Levels.LAST_PARKING;
+        return firstPenalised(item) > Levels.LAST_PARKING;
+    }
+
+    /** Whether it also leaves nobody above its link. */
+    public boolean givesAllAnOption(int item) {
+        return firstPenalised(item) > Levels.ABOVE_LINK;
+    }
+
+    private int firstPenalised(int item) {
+        int level = 0;
+        while (level < Levels.COUNT && penalty(item, level) == 0) {
+            level++;
+        }
+        return level;
     }
 
     /** The cheapest item that equals this one in the levels through {@code level}. */

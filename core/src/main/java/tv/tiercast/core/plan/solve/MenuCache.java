@@ -40,12 +40,23 @@ public final class MenuCache {
 
     /** {@code device} is the lineup's index. A viewer whose device is -1 has no options. */
     public Preference preference(Ladder ladder, int device, int ceilingKbps, int lossPpm, int rank) {
+        return preference(ladder, device, ceilingKbps, 0, lossPpm, rank);
+    }
+
+    /**
+     * The same for a viewer that may stay above its ceiling, up to {@code resortKbps}, rather than have anyone parked. That can
+     * only help where devices have different lowest tiers.
+     */
+    public Preference preference(Ladder ladder, int device, int ceilingKbps, int resortKbps, int lossPpm, int rank) {
         int options = device < 0 ? 0 : ladder.options(device, ceilingKbps);
-        long key = Preference.key(ladder, device, options, lossPpm, rank);
+        int resorts = resortKbps > ceilingKbps && !ladder.hasCommonLowestTier()
+                ? ladder.playable(device) & ladder.upTo(resortKbps) & ~options
+                : 0;
+        long key = Preference.key(ladder, device, options, resorts, lossPpm, rank);
         int index = (int) HashCommon.mix(key) & (SIZE - 1);
         Preference preference = preferences[index];
         if (preference == null || preference.key != key) {
-            preference = new Preference(ladder, device, options, lossPpm, rank, lineup.minScore(rank));
+            preference = new Preference(ladder, device, options, resorts, lossPpm, rank, lineup.minScore(rank));
             preferences[index] = preference;
         }
         return preference;

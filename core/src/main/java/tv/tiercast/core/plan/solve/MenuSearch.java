@@ -112,10 +112,11 @@ public final class MenuSearch {
     private void consider(Census census, int row, int set, int setKbps, boolean parks) {
         Arrays.fill(vector, 0);
         for (int kind = 0; kind < kinds; kind++) {
-            if (table[row + kind] == Preference.UNUSABLE) {
-                census.preference(kind).addTo(vector, Preference.PARKED, census.viewers(kind));
+            long penalty = table[row + kind];
+            if (penalty >= Preference.LAST_RESORT) {
+                census.preference(kind).addWithoutOption(vector, penalty == Preference.LAST_RESORT, census.viewers(kind));
             } else {
-                vector[levelOfKind[kind]] += table[row + kind];
+                vector[levelOfKind[kind]] += penalty;
             }
         }
         insert(set, setKbps);

@@ -2,6 +2,7 @@ package tv.tiercast.core.plan.solve;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Quality;
 
@@ -12,26 +13,35 @@ public final class Preference {
     /** The penalty of a tier that is no option. */
     static final long UNUSABLE = Long.MAX_VALUE;
 
+    /** The penalty of a last resort: a tier that is no option, but is better than the slate. */
+    static final long LAST_RESORT = 1L << 62;
+
+    /** At {@link Levels#ABOVE_LINK}, a viewer outweighs two to the power of this many of the next priority. */
+    private static final int RANK_WEIGHT_BITS = 14;
+
     // Penalties are whole numbers, so that sums taken in any order compare equal.
     private static final double UNITS_PER_SQUARED_POINT = 1e9;
     private static final int CONTENT_BITS = 5;
-    /** Above all that {@link #key} uses. */
-    private static final int FLOOR_SHIFT = 56;
+    // Above all else that the key uses.
+    private static final int FLOOR_SHIFT = 55;
+    private static final int RESORT_SHIFT = 60;
 
     /** Equal keys mean equal preferences, on whichever channels of a lineup they are. */
     final long key;
 
     final int rank;
     private final int options;
+    private final int usable;
     private final long parkedPenalty;
     private final long[] penalties;
     private final @Nullable Preference[] contentWith;
     private final @Nullable Preference[] noWorseThan;
 
-    Preference(Ladder ladder, int device, int options, int lossPpm, int rank, double minScore) {
-        this.key = key(ladder, device, options, lossPpm, rank);
+    Preference(Ladder ladder, int device, int options, int resorts, int lossPpm, int rank, double minScore) {
+        this.key = key(ladder, device, options, resorts, lossPpm, rank);
         this.rank = rank;
         this.options = options;
+        this.usable = options | resorts;
         double loss = lossPpm / 1e6;
         double goal = ladder.goal(device, options, loss, minScore);
         this.parkedPenalty = squared(goal - Quality.WORST);
@@ -39,7 +49,9 @@ public final class Preference {
         this.contentWith = new Preference[ladder.size()];
         this.noWorseThan = new Preference[ladder.size()];
         for (int tier = 0; tier < penalties.length; tier++) {
-            penalties[tier] = accepts(tier) ? squared(goal - ladder.score(device, tier, loss)) : UNUSABLE;
+            penalties[tier] = accepts(tier)
+                    ? squared(goal - ladder.score(device, tier, loss))
+                    : (resorts >> tier & 1) != 0 ? LAST_RESORT : UNUSABLE;
         }
     }
 
@@ -47,6 +59,7 @@ public final class Preference {
         this.key = wish.key | (contentTier + 1);
         this.rank = wish.rank;
         this.options = wish.options;
+        this.usable = wish.usable;
         this.parkedPenalty = wish.parkedPenalty;
         this.penalties = new long[wish.penalties.length];
         this.contentWith = wish.contentWith;
@@ -60,6 +73,7 @@ public final class Preference {
         this.key = whole.key | (long) (floorTier + 1) << FLOOR_SHIFT;
         this.rank = whole.rank;
         this.options = options;
+        this.usable = options;
         this.parkedPenalty = whole.parkedPenalty;
         this.penalties = new long[whole.penalties.length];
         this.contentWith = new Preference[penalties.length];
@@ -67,12 +81,13 @@ public final class Preference {
         Arrays.setAll(penalties, tier -> accepts(tier) ? whole.penalties[tier] : UNUSABLE);
     }
 
-    static long key(Ladder ladder, int device, int options, int lossPpm, int rank) {
+    static long key(Ladder ladder, int device, int options, int resorts, int lossPpm, int rank) {
         long key = ladder.shape(); // 16 bits
         key = key << 7 | (device + 1);
         key = key << 5 | (Integer.SIZE - Integer.numberOfLeadingZeros(options)); // the highest implies the others
         key = key << 20 | lossPpm;
-        return (key << 2 | rank) << CONTENT_BITS;
+        long highestResort = 31 - Integer.numberOfLeadingZeros(resorts | 1); // the lowest tier is never one
+        return (key << 2 | rank) << CONTENT_BITS | highestResort << RESORT_SHIFT;
     }
 
     /** The same, except that no tier counts as better than this option. No uplink is then spent on raising the viewer. */
@@ -106,6 +121,11 @@ public final class Preference {
         return options;
     }
 
+    /** Its options and its last resorts. */
+    public int usable() {
+        return usable;
+    }
+
     public boolean accepts(int tier) {
         return tier >= 0 && (options >> tier & 1) != 0;
     }
@@ -125,7 +145,7 @@ public final class Preference {
         }
         int best = PARKED;
         long least = UNUSABLE;
-        for (int rest = tiers & options; rest != 0; rest &= rest - 1) {
+        for (int rest = tiers & usable; rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
             if (penalties[tier] < least || (best < held && penalties[tier] == least)) {
                 best = tier;
@@ -136,15 +156,26 @@ public final class Preference {
     }
 
     long totalPenalty(int tier, long viewers) {
-        return penalties[tier] == UNUSABLE ? UNUSABLE : penalties[tier] * viewers;
+        return accepts(tier) ? penalties[tier] * viewers : penalties[tier];
     }
 
     /** Adds so many viewers on a tier, or on the slate, to a penalty vector. Those with no options never count. */
     public void addTo(long[] vector, int tier, long viewers) {
         if (accepts(tier)) {
             vector[Levels.shortfall(rank)] += penalties[tier] * viewers;
-        } else if (options != 0) {
-            vector[Levels.parking(rank)] += viewers;
+        } else {
+            addWithoutOption(vector, penalty(tier) == LAST_RESORT, viewers);
+        }
+    }
+
+    /** The same for viewers that have none of their options. */
+    void addWithoutOption(long[] vector, boolean onLastResort, long viewers) {
+        if (options != 0) {
+            if (onLastResort) {
+                vector[Levels.ABOVE_LINK] += viewers << (RANK_WEIGHT_BITS * (Priorities.COUNT - 1 - rank));
+            } else {
+                vector[Levels.parking(rank)] += viewers;
+            }
             vector[Levels.shortfall(rank)] += parkedPenalty * viewers;
         }
     }
