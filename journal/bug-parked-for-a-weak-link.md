@@ -15,6 +15,6 @@ Its rule that nobody is above its ceiling now lets a viewer stay, never rise, wh
 
 **What failed.** At first a viewer stayed stuck until the next review after its neighbour had left. The planner now plans again after every record while anyone is stuck.
 
-**Left.** One of 8,000 fresh seeds of the fuzzer (104919) has a stuck viewer whose own tier scores below the lowest. In the record in which its neighbour leaves, it falls to the lowest tier and not to its best, and waits for a review.
+**Later.** `WeakLinks` [left viewers above their links](bug-left-above-its-link.md), and a level of the solver has replaced it. A cut that comes after the link has fallen [may still park](forced-choices.md).
 
-**Cost.** The stuck viewer's picture starves, and `why` does not say that this is for its neighbours' sake. While anyone is stuck, each record drafts that channel twice.
+**Cost.** The stuck viewer's picture starves, and `why` does not say that this is for its neighbours' sake.

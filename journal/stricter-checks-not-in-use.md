@@ -1,75 +1,12 @@
 # Two stricter checks that are not in use
 
-A second reader, a model, went through every check that the fixes of 0.5.0 had changed. It found six loosenings. Two were taken back at once: a crowd in `ClocksTest`, and a promise in the planner's page. These two have a stricter form that is not in use yet.
+A second reader, a model, went through every check that the fixes of 0.5.0 had changed. It found six loosenings. Two were taken back at once: a crowd in `ClocksTest`, and a promise in the planner's page. These two had a stricter form that was not in use.
 
 The outside check also no longer plays an owner's pause of 0.1 to 0.2 s, and keeps its wide allowance for a handoff under a paused forwarder. `SimulationTest` runs neither the `restore` nor the `slow` mix.
 
 ## The fuzzer's excuse for a viewer above its link
 
-Since [a weak link parks nobody](bug-parked-for-a-weak-link.md), the oracle lets a measured viewer stay above its ceiling at any site whose lowest tiers do not all fit. This patch excuses it only if none of its options has room.
-`PriorityFuzzTest` then fails on 5 of its 2,500 seeds: -364, -288, 1092, 1129 and 1328, all on device 2. A fault of the planner is likely, and was not traced. `-Dseeds=1 -Dseed=1092` plays one.
-
-```diff
-diff --git a/core/src/test/java/tv/tiercast/core/plan/PriorityOracle.java b/core/src/test/java/tv/tiercast/core/plan/PriorityOracle.java
-index 946551ec..7cd123ee 100644
---- a/core/src/test/java/tv/tiercast/core/plan/PriorityOracle.java
-+++ b/core/src/test/java/tv/tiercast/core/plan/PriorityOracle.java
-@@ -132,6 +132,7 @@ final class PriorityOracle {
-     static void judgeAtRest(SiteState site) {
-         boolean spent = site.budgetKbps() - site.loadKbps() <= site.budgetKbps() / 100;
-         for (Watcher viewer : site.viewers()) {
-+            require(!site.isAboveItsLink(viewer), "above its ceiling at rest", viewer);
-             require(
-                     site.passedOverFor(viewer, spent ? site.unspentKbps(viewer) : 0) == 0,
-                     "passed over at rest",
-@@ -245,6 +246,7 @@ final class PriorityOracle {
-                 && before != null
-                 && viewer.kbps() <= before.kbps()
-                 && viewer.kbps() > limitKbps
-+                && after.isStuck(viewer)
-                 && Math.max(held.lowestTiersKbps(), after.lowestTiersKbps()) > after.budgetKbps();
-         require(
-                 viewer.kbps() == 0
-diff --git a/core/src/test/java/tv/tiercast/core/plan/SiteState.java b/core/src/test/java/tv/tiercast/core/plan/SiteState.java
-index 2a19fdcb..de4621a2 100644
---- a/core/src/test/java/tv/tiercast/core/plan/SiteState.java
-+++ b/core/src/test/java/tv/tiercast/core/plan/SiteState.java
-@@ -66,12 +66,30 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
-         return new SiteState(lineup, relinked, budgetKbps);
-     }
- 
--    /** A viewer that has been left above its link counts as having a link for its tier, and no more. */
-+    /** Whether a viewer is above its link, and its own move to any option would exceed the budget or the groups. */
-+    boolean isStuck(Watcher viewer) {
-+        if (!isAboveItsLink(viewer)) {
-+            return false;
-+        }
-+        Ladder ladder = ladder(viewer);
-+        for (int rest = options(viewer); rest != 0; rest &= rest - 1) {
-+            SiteState moved = with(viewer.at(ladder.kbps(Integer.numberOfTrailingZeros(rest))));
-+            if (moved.loadKbps() <= budgetKbps
-+                    && Integer.bitCount(moved.openTiers(ladder, v -> true)) <= lineup.maxGroups()) {
-+                return false;
-+            }
-+        }
-+        return true;
-+    }
-+
-+    boolean isAboveItsLink(Watcher viewer) {
-+        return viewer.kbps != 0 && (options(viewer) & ladder(viewer).bitOf(viewer.kbps)) == 0;
-+    }
-+
-+    /** A viewer that is stuck above its link counts as having a link for its tier, and no more. */
-     SiteState withStuckLinks() {
-         List<Watcher> relinked = viewers.stream()
--                .map(v -> v.kbps == 0 || (options(v) & ladder(v).bitOf(v.kbps)) != 0
--                        ? v
--                        : v.withLink(LinkState.of(v.kbps, 0)))
-+                .map(v -> isStuck(v) ? v.withLink(LinkState.of(v.kbps, 0)) : v)
-                 .toList();
-         return new SiteState(lineup, relinked, budgetKbps);
-     }
-```
+The stricter form is now in use. Its five findings were [a fault of the planner](bug-left-above-its-link.md).
 
 ## The bound on each wait behind slow syncs
 

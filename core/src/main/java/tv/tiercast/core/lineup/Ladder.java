@@ -28,6 +28,7 @@ public final class Ladder {
     private final int[] sources;
     private final int[] playableByDevice;
     private final double[] scores;
+    private final boolean commonLowestTier;
 
     Ladder(ChannelConfig config, List<DeviceConfig> devices, double lossEventsConstant) {
         this.config = config;
@@ -55,6 +56,11 @@ public final class Ladder {
                 }
             }
         }
+        int lowestTiers = 0;
+        for (int playable : playableByDevice) {
+            lowestTiers |= Integer.lowestOneBit(playable);
+        }
+        this.commonLowestTier = Integer.bitCount(lowestTiers) <= 1;
     }
 
     /** A copy that shares the tables of a ladder with equal {@link #contents}, to spare the processor's cache. */
@@ -68,6 +74,7 @@ public final class Ladder {
         this.kbps = alike.kbps;
         this.playableByDevice = alike.playableByDevice;
         this.scores = alike.scores;
+        this.commonLowestTier = alike.commonLowestTier;
     }
 
     /** Throws the {@link BadInputException} that a lineup of this network would for this channel. */
@@ -137,11 +144,7 @@ public final class Ladder {
 
     /** Whether all devices that can play the channel have the same lowest tier. */
     public boolean hasCommonLowestTier() {
-        int lowestTiers = 0;
-        for (int playable : playableByDevice) {
-            lowestTiers |= Integer.lowestOneBit(playable);
-        }
-        return Integer.bitCount(lowestTiers) <= 1;
+        return commonLowestTier;
     }
 
     /** The tiers at or below a rate, as bits. */

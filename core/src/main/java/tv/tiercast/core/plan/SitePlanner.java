@@ -98,8 +98,8 @@ public final class SitePlanner {
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
-        Occasion now = new Occasion(
-                ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
+        Occasion now =
+                new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;

@@ -3,6 +3,7 @@ package tv.tiercast.core.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.core.plan.SmallLineups.lineup;
 import static tv.tiercast.core.plan.SmallLineups.twoCodecs;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
@@ -32,6 +33,24 @@ class NeighboursTest {
         site.run(10_000);
 
         assertThat(rates(site, 3)).containsExactly(9000, 1000, 1000);
+    }
+
+    @Test
+    void aClaimInTheLastPercentIsMetIfItKeepsALowerPriorityWaiting() {
+        int[] steep = {1000, 9000};
+        TestSite site = new TestSite(lineup(4, steep, new int[] {1000, 3000}, steep, new int[] {1000, 20_000}), 12_050);
+        site.tune(3, 3, "tv", BASIC);
+        site.join(1, 1, CRITICAL, 1000);
+        site.join(2, 2, PREMIUM, 1000);
+        site.tune(4, 4, "tv", CRITICAL);
+        site.run(6_000);
+        assertThat(rates(site, 4)).containsExactly(1000, 1000, 9000, 1000);
+
+        site.report(1, TestSite.FAST);
+        site.report(2, TestSite.FAST);
+        site.run(11_000);
+
+        assertThat(rates(site, 4)).containsExactly(9000, 1000, 1000, 1000);
     }
 
     @Test
@@ -65,10 +84,10 @@ class NeighboursTest {
 
     @Test
     void aViewerThatCanAtLastFollowItsLinkGetsItsBestOption() {
-        NetworkConfig.Builder network = lineup(1, new int[] {600, 800, 900}).config().toBuilder();
+        NetworkConfig.Builder network = lineup(4, new int[] {600, 800, 900}).config().toBuilder();
         network.getChannelsBuilder(0).getTiersBuilder(2).setCodec("h264").putScores("tv", 1.5);
         network.getDevicesBuilder(1).addCodecs("h264");
-        TestSite site = new TestSite(Lineup.of(network.build()), 100_000);
+        TestSite site = new TestSite(Lineup.of(network.build()), 1_000);
         site.tune(1, 1, "tablet", STANDARD);
         site.tune(2, 1, "tv", PREMIUM);
         site.report(2, LinkState.of(800, 0));
@@ -96,6 +115,20 @@ class NeighboursTest {
         site.run(500);
 
         assertThat(List.of(site.kbps(2), site.kbps(4))).containsExactly(900, 600);
+    }
+
+    @Test
+    void aCutParksNobodyIfAViewerWhoseLinkHasRecoveredCanShareAGroup() {
+        TestSite site = new TestSite(twoCodecs(4, 2), 100_000);
+        site.tune(1, 1, "tablet", STANDARD);
+        site.tune(2, 2, "tablet", STANDARD);
+        site.join(3, 1, PREMIUM, 800);
+        site.report(3, TestSite.FAST);
+        site.sendDigest();
+
+        site.budget(1_900);
+
+        assertThat(rates(site, 3)).containsOnly(900);
     }
 
     @Test

@@ -212,7 +212,9 @@ final class PriorityOracle {
             if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
                 Watcher asker = asker(after, refusal, requests);
                 int neededKbps = refusal.getNeededKbps();
-                refused.put(asker.id(), new Refused(asker, neededKbps, lackKbps(after.withStuckLinks(), asker, neededKbps), nowMs));
+                refused.put(
+                        asker.id(),
+                        new Refused(asker, neededKbps, lackKbps(after.followingNoLink(), asker, neededKbps), nowMs));
             }
         }
         record.getRefusalsList()
@@ -236,7 +238,8 @@ final class PriorityOracle {
         }
     }
 
-    private void judgeFreshness(SiteState held, SiteState after, Watcher viewer, Watcher before, Watcher committed, boolean asked) {
+    private void judgeFreshness(
+            SiteState held, SiteState after, Watcher viewer, Watcher before, Watcher committed, boolean asked) {
         Ladder ladder = after.ladder(viewer);
         int limitKbps = viewer.isMeasured()
                 ? LinkState.ceilingKbps(viewer.link())
@@ -331,7 +334,7 @@ final class PriorityOracle {
             }
         }
         if (!admitted.isEmpty()) {
-            judgeKeptRoom(rest.withStuckLinks(), after.withStuckLinks(), bestChanged);
+            judgeKeptRoom(rest.followingNoLink(), after.followingNoLink(), bestChanged);
         }
         for (Watcher viewer : after.viewers()) {
             Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, claimedLink(viewer));

@@ -34,8 +34,7 @@ class RestlessSpellTest {
         site.tune(1, 1, "tv", BASIC);
         holds.observe(site.ledger, 1_000, OptionalLong.of(site.nowMs), true);
         holds.startReview(site.ledger, true);
-        Draft draft =
-                new Draft(site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), false);
+        Draft draft = new Draft(site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), false);
         holds.reviewed(draft, true, bindsAfterwards, false);
     }
 }

@@ -91,9 +91,14 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         return withLinksForTheirTiers(this::isStuck);
     }
 
+    /** The same for everyone who is above its link. The uplink that it could take is still free. */
+    SiteState followingNoLink() {
+        return withLinksForTheirTiers(this::isAboveItsLink);
+    }
+
     /** Whether a parked viewer's lowest tier fits beside those of its equals and betters, if nobody follows its link down. */
     boolean couldResumeAnyone() {
-        SiteState site = withLinksForTheirTiers(this::isAboveItsLink);
+        SiteState site = followingNoLink();
         return viewers.stream()
                 .filter(parked -> parked.kbps == 0 && options(parked) != 0)
                 .anyMatch(parked -> site.floorKbps(other -> other.rank <= parked.rank)

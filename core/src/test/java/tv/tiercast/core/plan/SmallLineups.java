@@ -15,7 +15,8 @@ final class SmallLineups {
         int[][] ladders = new int[channels][];
         Arrays.fill(ladders, new int[] {600, 900});
         NetworkConfig.Builder network = lineup(maxGroups, ladders).config().toBuilder();
-        network.getChannelsBuilderList().forEach(channel -> channel.getTiersBuilder(1).setCodec("h264"));
+        network.getChannelsBuilderList()
+                .forEach(channel -> channel.getTiersBuilder(1).setCodec("h264"));
         network.getDevicesBuilder(1).addCodecs("h264");
         return Lineup.of(network.build());
     }

@@ -14,7 +14,6 @@ public final class ChannelAudience {
     private int moves;
     private boolean anyBelowGoal;
     private boolean anyGoalUnknown;
-    private boolean strandedAny;
 
     /** Whoever has a picture on a tier that is no longer an option, nor a last resort, is given an option. */
     public ChannelAudience(Draft draft, Ladder ladder) {
@@ -43,11 +42,6 @@ public final class ChannelAudience {
     /** How many moves {@link #arrange} has made. */
     public int moves() {
         return moves;
-    }
-
-    /** Whether {@link #arrange} has parked a seat that could have ridden up into a group instead. */
-    public boolean strandedAny() {
-        return strandedAny;
     }
 
     /** Whether everyone came at its goal, and nobody has been moved since. */
@@ -104,7 +98,6 @@ public final class ChannelAudience {
                     seat.cause = Seat.Cause.GROUPS;
                 }
                 if (kbps == 0) {
-                    strandedAny |= (seat.wish().options() & tiers) != 0;
                     census.remove(preference);
                     census.add(draft.classify(seat, ladder));
                     parked = true;

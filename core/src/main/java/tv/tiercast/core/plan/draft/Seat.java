@@ -148,8 +148,9 @@ public final class Seat {
             riding = wish.accepts(entitled) ? wish.contentWith(entitled) : wish;
         }
         // Nothing can lower a viewer from its lowest tier, so it need not ride up for its own sake, and rides are often
-        // undone.
+        // undone. But where devices have different lowest tiers, its ride may spare another the slate.
         boolean stays = kbps == entitledKbps
+                && ladder.hasCommonLowestTier()
                 && wish.accepts(entitled)
                 && wish.penalty(entitled) > 0
                 && Integer.lowestOneBit(wish.options()) == 1 << entitled;

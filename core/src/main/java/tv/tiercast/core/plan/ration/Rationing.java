@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -77,9 +78,8 @@ public final class Rationing {
     public void settle(boolean cut) {
         this.cut = cut;
         denied |= !site.fit(budgetKbps, cut ? Fit.AFRESH : Fit.AS_THEY_STAND);
-        // A fit leaves no room for those that it parked itself, unless they could ride up into an open group.
-        boolean mayResume = draft.beganWithParked() || site.strandedAnyone();
-        for (int rank = 0; rank < Priorities.COUNT && mayResume; rank++) {
+        // A fit leaves no room for those that it parked itself.
+        for (int rank = 0; rank < Priorities.COUNT && draft.beganWithParked(); rank++) {
             resume(rank);
         }
     }
@@ -287,7 +287,7 @@ public final class Rationing {
 
     /**
      * A rank that is short is offered 1% less than there is. But a step that ends in that margin may be large, and its claim
-     * keeps lower ranks from the room too. So while more than the margin is free, the smallest such step is taken.
+     * keeps lower ranks from the room too. So while more than the margin is free, or a lower rank is passed over, the smallest such step is taken.
      */
     private void spendAllButMargin() {
         for (int rank = 0, rounds = 0; rank < Priorities.COUNT && rounds < MAX_ROUNDS; ) {
@@ -301,8 +301,10 @@ public final class Rationing {
 
     private void raiseIntoMargin(int rank) {
         long capKbps = holds.raisingCapKbps(rank);
-        List<ChannelSurvey> wanting =
-                leavesMoreThanMargin(capKbps) ? wanting(claims.passedOver(rank, capKbps), rank) : List.of();
+        boolean isOwed = leavesMoreThanMargin(capKbps)
+                || IntStream.range(rank + 1, Priorities.COUNT)
+                        .anyMatch(lower -> !passedOver(lower).isEmpty());
+        List<ChannelSurvey> wanting = isOwed ? wanting(claims.passedOver(rank, capKbps), rank) : List.of();
         if (!wanting.isEmpty()) {
             int fitsBefore = fits;
             raise(

@@ -16,7 +16,6 @@ final class SurveyedDraft {
     private final Int2ObjectOpenHashMap<ChannelAudience> audiences;
     private final MenuSearch search = new MenuSearch();
     private boolean parkedAnyone;
-    private boolean strandedAnyone;
 
     SurveyedDraft(Draft draft, SiteSurvey survey, int expectedChannels) {
         this.draft = draft;
@@ -61,7 +60,6 @@ final class SurveyedDraft {
         int movesBefore = audience.moves();
         if (audience.arrange(tiers, channel.menu.tiers(channel.menu.last()))) {
             parkedAnyone = true;
-            strandedAnyone |= audience.strandedAny();
             survey(audience);
         } else if (audience.moves() != movesBefore) {
             put(audience, channel.menu);
@@ -76,11 +74,6 @@ final class SurveyedDraft {
     /** Carries out {@link SiteSurvey#fit}, if there is need. */
     boolean fit(long budgetKbps, SiteSurvey.Fit fit) {
         return (draft.loadKbps() <= budgetKbps && survey.isServed()) || survey.fit(budgetKbps, fit, this::carry);
-    }
-
-    /** Whether anyone was parked who could have ridden up from its lowest tier instead. */
-    boolean strandedAnyone() {
-        return strandedAnyone;
     }
 
     ChannelSurvey surveyOf(int channel) {

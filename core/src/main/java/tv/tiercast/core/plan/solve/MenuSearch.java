@@ -114,7 +114,8 @@ public final class MenuSearch {
         for (int kind = 0; kind < kinds; kind++) {
             long penalty = table[row + kind];
             if (penalty >= Preference.LAST_RESORT) {
-                census.preference(kind).addWithoutOption(vector, penalty == Preference.LAST_RESORT, census.viewers(kind));
+                census.preference(kind)
+                        .addWithoutOption(vector, penalty == Preference.LAST_RESORT, census.viewers(kind));
             } else {
                 vector[levelOfKind[kind]] += penalty;
             }
