@@ -29,7 +29,7 @@ The `site-fixes` tester, a model, read this design and found eight faults in it 
 - [An old disk revived a replaced monitor](bug-old-disk-revives-replaced-monitor.md).
 - [A refused withdrawal took effect](bug-refused-withdrawal-takes-effect.md).
 - [A raised share missed a standing reading](bug-raised-share-misses-standing-reading.md).
-- With two monitors, the lower one stopped, an empty forwarder disk ends its reading. The ledger does not say whose reading it holds. That is open: the readings would have to travel with the table that agents restore.
+- [An empty disk ended a stopped monitor's reading](bug-lost-disk-drops-stopped-monitors-reading.md).
 
 ## Cost
 
@@ -37,4 +37,4 @@ A reading takes one more turn of the forwarder's loop, which is microseconds. A 
 
 ## What is left
 
-A saved withdrawal is lost if the forwarder and every agent restart during a cut-off, and the controllers had also committed another reading that the site never received. Readings that 0.4.0 pushed have no whole rate, so they keep their share until their next push.
+Readings that 0.4.0 pushed have no whole rate, so they keep their share until their next push.

@@ -56,7 +56,7 @@ final class ForwardedSite {
         this.outbox = outbox;
         this.savedVersion = saved.ledger().version();
         this.readings = new SiteReadings(saved.readings(), fanout.ledger().budget());
-        this.capacity = readings.lowest();
+        this.capacity = readings.capacity();
         this.monitors = new MonitorWatch(capacity.hasKbps(), nowUs);
         this.colleagues = new SiteAgents(id, outbox, pulses);
     }
@@ -111,7 +111,7 @@ final class ForwardedSite {
             announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
         }
         if (sent.hasSnapshot() && sent.getSnapshot().getVersion() > numberBefore && wasReloaded) {
-            readings.onRestored(fanout.ledger().budget());
+            readings.onRestored(fanout.ledger().budget(), sent.getRestores());
         }
         readings.onTable(fanout.ledger().budget());
         followReadings(nowUs);
@@ -128,7 +128,11 @@ final class ForwardedSite {
         outbox.add(from, event().setRejected(validator.withdraw(install, delivered.fallback())));
     }
 
-    void open(Link agent, Open open, long epoch, ByteString note) {
+    void open(Link agent, Open open, long epoch, ByteString note, long nowUs) {
+        if (reloaded) {
+            readings.onHandedBack(open.getReadings());
+            followReadings(nowUs);
+        }
         if (open.getFollow()) {
             colleagues.follow(agent, open.getReadsCohorts());
         }
@@ -205,14 +209,14 @@ final class ForwardedSite {
     }
 
     boolean hasNewCapacity() {
-        return !readings.lowest().equals(capacity);
+        return !readings.capacity().equals(capacity);
     }
 
     /** Fits the handoffs to the lowest reading, and tells the agents, if it has changed. */
     void followReadings(long nowUs) {
         if (hasNewCapacity()) {
             CutStage.READ.reachedBy(id);
-            capacity = readings.lowest();
+            capacity = readings.capacity();
             LongList changed = fanout.setCapacity(SiteReadings.kbpsOf(capacity), nowUs);
             agents.forEach(agent -> outbox.add(agent, event().setCapacity(capacity)));
             if (!changed.isEmpty()) {

@@ -107,7 +107,7 @@ final class ForwarderLane {
                 case OPEN -> {
                     long epoch = site.validator().epoch();
                     ByteString note = site.validator().note();
-                    answers.add(() -> site.open(link, call.getOpen(), epoch, note));
+                    answers.add(() -> site.open(link, call.getOpen(), epoch, note, nowAt(site)));
                 }
                 case WATCH -> site.watch(link, call.getWatch(), nowAt(site));
                 case ATTEND -> {

@@ -2,8 +2,10 @@ package tv.tiercast.forwarder;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
@@ -19,6 +21,11 @@ import tv.tiercast.runtime.Link;
 final class SiteReadings {
     /** The name under which the table's reading is kept, while no monitor is known to have given it. */
     private static final String TABLE = "";
+
+    private static final long NO_READING = -1;
+
+    /** The controllers can have only the first of a cut-off's readings, so later ones are not kept. */
+    private static final int MOST_UNCOMMITTED = 64;
 
     private static final class Source {
         final String name;
@@ -37,25 +44,55 @@ final class SiteReadings {
     }
 
     private final List<Source> sources = new ArrayList<>(1);
+    /** Lowest readings that the controllers may have committed, though the table has not had them yet. */
+    private final List<Long> uncommitted;
+
+    private final Set<String> spoken = new HashSet<>(0);
     private OptionalLong tableKbps;
     private double share;
     private long changedWallMs;
-    private boolean spoken;
+    /** Of the readings that came from the disk or an agent. A withdrawal is later than any. */
+    private long inheritedWallMs;
+
+    private boolean handedBack;
     private SavedReadings saved;
 
     SiteReadings(SavedReadings saved, Budget table) {
         this.saved = saved;
         changedWallMs = saved.getChangedWallMs();
-        for (int i = 0; i < saved.getMonitorCount(); i++) {
-            sources.add(new Source(saved.getMonitor(i), saved.getReading(i), null));
-        }
+        uncommitted = new ArrayList<>(saved.getUncommittedKbpsList());
+        inherit(saved);
         // Readings are saved no later than the records that commit them.
         share = Budgets.tvShare(table);
         tableKbps = changedWallMs == 0 ? OptionalLong.empty() : Budgets.link(table);
         onTable(table);
     }
 
-    /** The delivered table may have changed. A new reading in it outranks those that no monitor has confirmed. */
+    /** Takes what an agent was told before this forwarder started, if the disk is behind that. */
+    void onHandedBack(SavedReadings known) {
+        if (known.getChangedWallMs() > inheritedWallMs) {
+            inherit(known);
+            changedWallMs = Math.max(changedWallMs, inheritedWallMs);
+            handedBack = true;
+        }
+    }
+
+    private void inherit(SavedReadings earlier) {
+        inheritedWallMs = earlier.getChangedWallMs();
+        sources.removeIf(source -> source.link == null);
+        for (int i = 0; i < Math.min(earlier.getMonitorCount(), earlier.getReadingCount()); i++) {
+            String name = earlier.getMonitor(i);
+            boolean replaced = name.equals(TABLE) ? !spoken.isEmpty() : spoken.contains(name);
+            if (!replaced && earlier.getReading(i).getKbps() >= 0) {
+                sources.add(new Source(name, earlier.getReading(i), null));
+            }
+        }
+    }
+
+    /**
+     * The delivered table may have changed. A new reading in it outranks those that no monitor has confirmed, unless it is
+     * one that they followed.
+     */
     void onTable(Budget table) {
         OptionalLong before = kbpsOf(lowest());
         share = Budgets.tvShare(table);
@@ -64,10 +101,16 @@ final class SiteReadings {
         }
         if (!Budgets.link(table).equals(tableKbps)) {
             tableKbps = Budgets.link(table);
+            int committed = uncommitted.indexOf(tableKbps.orElse(NO_READING));
+            if (committed >= 0) {
+                uncommitted.subList(0, committed + 1).clear();
+                return;
+            }
+            uncommitted.clear();
             long kbps = tableKbps.orElse(Long.MAX_VALUE);
             sources.removeIf(
                     source -> source.link == null && (source.name.equals(TABLE) || tvKbps(source.reading) < kbps));
-            if (!spoken
+            if (spoken.isEmpty()
                     && sources.stream().allMatch(source -> tvKbps(source.reading) > kbps)
                     && tableKbps.isPresent()) {
                 sources.add(new Source(
@@ -76,8 +119,19 @@ final class SiteReadings {
         }
     }
 
-    /** The disk has turned out to be an old one, so a saved reading may have been withdrawn since, unless this table has it. */
-    void onRestored(Budget table) {
+    /**
+     * The disk may be an old one, so a saved reading may have been withdrawn since, unless this table has it.
+     *
+     * @param delivered whether the table is one that the disk has lost, and so no newer than what an agent has handed back
+     */
+    void onRestored(Budget table, boolean delivered) {
+        if (delivered && handedBack) {
+            tableKbps = Budgets.link(table);
+            return;
+        }
+        if (delivered) {
+            uncommitted.clear();
+        }
         sources.removeIf(source -> source.link == null
                 && !source.name.equals(TABLE)
                 && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading))));
@@ -88,6 +142,8 @@ final class SiteReadings {
         String name = monitor.peer().name();
         // A monitor that names no run withdraws by giving no figure.
         boolean withdraws = reading.getWithdraws() || (reading.getRun() == 0 && !reading.hasKbps());
+        boolean ends = withdraws && sources.stream().anyMatch(source -> !source.heard);
+        inheritedWallMs = withdraws ? Long.MAX_VALUE : inheritedWallMs;
         sources.removeIf(source -> source.name.equals(TABLE)
                 || (!source.heard && withdraws)
                 || (source.name.equals(name) && (!source.heard || source.reading.getRun() == reading.getRun())));
@@ -96,9 +152,15 @@ final class SiteReadings {
             sources.add(new Source(
                     name, reading.toBuilder().clearSentUs().clearDoubt().build(), monitor));
         }
-        spoken = true;
-        if (!kbpsOf(lowest()).equals(before)) {
+        spoken.add(name);
+        OptionalLong after = kbpsOf(lowest());
+        if (ends || !after.equals(before)) {
             changedWallMs = Math.max(changedWallMs + 1, wallMs);
+        }
+        if (!after.equals(before)
+                && uncommitted.size() < MOST_UNCOMMITTED
+                && !uncommitted.contains(after.orElse(NO_READING))) {
+            uncommitted.add(after.orElse(NO_READING));
         }
     }
 
@@ -110,14 +172,18 @@ final class SiteReadings {
     }
 
     /** What agents are told. */
-    LinkCapacity lowest() {
+    LinkCapacity capacity() {
+        return lowest().toBuilder().setAll(standing()).build();
+    }
+
+    private LinkCapacity lowest() {
         Source lowest = sources.stream()
                 .min(Comparator.<Source>comparingLong(source -> tvKbps(source.reading))
                         .thenComparing(source -> source.link == null))
                 .orElse(null);
         LinkCapacity.Builder capacity = LinkCapacity.newBuilder()
                 .setChangedWallMs(changedWallMs)
-                .setAssumed(lowest == null ? !spoken : lowest.link == null);
+                .setAssumed(lowest == null ? spoken.isEmpty() : lowest.link == null);
         if (lowest != null) {
             capacity.setKbps(tvKbps(lowest.reading));
             sources.stream()
@@ -163,11 +229,15 @@ final class SiteReadings {
     }
 
     private SavedReadings describe() {
+        return standing().addAllUncommittedKbps(uncommitted).build();
+    }
+
+    private SavedReadings.Builder standing() {
         SavedReadings.Builder all = SavedReadings.newBuilder().setChangedWallMs(changedWallMs);
         sources.stream()
                 .sorted(Comparator.<Source, String>comparing(source -> source.name)
                         .thenComparingLong(source -> source.reading.getRun()))
                 .forEach(source -> all.addMonitor(source.name).addReading(source.reading));
-        return all.build();
+        return all;
     }
 }

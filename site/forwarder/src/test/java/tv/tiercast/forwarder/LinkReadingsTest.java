@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -171,6 +172,71 @@ class LinkReadingsTest {
         record.getBudgetBuilder().setTvShare(0.5);
         agent.install(ForwarderRig.install(1, record.build()));
         assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(5_000);
+    }
+
+    @Test
+    void anAgentHandsAStoppedMonitorsReadingBackToAnEmptyDisk() {
+        say(near, kbps(2_000));
+        near.link.close();
+        SavedReadings known = agent.open(0).getCapacity().getAll();
+        loseDisk();
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
+        handBack(known);
+        // The reading had not been committed.
+        SiteSnapshot.Builder lost = SiteSnapshot.newBuilder().setVersion(9);
+        lost.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(9_000);
+        agent.install(ForwarderRig.install(1).setSnapshot(lost).setRestores(true));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    void whatAnAgentHandsBackUndoesNothingLater() {
+        say(near, kbps(2_000));
+        near.link.close();
+        SavedReadings stale = agent.open(0).getCapacity().getAll();
+        withdraw();
+        SavedReadings newest = agent.open(0).getCapacity().getAll();
+        assertThat(handBack(stale).hasKbps()).isFalse();
+        restart();
+        assertThat(handBack(stale).hasKbps()).isFalse();
+
+        loseDisk();
+        handBack(stale);
+        assertThat(handBack(newest).hasKbps()).isFalse();
+        assertThat(handBack(stale).hasKbps()).isFalse();
+
+        loseDisk();
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000));
+        assertThat(handBack(stale).getKbps()).isEqualTo(9_000);
+    }
+
+    @Test
+    void aWithdrawalOutlastsTheLateRecordOfAReadingThatItEnded() {
+        say(near, kbps(2_000));
+        commitReading(1, 2_000);
+        say(near, kbps(300));
+        near.link.close();
+        withdraw();
+        restart();
+        commitReading(2, 300);
+        LinkCapacity capacity = agent.open(0).getCapacity();
+        assertThat(capacity.hasKbps()).isFalse();
+        assertThat(capacity.getReplaces().getKbps()).isEqualTo(300);
+    }
+
+    private void withdraw() {
+        say(rig.connect(Role.MONITOR, "another", "0"), LinkCapacity.newBuilder().setWithdraws(true));
+    }
+
+    private LinkCapacity handBack(SavedReadings known) {
+        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setReadings(known)));
+        return agent.last(ForwarderEvent::hasTable, ForwarderEvent::getTable).getCapacity();
+    }
+
+    private void loseDisk() {
+        rig.forwarder.kill();
+        rig.forwarder.disk().erase();
+        start();
     }
 
     private void commitReading(long version, long kbps) {

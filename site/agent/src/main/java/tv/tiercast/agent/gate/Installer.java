@@ -12,8 +12,10 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Installed;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -68,6 +70,7 @@ public final class Installer {
     private final Listener listener;
     private final ForwarderFitness fitness = new ForwarderFitness();
     private ByteString savedNote = ByteString.EMPTY;
+    private SavedReadings readings = SavedReadings.getDefaultInstance();
     private boolean linked;
     private boolean shutOut;
     private int tablesAwaited;
@@ -138,6 +141,11 @@ public final class Installer {
         readTable(epoch);
     }
 
+    /** Keeps the monitors' readings for a forwarder that loses them. */
+    public void onCapacity(LinkCapacity capacity) {
+        readings = capacity.getAll();
+    }
+
     /** With an epoch, it fences any predecessor first, so that the table cannot change behind our back. */
     public void readTable(long epoch) {
         sentFallback = null; // the table will show what became of it
@@ -152,6 +160,7 @@ public final class Installer {
                 .setOpen(Open.newBuilder()
                         .setFollow(true)
                         .setReadsCohorts(true)
+                        .setReadings(readings)
                         .setHaveVersion(backlog.installed().version()))
                 .build());
         tablesAwaited++;

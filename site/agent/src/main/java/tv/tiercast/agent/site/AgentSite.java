@@ -25,6 +25,7 @@ import tv.tiercast.core.ledger.Departures;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
@@ -184,7 +185,7 @@ public final class AgentSite implements Standing {
                         event.getRejected(), ownership.epoch(), lane.clock().nowMs());
             }
             case CAPACITY -> {
-                digests.onCapacity(event.getCapacity());
+                onCapacity(event.getCapacity());
                 fallback.advance(shard(), digests.capacityKbps(), lane.clock().nowMs());
             }
             case COUNTERS -> {
@@ -366,6 +367,11 @@ public final class AgentSite implements Standing {
         }
     }
 
+    private void onCapacity(LinkCapacity capacity) {
+        digests.onCapacity(capacity);
+        installer.onCapacity(capacity);
+    }
+
     private void onRoster(AgentRoster roster) {
         backlog.onRoster(roster);
         ownerDetector.onRoster(roster, lane.clock().nowMs());
@@ -395,7 +401,7 @@ public final class AgentSite implements Standing {
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
         onNote(table.getNote(), table.getSnapshot().getVersion());
-        digests.onCapacity(table.getCapacity());
+        onCapacity(table.getCapacity());
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.
         installer.onTable(
