@@ -43,5 +43,5 @@ The first run also had three `priority` findings, and the others none. Of 39,518
 ## What remains
 
 - Requests still cross by TCP, and wait for seconds under such loss.
-- If all three links stall for 1.5 s, the site counts as cut off and does not fall back, whatever the probes say.
+- We listed as a bug (K33) that a site does not fall back once all three links have stalled for 1.5 s. That is not so today, as `LeaseTest.datagramsAloneKeepTheLeaseWhenTheLinksHaveStalledForSeconds` shows. The probes end with their links, after 10 s of silence, and the site then keeps its assignments.
 - An owner that hears the controllers but is not heard is not replaced while its standby's links keep stalling.

@@ -48,6 +48,18 @@ class LeaseTest {
     }
 
     @Test
+    void datagramsAloneKeepTheLeaseWhenTheLinksHaveStalledForSeconds() {
+        JsonNode summary = play(FLEET + """
+                  - {at_s: 9, do: budget, to_share_of_need: 0.5, by: link}
+                """, world -> world.network().tapFrames((from, to, frame) -> {
+            boolean stalled = world.nowMs() > 6_000 && world.nowMs() < 13_000;
+            return stalled && ((isController(from) && isAgent(to)) || (isAgent(from) && isController(to))) ? null : frame;
+        }));
+
+        assertThat(summary.at("/fallbacks/sites").asInt()).isEqualTo(2);
+    }
+
+    @Test
     void aRecordedEchoRenewsNothing() {
         Map<Long, byte[]> firstEchoes = new HashMap<>();
         JsonNode summary = play(CUTS, world -> {
@@ -101,6 +113,10 @@ class LeaseTest {
 
     private static boolean isController(Machine machine) {
         return machine.name().startsWith("controller");
+    }
+
+    private static boolean isAgent(Machine machine) {
+        return machine.name().matches("(agent|standby).*");
     }
 
     private static JsonNode play(String scenario, Consumer<World> setUp) {
