@@ -34,6 +34,9 @@ public final class Session extends SessionRow {
 
     // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
     boolean away;
+    /** On a standby: the owner has not heard it lately, so the owner may not reach it either. */
+    boolean lostToOwner;
+
     byte standbyNotices;
     long checkInClockId;
     long checkInMs;

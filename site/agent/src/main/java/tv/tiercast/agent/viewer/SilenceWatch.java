@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a site's silent and expired viewers for the alarms. It also stops the clock of a <em>stranded</em> viewer: one
- * that may still be writing to a failed agent's address, and has no way to learn of ours.
+ * that may still be writing to a failed agent's address, and has no way to learn of ours. It stops every viewer's clock
+ * while the agent seems <em>out of reach</em>: many fell silent together, and nobody has been heard since.
  */
 public final class SilenceWatch {
     public static final long SILENT_AFTER_MS = 15_000;
+    /** Fewer may well be switched off together. */
+    public static final int MANY = 5;
+
     private static final long COUNT_EVERY_MS = 5_000;
     /** Expiries within this time of the first are counted together. */
     private static final long WAVE_MS = 30_000;
@@ -23,11 +27,13 @@ public final class SilenceWatch {
     private final List<Session> stranded = new ArrayList<>();
     private @Nullable String lastOwner;
     private long gainedAtMs;
-    private long countAtMs;
+    private long countInMs;
     private int members;
     private int silent;
     private int expired;
     private long waveEndsMs;
+    /** Time that was counted before the agent proved to be out of reach, and that is left out once it is back. */
+    private long owedMs;
 
     SilenceWatch(Sessions sessions, AgentAddresses agents, Keyring keyring) {
         this.sessions = sessions;
@@ -55,7 +61,7 @@ public final class SilenceWatch {
     void onGained(String lastAgent) {
         lastOwner = lastAgent;
         gainedAtMs = sessions.runningMs();
-        countAtMs = gainedAtMs;
+        countInMs = 0;
         silent = 0;
     }
 
@@ -75,9 +81,11 @@ public final class SilenceWatch {
         waveEndsMs = expired++ == 0 ? sessions.runningMs() + WAVE_MS : waveEndsMs;
     }
 
-    /** Call it as the owner, before the sessions' clock runs on. */
-    void look(long elapsedMs) {
+    /** Call it as the owner. Returns by how much the sessions' clock may run on. */
+    long look(long periodMs) {
         long nowMs = sessions.runningMs();
+        long elapsedMs = owedMs > 0 ? 0 : periodMs;
+        owedMs = owedMs > 0 && !isOutOfReach(nowMs) ? owedMs - periodMs : owedMs;
         if (lastOwner != null) {
             findStranded(lastOwner);
             lastOwner = null;
@@ -89,11 +97,27 @@ public final class SilenceWatch {
             }
         }
         expired = nowMs >= waveEndsMs ? 0 : expired;
-        if (nowMs >= countAtMs) {
-            countAtMs = nowMs + COUNT_EVERY_MS;
+        countInMs -= periodMs;
+        if (countInMs <= 0) {
+            countInMs = COUNT_EVERY_MS;
             count(nowMs);
             retiredKeys.count(sessions.all());
+            owedMs = silent >= MANY && isOutOfReach(nowMs) ? SILENT_AFTER_MS + COUNT_EVERY_MS : owedMs;
         }
+        return elapsedMs;
+    }
+
+    private boolean isOutOfReach(long nowMs) {
+        long newestMs = sessions.all().stream().mapToLong(this::heardMs).max().orElse(nowMs);
+        return nowMs - newestMs >= SILENT_AFTER_MS
+                && sessions.all().stream()
+                                .filter(session -> session.isMember() && newestMs - heardMs(session) < SILENT_AFTER_MS)
+                                .count()
+                        >= MANY;
+    }
+
+    private long heardMs(Session session) {
+        return session.lastAgent == null ? session.heardAtRunningMs() : gainedAtMs;
     }
 
     private void findStranded(String lastAgent) {
@@ -119,9 +143,8 @@ public final class SilenceWatch {
         Map<Long, Integer> toNote = new LinkedHashMap<>();
         for (Session session : sessions.all()) {
             if (session.isMember()) {
-                long heardMs = session.lastAgent == null ? session.heardAtRunningMs() : gainedAtMs;
                 members++;
-                silent += nowMs - heardMs >= SILENT_AFTER_MS ? 1 : 0;
+                silent += nowMs - heardMs(session) >= SILENT_AFTER_MS ? 1 : 0;
                 if (sessions.silentMs(session) >= SILENT_AFTER_MS) {
                     sessions.passOnSilence(session);
                     if (alone || session.endpoint() == null) { // a note costs a write, and briefs do not

@@ -76,6 +76,10 @@ final class StandbyAnnouncer {
 
     private void onMove(Session session, long nowMs) {
         if (agents.toUs() == null) {
+            ViewerEndpoint to = session.endpoint();
+            if (session.lostToOwner && session.checkInClockId != 0 && to != null && !to.isCongested()) {
+                announcer.send(session, to, ToViewer.newBuilder(), nowMs);
+            }
             lastMoves.add(new Move(session, nowMs));
             while (lastMoves.element().atMs < nowMs - UNTOLD_MS) {
                 lastMoves.remove();
@@ -88,6 +92,7 @@ final class StandbyAnnouncer {
         Redirect toUs = agents.toUs();
         reply.getWelcomeBuilder().setEpoch(toUs == null ? 0 : toUs.getEpoch());
         session.away = false;
+        session.lostToOwner = false;
         session.checkInClockId = 0;
         session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);
         if (standby != null) {
@@ -121,6 +126,9 @@ final class StandbyAnnouncer {
         boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);
         ToViewer.Builder answer = ToViewer.newBuilder()
                 .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(guest || agents.standsIn(nowMs)));
+        if (session != null && session.lostToOwner) {
+            answer.setAssignment(session.assignment());
+        }
         Redirect onwards = guest ? null : redirectFrom(clockId);
         return (onwards == null ? answer : answer.setRedirect(onwards)).build();
     }

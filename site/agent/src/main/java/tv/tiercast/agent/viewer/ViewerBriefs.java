@@ -113,6 +113,7 @@ public final class ViewerBriefs {
         if (session.isMember()) {
             sessions.restartSilence(session);
             session.setBriefedSilenceMs(Math.max(0, brief.getSilentMs()));
+            session.lostToOwner = brief.getSilentMs() > 0;
         }
         session.filter().restoreSilence(brief.getUnmeasuredMs());
         // Otherwise a move has overtaken the brief, and the filter has already seen that.

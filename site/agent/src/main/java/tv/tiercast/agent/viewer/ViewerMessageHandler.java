@@ -162,10 +162,10 @@ public final class ViewerMessageHandler {
 
     /** For one from the viewer's known address. Does nothing, and returns false, unless {@link #self} is all the answer. */
     boolean onRoutineCheckIn(int slot, FlatMessage checkIn, long nowMs) {
-        if (!standbyAnnouncer.answersAsStandby(checkIn.clockId, nowMs)) {
+        Session session = table.all().get(slot);
+        if (session.lostToOwner || !standbyAnnouncer.answersAsStandby(checkIn.clockId, nowMs)) {
             return false;
         }
-        Session session = table.all().get(slot);
         if (isNewestCheckIn(session, checkIn.clockId, checkIn.stampMs)) {
             noteCheckIn(session, checkIn.clockId, checkIn.stampMs, nowMs);
         }
