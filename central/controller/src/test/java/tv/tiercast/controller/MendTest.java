@@ -92,6 +92,17 @@ class MendTest {
     }
 
     @Test
+    void anOwnerThatMayHaveMissedAFallbackGetsNoNumberThatItCouldHaveUsed() {
+        agent.request(1, table.channel(table.slotOf(1)));
+        cluster.await("the request", () -> agent.ledger.throughSeq() == 21);
+        long lastLostNumber = agent.ledger.version() + FallbackOverlay.MAX_RECORDS;
+
+        answerTo(witnessed().setAboveVersion(lastLostNumber));
+
+        assertThat(agent.ledger.number(agent.ledger.slotOf(1))).isGreaterThan(lastLostNumber);
+    }
+
+    @Test
     void aQuestionWithoutAReadingWithdrawsTheLedgers() {
         agent.capacityKbps = CUT_KBPS;
         cluster.await("the cut", () -> agent.ledger.budgetKbps() == CUT_KBPS);

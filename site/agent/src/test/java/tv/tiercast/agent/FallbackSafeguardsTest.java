@@ -125,6 +125,30 @@ class FallbackSafeguardsTest {
         assertThat(told).containsExactly(standby, rig.agent);
     }
 
+    @Test
+    void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf() {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        controllers.answersMends = true;
+        var isolation = rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.homes));
+        rig.setCapacity(1_000);
+        rig.await("the standby's fallback", 300, () -> viewer.assignment.getKbps() == 800);
+        viewer.reporting = false;
+        rig.run(5);
+        standby.kill();
+        rig.forwarder.powerLoss();
+        rig.forwarder.disk().erase();
+        rig.forwarder.restart();
+        isolation.heal();
+        rig.run(2_000);
+
+        controllers.move(1, 400, 0);
+        viewer.reporting = true;
+        rig.run(5_000);
+
+        assertThat(viewer.assignment.getKbps()).isEqualTo(rig.holdings.get(1L).getKbps());
+    }
+
     private static boolean bearsFallback(byte[] frame) {
         try {
             return FromForwarder.parseFrom(frame).getEventsList().stream()

@@ -91,7 +91,7 @@ final class MendAnswer {
     /** Adds to the planner's record what the planner knows nothing of. */
     void complete(SiteRecord.Builder answer) {
         Withdrawals.addTo(answer, withdrawals);
-        if (!question.getWitnessed() && question.getAboveVersion() > 0) {
+        if (mayHaveLostFallback()) {
             renumber(answer);
         }
         answer.setInstalledVersion(Math.min(span.least(), question.getHeldThrough()));
@@ -122,6 +122,12 @@ final class MendAnswer {
         return question.hasTable() && !question.getLinkAssumed()
                 ? Budgets.withLink(wanted, OptionalLong.empty())
                 : wanted;
+    }
+
+    /** An agent that has witnessed its table says so by asking to skip more numbers than its own fallback has used. */
+    private boolean mayHaveLostFallback() {
+        long knownNumber = question.getWitnessed() ? (table == null ? Long.MAX_VALUE : table.version()) : 0;
+        return question.getAboveVersion() > knownNumber;
     }
 
     /** Whether the site is known to have installed more than the question's table. */

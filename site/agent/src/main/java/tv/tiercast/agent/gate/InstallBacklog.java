@@ -135,7 +135,7 @@ public final class InstallBacklog {
      * waiting records could then bear its numbers, and those viewers would ignore them.
      */
     boolean mayHaveLostFallback() {
-        return !trust().isFirstHand() && newest().size() > 0;
+        return witness.mayHaveMissedFallback() && newest().size() > 0;
     }
 
     /** From now on, the measurements behind that owner's records have an age that we can trust. */

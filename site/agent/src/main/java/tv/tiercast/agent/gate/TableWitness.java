@@ -30,10 +30,17 @@ final class TableWitness {
     private boolean toldBudgets;
     private boolean followedBudgets;
     private boolean followedItself;
+    private boolean hadColleague;
+    private boolean reloadedSinceInstall;
     private List<FollowedTable> followedByOthers = List.of();
 
     TableTrust trust() {
         return trust == TableTrust.WITNESSED && unconfirmedVersion != 0 ? TableTrust.UNCONFIRMED : trust;
+    }
+
+    /** Even the owner may have missed one that a standby made just before the forwarder restarted. */
+    boolean mayHaveMissedFallback() {
+        return !trust().isFirstHand() || (reloadedSinceInstall && hadColleague);
     }
 
     /** The link to the forwarder has opened or closed. */
@@ -45,7 +52,8 @@ final class TableWitness {
 
     void onTable(Table table, Reading reading, long installedVersion) {
         if (!table.getReloaded() || reading == Reading.OWN) {
-            onInstalled(installedVersion);
+            witness(installedVersion);
+            reloadedSinceInstall |= table.getReloaded();
         } else if (reading == Reading.NEWS || trust.restsOnDisk()) {
             trust = TableTrust.AWAITING_STANDBY;
         } else if (trust == TableTrust.WITNESSED) {
@@ -58,11 +66,17 @@ final class TableWitness {
 
     /** The forwarder has confirmed an install, or passed on another agent's. */
     void onInstalled(long version) {
+        witness(version);
+        reloadedSinceInstall = false;
+    }
+
+    private void witness(long version) {
         trust = TableTrust.WITNESSED;
         unconfirmedVersion = version >= unconfirmedVersion ? 0 : unconfirmedVersion;
     }
 
     void onRoster(AgentRoster roster) {
+        hadColleague |= roster.getEntriesCount() > 1;
         followedByOthers = roster.getEntriesList().stream()
                 .map(entry -> entry.getAttendance().getFollowed())
                 .filter(followed -> followed.getVersion() != 0)

@@ -49,12 +49,16 @@ class LeaseTest {
 
     @Test
     void datagramsAloneKeepTheLeaseWhenTheLinksHaveStalledForSeconds() {
-        JsonNode summary = play(FLEET + """
+        JsonNode summary = play(
+                FLEET + """
                   - {at_s: 9, do: budget, to_share_of_need: 0.5, by: link}
-                """, world -> world.network().tapFrames((from, to, frame) -> {
-            boolean stalled = world.nowMs() > 6_000 && world.nowMs() < 13_000;
-            return stalled && ((isController(from) && isAgent(to)) || (isAgent(from) && isController(to))) ? null : frame;
-        }));
+                """,
+                world -> world.network().tapFrames((from, to, frame) -> {
+                    boolean stalled = world.nowMs() > 6_000 && world.nowMs() < 13_000;
+                    return stalled && ((isController(from) && isAgent(to)) || (isAgent(from) && isController(to)))
+                            ? null
+                            : frame;
+                }));
 
         assertThat(summary.at("/fallbacks/sites").asInt()).isEqualTo(2);
     }
