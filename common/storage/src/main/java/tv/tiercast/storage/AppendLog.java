@@ -68,6 +68,7 @@ public final class AppendLog {
             String name,
             LogRecovery.Result found,
             int reserveBytes,
+            boolean seals,
             Loops loops,
             Consumer<IOException> onFailure)
             throws IOException {
@@ -76,12 +77,12 @@ public final class AppendLog {
         durable = end;
         writer = loops.writer();
         upkeep = loops.upkeep();
-        segments = new Segments(disk, new SegmentNames(name), found, reserveBytes, upkeep, onFailure);
+        segments = new Segments(disk, new SegmentNames(name), found, reserveBytes, seals, upkeep, onFailure);
     }
 
     /**
-     * Reads the log of that name, or starts one. A damaged last write cannot be told from a torn one,
-     * and is cut off like it.
+     * Reads the log of that name, or starts one. A last write that was torn is cut off. Each write is sealed once it is durable, so
+     * that damage to it is reported.
      *
      * @throws DamagedFileException after giving the reader the records that precede the damage
      */
@@ -92,12 +93,14 @@ public final class AppendLog {
                 name,
                 found,
                 0,
+                true,
                 Loops.named(name, platform),
                 error -> platform.fail("cannot write the " + name + " log: " + error.getMessage(), error));
     }
 
     /**
      * The same for a node that can do without its log. On a failure, which any thread may report, it calls {@link #abandon}.
+     * It seals no write, so a damaged last one is cut off like a torn one.
      *
      * @param reserveBytes taken from the disk beforehand, so that this much can be written after the disk has filled
      */
@@ -105,7 +108,13 @@ public final class AppendLog {
             Loops loops, Disk disk, String name, int reserveBytes, Reader reader, Consumer<IOException> onFailure)
             throws IOException {
         return new AppendLog(
-                disk, name, LogRecovery.run(disk, new SegmentNames(name), reader), reserveBytes, loops, onFailure);
+                disk,
+                name,
+                LogRecovery.run(disk, new SegmentNames(name), reader),
+                reserveBytes,
+                false,
+                loops,
+                onFailure);
     }
 
     /** Writes and deletes nothing more. From now on {@link #afterSync} does not wait, nor do the tasks that it holds. */

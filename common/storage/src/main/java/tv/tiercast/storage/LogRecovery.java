@@ -11,6 +11,7 @@ import tv.tiercast.runtime.DiskFile;
 /**
  * Reads a log back. A batch is written only after the one before it is durable, so unreadable bytes
  * with an intact batch after them are damage, and those with none are a torn write, which is cut off.
+ * In a log with seals, an empty batch follows the last one as soon as that is durable.
  */
 final class LogRecovery {
     private static final ByteBuffer ZEROS = ByteBuffer.allocate(4 << 10);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Disk;
@@ -27,6 +28,7 @@ final class Segments {
 
     private final Disk disk;
     private final int reserveBytes;
+    private final boolean seals;
     private final SegmentNames names;
     private final Loop upkeep;
     private final Consumer<IOException> onFailure;
@@ -34,6 +36,7 @@ final class Segments {
     // The writer's loop owns these.
     private Open current;
     private long offset;
+    private long end;
 
     // The upkeep loop owns this.
     private final Deque<Segment> full = new ArrayDeque<>();
@@ -49,11 +52,13 @@ final class Segments {
             SegmentNames names,
             LogRecovery.Result found,
             int reserveBytes,
+            boolean seals,
             Loop upkeep,
             Consumer<IOException> onFailure)
             throws IOException {
         this.disk = disk;
         this.reserveBytes = reserveBytes;
+        this.seals = seals;
         this.names = names;
         this.upkeep = upkeep;
         this.onFailure = onFailure;
@@ -63,6 +68,10 @@ final class Segments {
         long number = last == null ? 1 : last.number();
         offset = last == null ? 0 : last.usedBytes();
         current = new Open(number, disk.open(names.of(number)), 0);
+        end = found.end();
+        if (seals && offset > 0) {
+            seal();
+        }
         disk.syncFolder();
         upkeep.execute(() -> prepare(number + 1, Math.max(FIRST_BYTES, reserveBytes)));
     }
@@ -80,6 +89,11 @@ final class Segments {
             return;
         }
         Segment finished = new Segment(current.number(), batch.position(), offset);
+        if (seals) {
+            // A torn seal with a batch after it would read as damage.
+            current.file().truncate(offset);
+            current.file().sync();
+        }
         current.file().close();
         current = next;
         spare = null;
@@ -91,10 +105,14 @@ final class Segments {
         });
     }
 
-    /** Writes a zero where the next batch will go, and waits until it is durable. */
+    /** Writes where the next batch will go, and waits until it is durable. */
     void touch() throws IOException {
         if (!stopped) {
-            current.file().write(offset, ByteBuffer.allocate(1));
+            if (seals) {
+                seal();
+            } else {
+                current.file().write(offset, ByteBuffer.allocate(1));
+            }
             current.file().sync();
         }
     }
@@ -144,6 +162,18 @@ final class Segments {
         current.file().write(offset, batch.encode(offset));
         current.file().sync();
         offset += batch.fileBytes();
+        end = batch.end();
+        if (seals) {
+            seal();
+        }
+    }
+
+    /**
+     * An empty batch, which shows that the one before it was durable, so that damage to that cannot pass for a torn write.
+     * It waits for no sync, and the next batch takes its place.
+     */
+    private void seal() throws IOException {
+        current.file().write(offset, new Batch(end, List.of()).encode(offset));
     }
 
     private void prepare(long number, int bytes) {

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.DiskFile;
 import tv.tiercast.runtime.Loop;
@@ -42,7 +43,7 @@ class AppendLogTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
-    void damageIsReportedOrCostsOnlyTheLastWrite(long seed) throws IOException {
+    void damageIsReportedOrCostsNothing(long seed) throws IOException {
         Rig rig = new Rig(seed);
         rig.open();
         rig.append(60);
@@ -60,7 +61,7 @@ class AppendLogTest {
         rig.machine.kill();
         try {
             rig.open();
-            assertThat(rig.found.size()).isGreaterThanOrEqualTo(60);
+            assertThat(rig.found).hasSize(61);
         } catch (DamagedFileException e) {
             assertThat(e).hasMessageContaining("test-v1-");
         }
@@ -79,6 +80,30 @@ class AppendLogTest {
         rig.plant("test-v1-000000000001.log", noise.flip());
         rig.open();
         assertThat(rig.found).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBadByteInTheLastConfirmedWriteIsDamage(boolean restarted) throws IOException {
+        Rig rig = new Rig(1);
+        rig.open();
+        rig.append(1);
+        rig.settle();
+        if (restarted) {
+            rig.machine.powerLoss();
+            rig.open();
+        }
+        for (String name : rig.disk.list()) {
+            try (DiskFile file = rig.disk.open(name)) {
+                if (file.size() > 0) {
+                    file.write(Batch.HEADER_BYTES, ByteBuffer.wrap(new byte[] {1}));
+                    file.sync();
+                }
+            }
+        }
+        rig.settle();
+        rig.machine.kill();
+        assertThatThrownBy(rig::open).isInstanceOf(DamagedFileException.class);
     }
 
     @Test

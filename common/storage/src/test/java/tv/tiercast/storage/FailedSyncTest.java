@@ -27,19 +27,20 @@ class FailedSyncTest {
     @Test
     void whatIsReadBackAfterAFailedSyncSurvivesAPowerLoss() throws IOException {
         AppendLog log = restart();
-        append(log, 1);
+        append(log, 0);
+        append(log, 1); // the log has now moved to its next file, so the sync that fails is a batch's
         disk.failing = true;
         append(log, 2);
         assertThat(machine.isRunning()).isFalse();
 
         disk.failing = false;
         append(restart(), 3);
-        assertThat(found).containsExactly((byte) 1, (byte) 2);
+        assertThat(found).containsExactly((byte) 0, (byte) 1, (byte) 2);
 
         machine.kill();
         disk.files.values().forEach(CachedFile::losePower);
         restart();
-        assertThat(found).containsExactly((byte) 1, (byte) 2, (byte) 3);
+        assertThat(found).containsExactly((byte) 0, (byte) 1, (byte) 2, (byte) 3);
     }
 
     private AppendLog restart() throws IOException {
