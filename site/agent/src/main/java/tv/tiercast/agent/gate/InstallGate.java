@@ -141,10 +141,18 @@ public final class InstallGate {
             return List.copyOf(steps.subList(from, to));
         }
         boolean needsMend = (next < steps.size() || fallback != null) && from == 0;
-        if (needsMend && next < steps.size() && steps.get(next).restsOnMeasurements()) {
+        if (needsMend
+                && next < steps.size()
+                && steps.get(next).restsOnMeasurements()
+                && !steps.get(next).awaitedForwarder) {
             slowUntilMs = nowMs + SLOW_FOR_MS;
         }
         return needsMend && !askForMend(capacityKbps) ? release(sentVersion, nowMs, capacityKbps) : List.of();
+    }
+
+    /** Call when the forwarder has shown its table, before which no step could go. */
+    void onForwarderBack() {
+        backlog.steps().forEach(step -> step.awaitedForwarder |= step.deadlineMs != InstallStep.EXPIRED);
     }
 
     /** The forwarder found that steps which we had let through expired before it could apply them. */

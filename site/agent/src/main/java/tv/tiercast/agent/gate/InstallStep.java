@@ -27,6 +27,9 @@ final class InstallStep {
     /** The version of the record that planned it again, with which it must be installed; 0 if there is none. */
     long mendedBy;
 
+    /** Whether it has waited for the forwarder to come back, so that its age says nothing of the path from the leader. */
+    boolean awaitedForwarder;
+
     InstallStep(long version, @Nullable SiteRecord record, @Nullable SiteSnapshot snapshot, long budgetKbps) {
         this.version = version;
         this.record = record;

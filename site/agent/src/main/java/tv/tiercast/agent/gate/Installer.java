@@ -181,6 +181,7 @@ public final class Installer {
             return;
         }
         shutOut = false;
+        gate.onForwarderBack();
         savedNote = table.getNote();
         SiteSnapshot held = table.getSnapshot();
         Ledger installed = backlog.installed();
