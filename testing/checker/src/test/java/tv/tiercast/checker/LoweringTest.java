@@ -171,6 +171,19 @@ class LoweringTest {
     }
 
     @Test
+    void aRecordThatWaitedOutAFaultIsDatedByTheNewestOfItsInstall() {
+        for (double plannedS : new double[] {11, 23.9}) {
+            Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 4_500);
+            story.at(8).measures(2, 2_000).at(12).measures(2, 50_000);
+            story.fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 2);
+            story.plannedAtS = plannedS;
+            story.at(24).commits(holds(2, 1, 1_500, Reason.OWN_LINK));
+            story.plannedAtS = 23.9;
+            assertThat(story.delivers().broken().contains("priority")).isEqualTo(plannedS > 12);
+        }
+    }
+
+    @Test
     void aMendLowersNobodyWhoseReportsShowAmpleRoom() {
         for (int linkKbps : new int[] {5_000, 50_000}) {
             Story story =

@@ -52,6 +52,10 @@ final class CommitFeed {
                 .mapToLong(SiteRecord::getVersion)
                 .max()
                 .orElse(0);
+        long newestWallMs = delivery.getDecisionsList().stream()
+                .mapToLong(decision -> decision.getRecord().getWallMs())
+                .max()
+                .orElse(0);
         for (Decision decision : delivery.getDecisionsList()) {
             if (decision.getSnapshot().getVersion() > version) {
                 hidden = false;
@@ -59,7 +63,8 @@ final class CommitFeed {
                 budgetKbps = decision.getBudgetKbps();
                 onSnapshot(decision.getSnapshot());
             } else if (decision.getRecord().getVersion() == version + 1 && !hidden) {
-                decidedAfterUs = Math.max(decidedAfterUs, dates.plannedAfterUs(decision.getRecord(), acceptedUs));
+                decidedAfterUs =
+                        Math.max(decidedAfterUs, dates.plannedAfterUs(decision.getRecord(), acceptedUs, newestWallMs));
                 if (decision.getRecord().getMendId() != 0) {
                     startFromFallback(decision.getRecord(), version + 1 == lastMendVersion, held);
                 }

@@ -4,7 +4,8 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * Tells how early a record may have been planned. Where no fault explains a delay, the record's own time of day shows it,
- * against the quickest record since the last fault, which may have changed the leader or its clock.
+ * against the quickest record since the last fault, which may have changed the leader or its clock, or else
+ * against the newest of its own install.
  */
 final class RecordDates {
     private final ReplayedSite site;
@@ -23,16 +24,16 @@ final class RecordDates {
         return site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs);
     }
 
-    long plannedAfterUs(SiteRecord record, long acceptedUs) {
+    /** @param newestWallMs of the records that were installed with it, none of which was planned after the install */
+    long plannedAfterUs(SiteRecord record, long acceptedUs, long newestWallMs) {
         boolean comparable = record.getWallMs() != 0 && site.outages().calm(lastUs, acceptedUs);
         lastUs = acceptedUs;
-        if (!comparable) {
-            quickestUs = Long.MAX_VALUE;
+        long tookUs = acceptedUs - record.getWallMs() * 1_000;
+        quickestUs = comparable ? Math.min(quickestUs, tookUs) : Long.MAX_VALUE;
+        if (record.getWallMs() == 0) {
             return plannedAfterUs(acceptedUs);
         }
-        long tookUs = acceptedUs - record.getWallMs() * 1_000;
-        quickestUs = Math.min(quickestUs, tookUs);
-        long lateUs = tookUs - quickestUs;
+        long lateUs = tookUs - Math.min(quickestUs, acceptedUs - newestWallMs * 1_000);
         return Math.min(plannedAfterUs(acceptedUs), acceptedUs - lateUs - Outages.TRANSIT_US / 2);
     }
 }
