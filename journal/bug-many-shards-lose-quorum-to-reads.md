@@ -10,4 +10,4 @@ So sweeps of all shards also take turns, 1,024 queries at a time, and their cloc
 
 **Tests.** `ManyQueriesTest` and `SweepQueueTest`.
 
-**Cost.** With 1,024 shards, reads of the whole fleet run one at a time. With the default 12 nothing waits. A leader that really takes over 600 ms is still shown as without a quorum.
+**Cost.** With 1,024 shards, reads of the whole fleet run one at a time. With the default 12 nothing waits. A leader that really takes over 600 ms is [now waited for](bug-slow-leader-shows-as-no-quorum.md).

@@ -31,6 +31,11 @@ public record ClusterStatus(
         return itsOwn != null && !itsOwn.containsKey(shard);
     }
 
+    /** Whether that holds for any reachable controller. */
+    public boolean isServed(int shard, Placement placement) {
+        return placement.replicas().stream().anyMatch(id -> serves(id, shard));
+    }
+
     /** The members without which some reachable replica of the shard cannot take part. */
     public List<Integer> awaited(int shard) {
         return stopped.values().stream()

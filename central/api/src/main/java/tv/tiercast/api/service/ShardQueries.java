@@ -1,12 +1,15 @@
 package tv.tiercast.api.service;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -15,11 +18,14 @@ import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.Reply;
+import tv.tiercast.replication.ClusterStatus;
 
 /** Puts queries to shards, wherever their leaders are. */
 final class ShardQueries {
-    /** How long a sweep waits for a shard before it goes on without. */
+    /** How long a sweep waits for a shard that is not known to be served before it goes on without. */
     private static final long SWEEP_WAIT_MS = 600;
+
+    private static final Duration STATUS_LIFE = Duration.ofMillis(100);
 
     /** A reply, and whether it came from a replica that cannot vouch for it. */
     record Answer(Reply reply, int controller, boolean stale) {}
@@ -47,45 +53,49 @@ final class ShardQueries {
         };
     }
 
-    /** Asks every shard at once, page by page. A shard that does not answer in time has no entry. */
+    /** Asks every shard at once, page by page, and waits for slow leaders. A shard that does not answer in time has no entry. */
     SortedMap<Integer, Answer> sweep(Function<Page, Query.Builder> query) {
         int count = backend.operator().shardCount();
-        return backend.sweeps()
-                .run(
-                        count,
-                        () -> sweep(
-                                IntStream.range(0, count), (shard, page) -> orNull(send(shard, query.apply(page)))));
+        return backend.sweeps().run(count, () -> {
+            Supplier<ClusterStatus> status = Suppliers.memoizeWithExpiration(backend.cluster()::status, STATUS_LIFE);
+            return sweep(
+                    IntStream.range(0, count),
+                    (shard, page) -> whileServed(
+                            sendPatiently(shard, query.apply(page)),
+                            () -> status.get()
+                                    .isServed(shard, backend.directory().placement(shard))));
+        });
     }
 
-    /** Asks these shards, and waits for slow leaders. Once one has answered, the rest have only as long as in any sweep. */
+    /** Asks these shards, and waits for slow leaders. Once one has answered, the rest have only a short while. */
     SortedMap<Integer, Answer> sweepPatiently(IntStream shards, Function<Page, Query.Builder> query) {
         CompletableFuture<Boolean> anyAnswered = new CompletableFuture<>();
         return sweep(shards, (shard, page) -> {
-            CompletableFuture<@Nullable QueryAnswer> asked = backend.operator()
-                    .queryPatiently(shard, query.apply(page).build().toByteArray())
+            CompletableFuture<@Nullable QueryAnswer> asked = sendPatiently(shard, query.apply(page))
                     .<@Nullable QueryAnswer>handle((answer, failure) -> {
                         if (answer != null && !answer.stale()) {
                             anyAnswered.complete(true);
                         }
                         return answer;
                     });
-            return page.equals(Page.getDefaultInstance())
+            CompletableFuture<@Nullable QueryAnswer> limited = page.equals(Page.getDefaultInstance())
                     ? asked.applyToEither(anyAnswered.thenCompose(unused -> orNull(asked)), answer -> answer)
                     : asked;
+            return limited::join;
         });
     }
 
     private SortedMap<Integer, Answer> sweep(
-            IntStream shards, BiFunction<Integer, Page, CompletableFuture<@Nullable QueryAnswer>> ask) {
+            IntStream shards, BiFunction<Integer, Page, Supplier<@Nullable QueryAnswer>> ask) {
         SortedMap<Integer, Answer> answers = new TreeMap<>();
         Map<Integer, Page> wanted = new TreeMap<>();
         shards.forEach(shard -> wanted.put(shard, Page.getDefaultInstance()));
         while (!wanted.isEmpty()) {
-            Map<Integer, CompletableFuture<@Nullable QueryAnswer>> asked = new TreeMap<>();
+            Map<Integer, Supplier<@Nullable QueryAnswer>> asked = new TreeMap<>();
             wanted.forEach((shard, page) -> asked.put(shard, ask.apply(shard, page)));
             wanted.clear();
-            asked.forEach((shard, future) -> {
-                QueryAnswer raw = future.join();
+            asked.forEach((shard, awaited) -> {
+                QueryAnswer raw = awaited.get();
                 if (raw == null) {
                     answers.remove(shard);
                     return;
@@ -106,6 +116,22 @@ final class ShardQueries {
 
     private CompletableFuture<QueryAnswer> send(int shard, Query.Builder query) {
         return backend.operator().query(shard, query.build().toByteArray());
+    }
+
+    private CompletableFuture<QueryAnswer> sendPatiently(int shard, Query.Builder query) {
+        return backend.operator().queryPatiently(shard, query.build().toByteArray());
+    }
+
+    /** A slow answer is no lost quorum. The supplier waits, and gives null for none. */
+    static Supplier<@Nullable QueryAnswer> whileServed(CompletableFuture<QueryAnswer> asked, BooleanSupplier served) {
+        CompletableFuture<@Nullable QueryAnswer> soon = orNull(asked);
+        return () -> {
+            QueryAnswer answer = soon.join();
+            return answer != null || !served.getAsBoolean()
+                    ? answer
+                    : asked.<@Nullable QueryAnswer>handle((late, failure) -> late)
+                            .join();
+        };
     }
 
     private static CompletableFuture<@Nullable QueryAnswer> orNull(CompletableFuture<QueryAnswer> future) {

@@ -164,7 +164,7 @@ public final class Balancer {
     private boolean canMove(int shard, int leaving) {
         List<Integer> replicas = directory.placement(shard).replicas();
         return !isMoving(shard)
-                && replicas.stream().anyMatch(id -> status.serves(id, shard))
+                && status.isServed(shard, directory.placement(shard))
                 && replicas.stream()
                         .allMatch(id -> isUp(id) || directory.gone().contains(id) || (id == leaving && isLost(id)));
     }

@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,8 @@ final class InboundLinks implements LinkHandler {
     private final Hello self;
     private final MeshHandler handler;
     private final Prober prober;
+    private final IntConsumer onStarted;
+    private final Map<Integer, Long> incarnations = new HashMap<>();
     private final FailureDetector detector = new FailureDetector(this::publishPeers);
     private final Map<Link, Hello> callers = new LinkedHashMap<>();
     private final Probation probation = new Probation(this::admit);
@@ -37,7 +42,9 @@ final class InboundLinks implements LinkHandler {
     private long tickedNanos;
     private long stalledNanos;
 
-    InboundLinks(Loop loop, IntFunction<Loop> lanes, Hello self, MeshHandler handler, Prober prober) {
+    InboundLinks(
+            Loop loop, IntFunction<Loop> lanes, Hello self, MeshHandler handler, Prober prober, IntConsumer onStarted) {
+        this.onStarted = onStarted;
         this.loop = loop;
         this.lanes = lanes;
         this.self = self;
@@ -139,6 +146,9 @@ final class InboundLinks implements LinkHandler {
         if (caller.getCluster() != 0) {
             dropOlderLinks(caller);
             handler.onReconnected(caller.getFrom());
+            if (!Objects.equals(incarnations.put(caller.getFrom(), caller.getIncarnation()), caller.getIncarnation())) {
+                onStarted.accept(caller.getFrom());
+            }
         }
         callers.put(link, caller);
         if (caller.getCluster() != 0 && caller.getLane() >= Mesh.FIRST_SHARD_LANE) {

@@ -104,7 +104,12 @@ public final class Mesh {
     public void join(long cluster, Address listen) {
         self = self.toBuilder().setCluster(cluster).build();
         inbox = new InboundLinks(
-                inboxLoop, lane -> lanes.get(shardLane(lane - FIRST_SHARD_LANE)), self, handler, prober);
+                inboxLoop,
+                lane -> lanes.get(shardLane(lane - FIRST_SHARD_LANE)),
+                self,
+                handler,
+                prober,
+                this::onPeerStarted);
         platform.network().listen(listen, () -> inboxLoop, inbox);
     }
 
@@ -147,6 +152,10 @@ public final class Mesh {
     public long queuedBytes(int to, int shard) {
         List<OutboundLink> links = peers.get(to);
         return links == null ? 0 : links.get(laneOf(shard)).queuedBytes();
+    }
+
+    private void onPeerStarted(int id) {
+        peers.getOrDefault(id, List.of()).forEach(OutboundLink::onPeerStarted);
     }
 
     private int laneOf(int shard) {

@@ -1,5 +1,7 @@
 package tv.tiercast.replication.mesh;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -20,6 +22,7 @@ import tv.tiercast.runtime.Redialer;
 final class OutboundLink implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
     private static final long SILENCE_MS = 2_000;
+    private static final long ANSWER_MS = 250;
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private final Address address;
@@ -49,6 +52,20 @@ final class OutboundLink implements LinkHandler {
         loop.execute(() -> {
             if (redialer != null) {
                 redialer.close();
+            }
+        });
+    }
+
+    /** A greeting that a power loss has swallowed draws no reset, so the link would have to fall silent first. */
+    void onPeerStarted() {
+        loop.execute(() -> {
+            Link greeted = redialer == null || open != null ? null : redialer.link();
+            if (greeted != null) {
+                loop.schedule(ANSWER_MS, MILLISECONDS, () -> {
+                    if (open == null) {
+                        greeted.abort();
+                    }
+                });
             }
         });
     }

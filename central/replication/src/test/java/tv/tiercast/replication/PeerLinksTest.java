@@ -1,0 +1,49 @@
+package tv.tiercast.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.simulator.Machine;
+
+class PeerLinksTest {
+    private final ReplicationCluster cluster = ReplicationCluster.started(1, 3, 1);
+
+    @Test
+    void aGreetingThatAPowerLossSwallowedIsRepeatedOnceThePeerIsBack() {
+        Machine victim = cluster.machine(2);
+        AtomicBoolean swallowing = new AtomicBoolean(true);
+        cluster.world.network().tapFrames((from, to, frame) -> swallowing.get() && to.equals(victim) ? null : frame);
+        victim.restart();
+        cluster.run(300);
+        victim.powerLoss();
+        swallowing.set(false);
+        victim.restart();
+        cluster.run(700);
+        assertThat(cluster.node(2).cluster.status().reachable()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aFollowerIsSentALongLogInFramesThatALinkCanCarry() {
+        cluster.loaded = false;
+        AtomicInteger largest = new AtomicInteger();
+        AtomicBoolean deaf = new AtomicBoolean(true);
+        int bytes = 1 << 20;
+        cluster.world.network().tapFrames((from, to, frame) -> {
+            largest.accumulateAndGet(frame.length, Math::max);
+            return deaf.get() && frame.length >= bytes && to.equals(cluster.machine(2)) ? null : frame;
+        });
+        for (int version : List.of(1, 2, 3, 4)) {
+            cluster.await(
+                    cluster.node(0).cluster.updateSettings(version, ByteString.copyFrom(new byte[bytes + version])));
+        }
+        deaf.set(false);
+        cluster.run(5_000);
+        assertThat(cluster.node(2).cluster.status().directory().lastIndex())
+                .isEqualTo(cluster.node(0).cluster.status().directory().lastIndex());
+        assertThat(largest.get()).isBetween(bytes, 2 * bytes);
+    }
+}
