@@ -28,6 +28,11 @@ public record Placement(List<Integer> replicas, int leaving, int reprieved) {
         return replicas.stream().filter(id -> id != leaving).toList();
     }
 
+    /** The replicas that held it before any move began. */
+    public List<Integer> beforeMove() {
+        return moving() ? replicas.subList(0, replicas.size() - 1) : replicas;
+    }
+
     /** Meaningful only while the shard moves. */
     public int newcomer() {
         return replicas.get(replicas.size() - 1);

@@ -84,13 +84,17 @@ public interface Edit {
     static void requireMajorityWithout(Directory now, List<Integer> ids) {
         ids.forEach(id -> requireMember(now, id));
         for (int shard = Cluster.NO_SHARD; shard < now.shardCount(); shard++) {
-            List<Integer> replicas = now.placement(shard).staying();
-            long left = replicas.stream()
-                    .filter(id -> !ids.contains(id) && !now.gone().contains(id))
-                    .count();
-            if (left <= replicas.size() / 2) {
-                throw new BadInputException("without controllers " + ids + ", too few of the replicas " + replicas
-                        + " would be left to decide anything; bring one back, or restore the cluster from a backup");
+            // A newcomer may have no vote yet.
+            for (List<Integer> replicas :
+                    List.of(now.placement(shard).staying(), now.placement(shard).beforeMove())) {
+                long left = replicas.stream()
+                        .filter(id -> !ids.contains(id) && !now.gone().contains(id))
+                        .count();
+                if (left <= replicas.size() / 2) {
+                    throw new BadInputException(
+                            "without controllers " + ids + ", too few of the replicas " + replicas
+                                    + " would be left to decide anything; bring one back, or restore the cluster from a backup");
+                }
             }
         }
     }
