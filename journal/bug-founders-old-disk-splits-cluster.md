@@ -11,7 +11,9 @@ other two never got, though all three were in reach of each other.
 A replica with no fellow finishes its start-up rule only when every member and every given peer has answered. One answer is not enough there: a member that was added and then cut off knows no more than the old disk does.
 A controller that lists nobody else waits 2 s to be dialled, since the others redial every 250 ms.
 
-**What cannot be fixed.** With no `--peer` and no caller in reach, that disk is exactly a cluster of one. Reading the code for that case showed something worse than the find: a lone founder that made enough changes would
+**What cannot be fixed.** With no `--peer` and no caller in reach, that disk is exactly a cluster of one. Take two histories that part just after the disk was copied: in one the founder stays alone and restarts, and in the other the cluster grows and the copy is put back.
+The process gets the same files, flags and messages in both, so it does the same in both, and in the first it must serve. Only something outside the disk can tell them apart, which is what `--peer` is.
+`OldDirectoryTest.aFounderThatIsCutOffAndGivenNoPeersConfirmsNothing` is the expected failure. Reading the code for that case showed something worse than the find: a lone founder that made enough changes would
 have had the *higher* version, and the real members would have fetched its directory, found themselves unlisted, and stopped. A cluster never goes back to one keeper, so that is now the mark of a split. The majority refuses such a directory,
 and the founder sets its shards aside and stops, so that its own terms never reach an election.
 

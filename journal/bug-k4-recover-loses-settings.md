@@ -10,4 +10,5 @@
 
 **Test.** `RestoredTokensTest.aRecoveryRevokesATokenAgainButLocksNobodyOut`, `LostHistoryTest`, and the recoveries of the `restore` mix.
 
-**What stays.** The script's budget is for a site without an agent, and was only ever on the two lost disks. Nothing can bring it back, so the script still fails on that half. The command says so before it does anything.
+**What stays.** The script's budget is for a site without an agent, and was only ever on the two lost disks. Nothing can bring it back, so the script still fails on that half. The command says so before it does anything, and `restore` now prints the same list.
+The survivor was down while the budget was made, and so cannot even tell that there was one.

@@ -10,4 +10,7 @@
 
 **Test.** `OffersTest.aRetiredKeyStaysRetiredAndALostOneStillWorks`, `aSitesOverridesComeBackUnderThoseOfAnOperatorSince`, and two tests in `KeyringTest`.
 
-A revoked token still works until one site is in touch, since no controller can know of it before. `--revoke` covers that. Sites still remember only the last 500.
+A revoked token still works until one site is in touch, since no controller can know of it before. `--revoke` covers that. Sites still remember only the last 500 revocations, which matters only if a backup has more tokens than that which were revoked since.
+
+**A second find,** by the model tester `cluster`. A key was made and retired after the backup. The first site to report knew both, and the cluster noted neither, since it had no such key. A site that had been away then named the key as working.
+The cluster now notes every retired key that a site names. `OffersTest.aKeyThatOneSiteKnowsAsRetiredDoesNotComeBackFromAnotherThatWasAway` shows it.

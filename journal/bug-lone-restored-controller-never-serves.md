@@ -1,7 +1,15 @@
-# A controller restored without all others waits for them
+# A controller restored without all others waited for them
 
-**Found by** the `controller-fixes` tester, a model. It is open, and no fix has been tried.
+**Found by** the model tester `controller-fixes`. It was a regression from 0.4.0.
 
-A cluster of one now waits for every address in `--peer`, and `DirectoryCheck` does not know that the restore left those out. It serves once it is started without `--peer`, which the manual says. The tester proposes recording those addresses as gone. 0.4.0 serves.
+**How it showed.** Two of three controllers were gone. The third was restored `--without` them and started with its usual `--peer`, and never served.
 
-**Test.** `lone-restored-controller-never-serves.py` in `tools/known-bugs`, which is expected to fail.
+**Cause.** Since [the founder's old disk](bug-founders-old-disk-splits-cluster.md), a cluster of one waits for every address in `--peer`. `DirectoryCheck` did not know that the operator had given those up.
+
+**Fix.** The first directory lists the peer addresses that the restore left out, and no start waits for them. They are still dialled. A backup carries the list on, with the addresses of members that were declared gone, so a second restore works too.
+
+A flag that says "restored alone" lost on reading. It would also cover an address that `--peer` spells differently, but an old disk of that cluster would then wait for none of its later members.
+
+**Cost.** If new controllers later get the very addresses that were left out, a disk from the time alone does not wait for them. It is then as if it had no `--peer`.
+
+**Test.** `OldDirectoryTest.aLoneControllerWaitsForNoPeerThatItsRestoreLeftOut`.

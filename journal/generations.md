@@ -34,13 +34,13 @@ These lost on reading, and were not built.
 | Seal under a secret that never changes | No backup of 0.4.0 has one. Sealing under retired master keys as well needs nothing new in the backup. A retired key is believed only while the cluster is taking things back. |
 | Always adopt the site's ledger in a new generation | The survivor may be ahead of the site. Its own ledger is kept when it has the site's last record. |
 | Make a ledger's version leap at every adoption | The site would get a snapshot, which needs a mend. Stamps make a reused version harmless between nodes. It leaps only [where the site may have lost records too](bug-restored-site-numbers-from-one-again.md). |
-| Flag the declarations that were made for an unreported site | The flag would go into a backup, and be wrong at the next restore. `AdoptedBudget` compares the times at which declarations were made. So it relies on the cluster's clock being roughly right across the loss. |
+| Flag the declarations that were made for an unreported site | The flag would go into a backup, and be wrong at the next restore. `AdoptedBudget` compares the times at which declarations were made. That relied on the clock, and [the generation's number now serves as the flag](bug-clock-decides-cut-after-restore.md). |
 
 ## What went wrong on the way
 
 - Generations were first numbered in seconds. The wider simulation restored one backup twice within a second or two, and in 6 of 200 seeds the second cluster reused the number that the first had given to a handed-back catalog.
   They are now milliseconds. Ticket keys have only 32 bits, so they still go by seconds.
-- At first only the controller that took the `recover` call knew that a generation was due. It now tells the others, and all refuse changes of the settings until the generation is committed.
+- At first only the controller that took the `recover` call knew that a generation was due. It now [leaves a mark on every disk](bug-recovery-forgets-its-generation.md), and all refuse changes of the settings until the generation is committed.
 - An offer from an agent other than the owner first needed a higher epoch than ours. `DeclarationTest` showed that the same epoch must do.
 - After a second restore every ledger waited 5 s for a catalog, since its version was the first restore's new number for the very catalog that the cluster had. Seed 100002 found a cut that was late for it. An agent now says whether it keeps a catalog, and only the ledger of one that does not waits.
 - Two of the 200 seeds blamed the product for lost overrides. The simulated operator had skipped its change because one site had handed it back.
@@ -61,8 +61,3 @@ The operator repeats only the budgets that were never `in_force`. All else must 
 ## Two small things beside it
 
 Both were a tester's leads. A backup now leaves out controllers that were declared gone, for which the restored cluster would have waited. `cluster recover` repeats its word every 5 s while copies are still lost, since a controller may miss it.
-
-## What is still open
-
-The controllers know only in memory that a recovery needs a generation. If all of them die between the recovery's election and that commit, none begins until a site shows newer settings. Stamps still protect the ledgers, but a change that an operator
-makes meanwhile can reuse a number: seed 202049 of the `restore` mix gave a ticket key's number twice. `LostHistoryTest` has it as a known bug. The mark belongs on the disks of the replicas that are told to vote; there was no time to try that.

@@ -34,8 +34,9 @@ public final class ControllerNode {
     public static void create(
             Platform platform, Path folder, int id, List<Member> members, int shards, Settings first) {
         ByteString settings = ClusterOperator.encode(
-                first.toBuilder().clearRestoredDeclarations().build(), null);
-        Cluster.create(platform, folder, id, members, settings, RestoredLedgers.of(first, shards));
+                first.toBuilder().clearRestoredDeclarations().clearFormerPeers().build(), null);
+        Cluster.create(
+                platform, folder, id, members, first.getFormerPeersList(), settings, RestoredLedgers.of(first, shards));
     }
 
     /** Keeps the code for cuts compiled, at about a hundredth of a core. Simulated time has no use for it. */
@@ -54,11 +55,7 @@ public final class ControllerNode {
 
     /** As {@link Cluster#recover}, and begins a generation, since the last copies may lack what the sites hold. */
     public boolean recover() {
-        if (cluster.status().lostCopies().values().stream()
-                .anyMatch(copies -> !copies.survivors().isEmpty())) {
-            router.announceRecovery();
-        }
-        return cluster.recover();
+        return cluster.recover(operator.settings().getGeneration() + 1);
     }
 
     /** The marks of API tokens that sites know to be revoked, and the settings may not. */

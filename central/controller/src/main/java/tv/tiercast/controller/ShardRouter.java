@@ -20,6 +20,7 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.PeerFormats;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.rehearsal.Drills;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.shard.ShardStateMachine;
@@ -87,12 +88,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         listing.thenRun(started::start);
     }
 
-    /** Every controller is told, so that the generation begins even if this one fails. */
-    void announceRecovery() {
-        PeerMessage message = PeerMessage.newBuilder().setRecovery(true).build();
-        node.fleet().directory().members().forEach(member -> send(member.id(), Cluster.NO_SHARD, message));
-    }
-
     CompletableFuture<Member> listing() {
         return listing.copy();
     }
@@ -111,10 +106,17 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
             cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);
         }
-        if (next.settings().getGenerationDue()) {
+        if (next.settings().getGenerationDue()
+                || SiteOrigins.isUndated(next.settings())
+                || operator.isRecovering(next.settings())) {
             lostSettings.wake();
         }
         port.announce();
+    }
+
+    @Override
+    public void onRecovery() {
+        lostSettings.wake();
     }
 
     /** Agents come only now: a shard without its state has no use for them, and their handshakes would hold up its vote. */
@@ -176,9 +178,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
             node.clock().heard(from, message.getWallMs());
             node.peerFormats().heard(from, message.getEntryFormat());
             operator.onVitals(from, message.getVitals());
-        } else if (message.hasRecovery()) {
-            operator.onRecovery();
-            lostSettings.wake();
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
         } else {

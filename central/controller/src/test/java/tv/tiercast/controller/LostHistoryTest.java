@@ -23,7 +23,6 @@ import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
-import tv.tiercast.testing.KnownBug;
 
 /** The controllers go back to a state that a site has left. */
 class LostHistoryTest {
@@ -204,7 +203,6 @@ class LostHistoryTest {
     }
 
     @Test
-    @KnownBug("that a generation is due after a recovery is known only in memory")
     void aRecoveryBeginsAGenerationThoughEveryControllerDiesJustAfterIt() {
         cluster.restartWith(disks().get(0), null, null);
         cluster.await(

@@ -29,18 +29,23 @@ public interface Cluster {
      * with the same members, shard count and settings. The folder stays locked until the platform closes.
      */
     static void create(Platform platform, Path folder, int id, List<Member> members, int shards, ByteString settings) {
-        create(platform, folder, id, members, settings, Collections.nCopies(Math.max(0, shards), List.of()));
+        create(platform, folder, id, members, List.of(), settings, Collections.nCopies(Math.max(0, shards), List.of()));
     }
 
-    /** The same, with each shard starting from the given snapshot chunks, as from a backup. */
+    /**
+     * The same, with each shard starting from the given snapshot chunks, as from a backup.
+     *
+     * @param formerPeers the peer addresses of controllers that are left out, for which no start is to wait
+     */
     static void create(
             Platform platform,
             Path folder,
             int id,
             List<Member> members,
+            List<String> formerPeers,
             ByteString settings,
             List<List<ByteString>> shards) {
-        Founding.create(platform, folder, id, members, settings, shards);
+        Founding.create(platform, folder, id, members, formerPeers, settings, shards);
     }
 
     /** Reads the folder and starts loops, but calls no handler before {@link #start}. */
@@ -67,7 +72,7 @@ public interface Cluster {
      */
     CompletableFuture<Boolean> confirm();
 
-    /** Replaces the settings if they are still at that version, and tells whether it did. */
+    /** Replaces the settings if they are still at that version and no recovery comes first, and tells whether it did. */
     CompletableFuture<Boolean> updateSettings(long expectedVersion, ByteString settings);
 
     /** Lists a new controller. Shards move to it once it has started, with an empty folder and peers. */
@@ -85,8 +90,16 @@ public interface Cluster {
     /**
      * Lets the empty replicas of each shard with {@link ClusterStatus#lostCopies} elect a survivor, and tells whether there
      * was such a shard. Entries that only they had are lost. It needs no quorum, and may be repeated until they serve.
+     *
+     * @param mark opaque to replication. No empty replica votes before this is on its disk, and all controllers pass it on.
      */
-    boolean recover();
+    boolean recover(long mark);
+
+    /** The highest mark of any recovery that this controller has heard of, in this run or an earlier one; 0: none. */
+    long recoveryMark();
+
+    /** The peer addresses of the members that are gone, and of the controllers that the cluster was created without. */
+    List<String> formerPeers();
 
     /** Forgets a controller that holds no shard. */
     CompletableFuture<Directory> remove(int id);

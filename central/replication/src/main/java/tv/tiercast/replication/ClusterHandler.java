@@ -13,6 +13,9 @@ public interface ClusterHandler {
     /** Called once, on {@link Cluster#loop}, when the shards found on disk have their state. Until then cores are scarce. */
     default void onLoaded() {}
 
+    /** Called on {@link Cluster#loop}, after the first directory, when {@link Cluster#recoveryMark} has risen. */
+    default void onRecovery() {}
+
     /** Receives what {@link Cluster#send} sent, on {@link Cluster#loopOf} that shard. */
     void onMessage(int from, int shard, ByteString message);
 }

@@ -3,10 +3,12 @@ package tv.tiercast.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.replication.ClusterStatus.LostCopies;
+import tv.tiercast.simulator.Machine;
 
 /** Shards that have lost two of their three copies. */
 class LostCopiesTest {
@@ -14,7 +16,7 @@ class LostCopiesTest {
     void twoEmptyDisksAreNamedAndElectTheThirdOnlyWhenTold() {
         ReplicationCluster cluster = ReplicationCluster.started(1, 3, 3);
         cluster.awaitSettled(0);
-        assertThat(cluster.node(0).cluster.recover()).isFalse();
+        assertThat(cluster.node(0).cluster.recover(1)).isFalse();
         quieten(cluster);
         int entries = cluster.entries();
         loseDisks(cluster, 1, 2);
@@ -27,9 +29,39 @@ class LostCopiesTest {
                     .containsOnlyKeys(Cluster.NO_SHARD, 0, 1, 2)
                     .allSatisfy((shard, lost) -> assertThat(lost).isEqualTo(new LostCopies(List.of(1, 2), List.of(0))));
         }
-        assertThat(cluster.node(2).cluster.recover()).isTrue();
+        assertThat(cluster.node(2).cluster.recover(1)).isTrue();
         cluster.awaitSettled(0);
         assertThat(cluster.node(0).cluster.status().lostCopies()).isEmpty();
+    }
+
+    @Test
+    void aRecoverysMarkIsOnDiskBeforeAnyVoteAndReachesAControllerThatWasDown() {
+        ReplicationCluster cluster = ReplicationCluster.started(3, 4, 1);
+        quieten(cluster);
+        cluster.machine(3).kill();
+        loseDisks(cluster, 1, 2);
+        cluster.node(0).cluster.recover(7);
+        cluster.world.runUntil("an election", Duration.ofSeconds(5), () -> cluster.leader(0) != Replica.NOBODY);
+        cluster.others(3).forEach(Machine::powerLoss);
+        List.of(1, 3).forEach(cluster::start);
+        cluster.run(1_000);
+        assertThat(cluster.node(3).cluster.recoveryMark()).isEqualTo(7);
+    }
+
+    @Test
+    void settingsThatWereWaitingForAQuorumAreNotCommittedByARecovery() {
+        ReplicationCluster cluster = ReplicationCluster.started(1, 3, 1);
+        quieten(cluster);
+        loseDisks(cluster, 1, 2);
+        var offered = cluster.node(1).cluster.updateSettings(1, ByteString.copyFromUtf8("offered"));
+        var queued = cluster.node(1).cluster.updateSettings(1, ByteString.copyFromUtf8("queued"));
+        cluster.run(100);
+        cluster.node(0).cluster.recover(1);
+        cluster.run(2_000);
+        assertThat(offered).isCompletedExceptionally();
+        assertThat(queued).isCompletedWithValue(false);
+        assertThat(cluster.await(cluster.node(1).cluster.updateSettings(1, ByteString.EMPTY)))
+                .isTrue();
     }
 
     @Test
@@ -39,13 +71,13 @@ class LostCopiesTest {
         cluster.machine(2).kill();
         loseDisks(cluster, 1);
         assertThat(cluster.node(0).cluster.status().awaited(0)).containsExactly(2);
-        assertThat(cluster.node(0).cluster.recover()).isFalse();
+        assertThat(cluster.node(0).cluster.recover(1)).isFalse();
 
         var gone = cluster.node(0).cluster.declareGone(2);
         cluster.run(2_000);
         assertThat(cluster.node(0).cluster.status().lostCopies().get(0))
                 .isEqualTo(new LostCopies(List.of(1), List.of(0)));
-        assertThat(cluster.node(0).cluster.recover()).isTrue();
+        assertThat(cluster.node(0).cluster.recover(1)).isTrue();
         cluster.loaded = true;
         cluster.awaitProgress();
         assertThat(cluster.await(gone).gone()).containsExactly(2);
@@ -69,7 +101,7 @@ class LostCopiesTest {
         cluster.run(3_000);
 
         cluster.histories.get(0).subList(kept, cluster.entries()).clear();
-        assertThat(cluster.node(3).cluster.recover()).isTrue();
+        assertThat(cluster.node(3).cluster.recover(1)).isTrue();
         cluster.loaded = true;
         cluster.awaitSettled(0);
         assertThat(cluster.node(0).directory.settings().toStringUtf8()).isEqualTo("third");
@@ -82,7 +114,7 @@ class LostCopiesTest {
         loseDisks(cluster, 0, 1, 2);
         assertThat(cluster.node(3).cluster.status().lostCopies().get(0))
                 .isEqualTo(new LostCopies(List.of(0, 1, 2), List.of()));
-        assertThat(cluster.node(3).cluster.recover()).isFalse();
+        assertThat(cluster.node(3).cluster.recover(1)).isFalse();
     }
 
     private static void quieten(ReplicationCluster cluster) {

@@ -7,8 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.testing.KnownBug;
 
 /** A disk from before the members changed. {@link Chain} fails these tests if two histories part. */
 class OldDirectoryTest {
@@ -58,6 +60,45 @@ class OldDirectoryTest {
         cluster.awaitSettled(1);
         assertThat(cluster.node(0).directory.settings()).isEqualTo(ReplicationCluster.FIRST_SETTINGS);
         assertThat(cluster.node(1).directory.settings()).isEqualTo(ReplicationCluster.FIRST_SETTINGS);
+    }
+
+    @Test
+    @KnownBug("with no --peer and no caller in reach, such a disk is the very same as that of a cluster of one")
+    void aFounderThatIsCutOffAndGivenNoPeersConfirmsNothing() {
+        ReplicationCluster cluster = grownWithTheFoundersFirstDisk();
+        cluster.loaded = false;
+        cluster.world.network().partition(List.of(cluster.machine(0)), cluster.others(0));
+        cluster.start(0, List.of());
+        cluster.run(10_000);
+        assertThat(cluster.node(0).chains.get(0).replica.ready()).isFalse();
+    }
+
+    @Test
+    void aLoneControllerWaitsForNoPeerThatItsRestoreLeftOut() {
+        ReplicationCluster cluster = new ReplicationCluster(1, 0, List.of(List.of()));
+        Machine restored = cluster.newMachine();
+        List<Address> peers = List.of(
+                ReplicationCluster.member(1).peerAddress(),
+                ReplicationCluster.member(2).peerAddress());
+        Cluster.create(
+                restored.boot(),
+                ReplicationCluster.FOLDER,
+                0,
+                List.of(ReplicationCluster.member(0)),
+                List.of(peers.get(0).toString()),
+                ReplicationCluster.FIRST_SETTINGS,
+                List.of(List.of()));
+        cluster.run(200);
+        restored.kill();
+        cluster.start(0, peers);
+        cluster.run(3_000);
+        assertThat(cluster.node(0).cluster.awaitedPeers()).containsExactly(peers.get(1));
+
+        restored.kill();
+        cluster.start(0, peers.subList(0, 1));
+        cluster.awaitProgress();
+        assertThat(cluster.node(0).cluster.formerPeers())
+                .containsExactly(peers.get(0).toString());
     }
 
     @ParameterizedTest

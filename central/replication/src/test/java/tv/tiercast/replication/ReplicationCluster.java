@@ -97,7 +97,7 @@ final class ReplicationCluster {
                 .toList();
         for (int id = 0; id < founders; id++) {
             Machine machine = newMachine();
-            Cluster.create(machine.boot(), FOLDER, id, members, FIRST_SETTINGS, snapshots);
+            Cluster.create(machine.boot(), FOLDER, id, members, List.of(), FIRST_SETTINGS, snapshots);
             world.runFor(Duration.ofMillis(200));
             machine.kill();
         }

@@ -25,6 +25,10 @@ import tv.tiercast.controller.operator.Settings;
                     + " them. Each site hands back its ledger, its own settings and the channels."
         })
 public final class RestoreCommand implements Runnable {
+    private static final String LOSS =
+            "Of the changes since the backup, sites hand back what they hold. The rest is lost: new API tokens, changes to"
+                    + " the controllers, audit entries, and whatever no site had heard of, such as a pending budget.";
+
     @Parameters(paramLabel = "FILE", description = "What 'tiercast backup' wrote.")
     private Path file;
 
@@ -61,21 +65,21 @@ public final class RestoreCommand implements Runnable {
     @Override
     public void run() {
         Backup.Builder backup = JsonFiles.read(file, Backup.newBuilder());
-        List<ControllerAddresses> kept = backup.getControllersList().stream()
-                .filter(each -> !without.contains(each.getId()))
-                .toList();
-        Settings restored = ClusterInit.restore(
-                keys, data, backup.clearControllers().addAllControllers(kept).build(), revoked, keptTokens);
+        Settings restored = ClusterInit.restore(keys, data, backup.build(), without, revoked, keptTokens);
         spec.commandLine()
                 .getOut()
                 .println("Created " + data + " from the backup of " + Screen.time(backup.getWallMs())
                         + ", for controllers "
-                        + kept.stream().map(ControllerAddresses::getId).toList());
+                        + backup.getControllersList().stream()
+                                .map(ControllerAddresses::getId)
+                                .filter(id -> !without.contains(id))
+                                .toList());
         if (backup.hasMayLack()) {
             spec.commandLine()
                     .getOut()
                     .println("The backup was taken without a quorum, and may lack " + backup.getMayLack() + ".");
         }
+        spec.commandLine().getOut().println(LOSS);
         RestoredAccess.warnings(restored).forEach(spec.commandLine().getOut()::println);
     }
 }

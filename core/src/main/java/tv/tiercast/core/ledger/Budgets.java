@@ -112,19 +112,38 @@ public final class Budgets {
         Budget next = budget;
         Declaration taken = declaration;
         if (declaration.getWithdrawn()) {
-            int reading = indexOf(budget, readingOf(declaration.getSource()));
-            if (reading >= 0 && !budget.getDeclarations(reading).getWithdrawn()) {
-                next = budget.toBuilder()
+            next = endReading(budget, declaration.getSource());
+            if (next.equals(budget) && (before == null || before.getWithdrawn())) {
+                taken = declaration.toBuilder().setFoundNothing(true).build();
+            }
+        } else if (before != null
+                && !declaration.getLinkReading()
+                && withdrewWallMs(before) > declaration.getWithdrewWallMs()) {
+            taken = declaration.toBuilder()
+                    .setWithdrewWallMs(withdrewWallMs(before))
+                    .build();
+        }
+        // The withdrawal of a reading is kept even at a full site.
+        return !next.equals(budget) || SourceQuota.objection(budget, taken) == null ? declare(next, taken) : budget;
+    }
+
+    /** Withdraws the source's link reading, if it has one. */
+    public static Budget endReading(Budget budget, String source) {
+        int reading = indexOf(budget, readingOf(source));
+        return reading < 0 || budget.getDeclarations(reading).getWithdrawn()
+                ? budget
+                : budget.toBuilder()
                         .setDeclarations(
                                 reading,
                                 budget.getDeclarations(reading).toBuilder().setWithdrawn(true))
                         .build();
-            } else if (before == null || before.getWithdrawn()) {
-                taken = declaration.toBuilder().setFoundNothing(true).build();
-            }
-        }
-        // The withdrawal of a reading is kept even at a full site.
-        return !next.equals(budget) || SourceQuota.objection(budget, taken) == null ? declare(next, taken) : budget;
+    }
+
+    /** An expiry is no withdrawal, and ends no reading. */
+    private static long withdrewWallMs(Declaration newest) {
+        return newest.getWithdrawn() && newest.getExpiresWallMs() == 0
+                ? newest.getMadeWallMs()
+                : newest.getWithdrewWallMs();
     }
 
     /** As {@link #take}, but one that finds no room is noted, so that no copy of it is taken once there is room. */

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import tv.tiercast.config.network.NetworkDiff;
 import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.CodecRule;
@@ -80,7 +82,7 @@ public final class ConfigCalls {
                 next.site(site).getUplinkKbps()));
         return ConfigPreview.newBuilder()
                 .setBaseVersion(present.config().getVersion())
-                .addAllChanges(NetworkDiff.between(present.config(), next.config()))
+                .addAllChanges(changes(settings, next.config()))
                 .setImpact(replanner.impact(present, affected, sameLineup ? present.lineup() : next.lineup(), budget))
                 .build();
     }
@@ -89,7 +91,7 @@ public final class ConfigCalls {
     public ConfigVersion apply(ConfigChange change, String who) {
         Settings before = backend.settings();
         NetworkConfig next = target(change, before);
-        List<String> changes = NetworkDiff.between(before.getConfig(), next);
+        List<String> changes = changes(before, next);
         if (changes.isEmpty()) {
             return describe(before.getConfig(), before);
         }
@@ -100,6 +102,19 @@ public final class ConfigCalls {
             return SettingsEdits.trimmed(SettingsEdits.withConfig(settings, next));
         });
         return describe(after.getConfig(), after);
+    }
+
+    /** An entry that equals the restored one is a change too, while its site may hold a later one. */
+    private static List<String> changes(Settings settings, NetworkConfig next) {
+        List<String> changes = new ArrayList<>();
+        SiteSet inDoubt = SiteOrigins.inDoubt(settings);
+        if (inDoubt.size() > 0) {
+            changes.add(
+                    "sites " + inDoubt + " have not reported since the controllers lost history: this network replaces"
+                            + " any later uplinks, devices, policy and versions of its channels that they hold");
+        }
+        changes.addAll(NetworkDiff.between(settings.getConfig(), next));
+        return changes;
     }
 
     private NetworkConfig target(ConfigChange change, Settings settings) {

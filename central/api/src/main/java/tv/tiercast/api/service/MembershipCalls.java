@@ -75,7 +75,8 @@ public final class MembershipCalls {
                                 backend.settings(),
                                 access -> access.clearAudit().addAllAudit(trail))
                         .toBuilder()
-                        .clearRestoredDeclarations();
+                        .clearRestoredDeclarations()
+                        .addAllFormerPeers(backend.cluster().formerPeers());
         answers.forEach(
                 answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()));
         audit.note(who, "backup", parts.mayLack().isEmpty() ? "" : "without a quorum");

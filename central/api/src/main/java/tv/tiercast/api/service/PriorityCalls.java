@@ -12,6 +12,7 @@ import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.ViewerTrace;
@@ -80,10 +81,11 @@ public final class PriorityCalls {
         return audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
             PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
             if (overrides.get(viewer) == null) {
-                if (ruling == null) {
+                if (ruling != null) {
+                    requireRoom(settings, overrides);
+                } else if (!SiteOrigins.isUnheard(settings, site)) {
                     throw ApiException.notFound("there is no override for " + subject);
                 }
-                requireRoom(settings, overrides);
             }
             return SettingsEdits.withOverride(settings, site, viewer, ruling);
         });

@@ -3,6 +3,7 @@ package tv.tiercast.api.setup;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.Backup;
@@ -50,7 +51,12 @@ public final class ClusterInit {
 
     /** Founds a cluster with a backup's settings and budgets. It then adopts the ledgers that the sites hold. */
     public static Settings restore(
-            Path controllerKeys, Path data, Backup backup, List<String> revokedTokens, List<String> keptTokens) {
+            Path controllerKeys,
+            Path data,
+            Backup backup,
+            List<Integer> without,
+            List<String> revokedTokens,
+            List<String> keptTokens) {
         Settings settings;
         try {
             settings = Settings.parseFrom(backup.getSettings());
@@ -60,10 +66,19 @@ public final class ClusterInit {
         if (!MembershipCalls.checksum(backup.getSettings()).equals(backup.getSettingsSha256())) {
             throw new BadInputException("the backup is damaged: its settings do not match their checksum");
         }
-        Settings restored =
-                RestoredAccess.of(Generations.restored(settings), backup.getWallMs(), revokedTokens, keptTokens);
-        create(controllerKeys, data, backup.getControllersList(), backup.getShards(), restored);
-        return restored;
+        Settings.Builder restored =
+                RestoredAccess.of(Generations.restored(settings), backup.getWallMs(), revokedTokens, keptTokens)
+                        .toBuilder();
+        List<ControllerAddresses> kept = new ArrayList<>();
+        for (ControllerAddresses controller : backup.getControllersList()) {
+            if (without.contains(controller.getId())) {
+                restored.addFormerPeers(controller.getPeers());
+            } else {
+                kept.add(controller);
+            }
+        }
+        create(controllerKeys, data, kept, backup.getShards(), restored.build());
+        return restored.build();
     }
 
     /** The number in the name on a controller's certificate. */

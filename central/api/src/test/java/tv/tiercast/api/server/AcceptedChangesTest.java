@@ -87,8 +87,8 @@ class AcceptedChangesTest {
             Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
             cluster.start(
                     folder.resolve("restored"),
-                    (id, data) ->
-                            ClusterInit.restore(cluster.keys.controllerKeys(id), data, backup, List.of(), List.of()));
+                    (id, data) -> ClusterInit.restore(
+                            cluster.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
             ThreeControllers.await(() -> state().equals(before));
         }
     }

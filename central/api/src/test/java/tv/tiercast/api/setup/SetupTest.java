@@ -77,7 +77,8 @@ class SetupTest {
                 .setSettings(Settings.newBuilder().setRevision(3).build().toByteString())
                 .setSettingsSha256(MembershipCalls.checksum(ByteString.EMPTY))
                 .build();
-        assertThatThrownBy(() -> ClusterInit.restore(folder, folder.resolve("data"), altered, List.of(), List.of()))
+        assertThatThrownBy(() ->
+                        ClusterInit.restore(folder, folder.resolve("data"), altered, List.of(), List.of(), List.of()))
                 .hasMessageContaining("the backup is damaged");
     }
 }

@@ -44,8 +44,6 @@ public final class ClusterOperator implements Operator {
     private final List<Supplier<HealthCheck>> addedChecks = new CopyOnWriteArrayList<>();
     private final Map<Integer, NodeVitals> heardVitals = new ConcurrentHashMap<>();
     private volatile @Nullable Running running;
-    /** The one in which an operator last accepted a loss. */
-    private volatile long recoveredGeneration = -1;
 
     /** Starts at random, so that an answer meant for an earlier run matches no call of this one. */
     private long nextCall;
@@ -89,14 +87,9 @@ public final class ClusterOperator implements Operator {
                 new QueryCalls(loop, node, vitals::isUnserved));
     }
 
-    /** An operator has let shards go on from their last copies. Any thread may call it. */
-    public void onRecovery() {
-        recoveredGeneration = settings().getGeneration();
-    }
-
-    /** Whether no generation has begun since. */
+    /** Whether shards were let go on from their last copies, and no generation has begun since. */
     public boolean isRecovering(Settings settings) {
-        return settings.getGeneration() == recoveredGeneration;
+        return settings.getGeneration() < cluster.recoveryMark();
     }
 
     /** Takes a replica's answer, on any thread. */
@@ -120,7 +113,7 @@ public final class ClusterOperator implements Operator {
     @Override
     public CompletableFuture<Boolean> updateSettings(Settings next) {
         // Its versions may be those of changes that were lost.
-        if (isRecovering(next)) {
+        if (isRecovering(next) || next.getGenerationDue()) {
             return CompletableFuture.failedFuture(
                     new OperationFailedException("the cluster is still being recovered; nothing was changed"));
         }

@@ -59,6 +59,11 @@ final class Announcements {
             if (settings.hasRestoredFrom()) {
                 frame.setRestoredFrom(settings.getRestoredFrom());
             }
+            if (settings.hasUnheardCatalog()) {
+                frame.getLostCatalogsBuilder()
+                        .setAfter(settings.getUnheardCatalog().getFromVersion())
+                        .setBefore(settings.getGeneration());
+            }
         }
         return frame.build().toByteArray();
     }

@@ -32,6 +32,7 @@ public final class SettingsEdits {
                 .setConfig(config.toBuilder().setVersion(1))
                 .addTicketKeys(masterKey)
                 .setTicketKeysVersion(1)
+                .setDatedVersion(1)
                 .setFounding(Hashing.sha256().hashBytes(config.toByteArray()).asLong())
                 .setAccess(access)
                 .build();
@@ -42,8 +43,10 @@ public final class SettingsEdits {
         NetworkConfig next = config.toBuilder()
                 .setVersion(settings.getConfig().getVersion() + 1)
                 .build();
-        return keepingForRollback(SiteOrigins.onConfig(settings, next).build())
+        return keepingForRollback(LostChannels.onConfig(SiteOrigins.onConfig(SiteOrigins.dated(settings), next), next)
+                        .build())
                 .setConfig(next)
+                .setDatedVersion(next.getVersion())
                 .clearRestoredFrom()
                 .build();
     }
@@ -73,6 +76,11 @@ public final class SettingsEdits {
         return settings.hasRestoredFrom()
                 ? settings.getRestoredFrom()
                 : settings.getConfig().getVersion();
+    }
+
+    /** Whether a catalog that was applied as that version may hold something that the settings lack. */
+    public static boolean mayLackCatalog(Settings settings, long version) {
+        return version > catalogVersion(settings) || LostChannels.mayBeIn(version, settings);
     }
 
     public static PriorityOverrides overridesOf(Settings settings, int site) {
@@ -121,6 +129,12 @@ public final class SettingsEdits {
                 .addAllLostTicketKeys(Iterables.filter(settings.getLostTicketKeysList(), other -> other != id))
                 .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
                 .build();
+    }
+
+    /** Once the list of retired keys is full, it takes none from before them all. */
+    public static boolean wouldRememberRetired(Settings settings, int id) {
+        return settings.getRetiredTicketKeysCount() < KEPT_RETIRED_KEYS
+                || settings.getRetiredTicketKeysList().stream().anyMatch(key -> key.getId() < id);
     }
 
     /** The numbers of the keys whose tickets work, rising. */

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.runtime.SiteSet;
 
 /** Keeps each site's {@link SiteOrigin}, by which its copy of its settings and the controllers' are told apart. */
 public final class SiteOrigins {
@@ -40,6 +41,21 @@ public final class SiteOrigins {
         origins.put(site, origin.build());
     }
 
+    /** At a further loss. The lost controllers may since have heard the sites, and sent them the rulings that were waiting. */
+    public static void ageRulings(Map<Integer, SiteOrigin> origins, long keysVersion) {
+        origins.replaceAll((site, origin) -> {
+            UnheardOverrides unheard = origin.getUnheard();
+            return unheard.getEditedViewersCount() == 0
+                    ? origin
+                    : origin.toBuilder()
+                            .setUnheard(unheard.toBuilder()
+                                    .clearEditedViewers()
+                                    .addAllEarlierViewers(unheard.getEditedViewersList())
+                                    .setEarlierKeysVersion(keysVersion))
+                            .build();
+        });
+    }
+
     public static Map<Integer, Long> overridesVersions(Settings settings) {
         Map<Integer, Long> versions = new HashMap<>();
         settings.getOverridesList().forEach(row -> versions.put(row.getSite(), row.getVersion()));
@@ -53,16 +69,52 @@ public final class SiteOrigins {
         return sites;
     }
 
-    /** Dates the sites whose entries an operator changes. They get their new copies with their ticket keys. */
+    /** Whether a controller of 0.4.0 made the configuration, and so noted no site's change. */
+    public static boolean isUndated(Settings settings) {
+        return settings.getDatedVersion() != settings.getConfig().getVersion();
+    }
+
+    /** Takes every entry of an undated configuration as new in it, and has the sites sent their copies. */
+    public static Settings dated(Settings settings) {
+        if (!isUndated(settings)) {
+            return settings;
+        }
+        long version = settings.getConfig().getVersion();
+        Map<Integer, SiteOrigin> origins = of(settings);
+        for (int site : Sets.union(
+                        origins.keySet(), sitesOf(settings.getConfig()).keySet())
+                .immutableCopy()) {
+            origins.put(site, edit(origins, site).setConfigVersion(version).build());
+        }
+        return in(settings, origins)
+                .setDatedVersion(version)
+                .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
+                .build();
+    }
+
+    /** Whether the site may hold later settings than the controllers have. */
+    public static boolean isUnheard(Settings settings, int site) {
+        return edit(of(settings), site).hasUnheard();
+    }
+
+    /** The sites whose entries are from before a loss, and may yet be replaced by later ones that they hold. */
+    public static SiteSet inDoubt(Settings settings) {
+        return SiteSet.of(settings.getSiteOriginsList().stream()
+                .filter(origin -> origin.hasUnheard() && origin.getConfigVersion() < settings.getGeneration())
+                .mapToInt(SiteOrigin::getSite));
+    }
+
+    /** Dates the sites whose entries an operator changes, or states again while they are in doubt. They get their new copies with their ticket keys. */
     static Settings.Builder onConfig(Settings settings, NetworkConfig next) {
         Map<Integer, SiteConfig> before = sitesOf(settings.getConfig());
         Map<Integer, SiteConfig> after = sitesOf(next);
-        if (before.equals(after)) {
+        SiteSet inDoubt = inDoubt(settings);
+        if (before.equals(after) && inDoubt.size() == 0) {
             return settings.toBuilder();
         }
         Map<Integer, SiteOrigin> origins = of(settings);
         for (int site : Sets.union(before.keySet(), after.keySet())) {
-            if (!Objects.equals(before.get(site), after.get(site))) {
+            if (inDoubt.contains(site) || !Objects.equals(before.get(site), after.get(site))) {
                 origins.put(
                         site,
                         edit(origins, site).setConfigVersion(next.getVersion()).build());

@@ -22,7 +22,7 @@ public final class Generations {
 
     /** A backup's settings as a restored cluster starts with them. They read no clock, so every founder's are alike. */
     public static Settings restored(Settings backedUp) {
-        return begin(backedUp, 0, 0, 0).toBuilder()
+        return begin(SiteOrigins.dated(backedUp), 0, 0, 0).toBuilder()
                 .setRevision(1)
                 .setGenerationDue(true)
                 .setRecovered(false)
@@ -36,12 +36,15 @@ public final class Generations {
         long generation = byClock > used ? byClock : used + GAP;
         Map<Integer, SiteOrigin> origins = SiteOrigins.of(settings);
         Map<Integer, Long> overrides = SiteOrigins.overridesVersions(settings);
+        SiteOrigins.ageRulings(origins, settings.getTicketKeysVersion());
         for (SiteConfig site : settings.getConfig().getSitesList()) {
             SiteOrigins.await(origins, site.getId(), generation, overrides.getOrDefault(site.getId(), 0L));
         }
         return SiteOrigins.in(settings, origins)
                 .setGeneration(generation)
+                .setDatedVersion(generation)
                 .setGenerationDue(false)
+                .clearUnheardCatalog()
                 .setRecovered(!settings.getGenerationDue())
                 .setRestoredFrom(SettingsEdits.catalogVersion(settings))
                 .setConfig(settings.getConfig().toBuilder().setVersion(generation))

@@ -1,13 +1,13 @@
 package tv.tiercast.controller.restore;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.operator.LostChannels;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
@@ -45,8 +45,11 @@ final class HandBack {
     }
 
     void takeCatalog(NetworkConfig kept) {
-        long known = catalog == null ? SettingsEdits.catalogVersion(before) : catalog.getVersion();
-        catalog = kept.getVersion() > known ? kept : catalog;
+        if (catalog == null
+                ? SettingsEdits.mayLackCatalog(before, kept.getVersion())
+                : kept.getVersion() > catalog.getVersion()) {
+            catalog = kept;
+        }
     }
 
     void takeSite(SiteSettings kept, ViewerOverrides keptOverrides) {
@@ -63,7 +66,7 @@ final class HandBack {
                     origin.setAwaitedIn(ours == null ? before.getGeneration() : origin.getAwaitedIn())
                             .build());
         }
-        takeOverrides(origin.build(), kept.getOverridesVersion(), new PriorityOverrides(keptOverrides));
+        takeOverrides(origin.build(), kept, new PriorityOverrides(keptOverrides));
         keys.add(kept);
     }
 
@@ -76,7 +79,9 @@ final class HandBack {
     /** @param random must be unpredictable */
     Settings result(LongSupplier random) {
         NetworkConfig present = before.getConfig();
-        NetworkConfig config = (catalog == null ? present : catalog)
+        NetworkConfig config = (catalog == null
+                        ? present
+                        : isOverruled(catalog) ? LostChannels.addTo(before, catalog) : catalog)
                 .toBuilder()
                         .setVersion(present.getVersion())
                         .clearSites()
@@ -88,11 +93,17 @@ final class HandBack {
                 ? SettingsEdits.keepingForRollback(before).build()
                 : before;
         Settings.Builder next = SiteOrigins.in(kept, origins).clearOverrides().addAllOverrides(overrides.values());
-        if (changed || catalog != null) {
+        if (catalog != null && isOverruled(catalog)) {
+            next.getUnheardCatalogBuilder().setFromVersion(catalog.getVersion());
+            if (changed) {
+                next.clearRestoredFrom();
+            }
+        } else if (changed || catalog != null) {
             next.setRestoredFrom(catalog == null ? SettingsEdits.catalogVersion(before) : catalog.getVersion());
         }
         if (changed) {
             next.setConfig(config.toBuilder().setVersion(present.getVersion() + 1));
+            next.setDatedVersion(next.getConfig().getVersion());
             note(next, "config apply", describeConfig(), next.getConfig().getVersion());
         }
         if (!changedSites.isEmpty()) {
@@ -113,13 +124,17 @@ final class HandBack {
     }
 
     /** What an operator has ruled since the loss goes on top. */
-    private void takeOverrides(SiteOrigin origin, long keptVersion, PriorityOverrides kept) {
+    private void takeOverrides(SiteOrigin origin, SiteSettings copy, PriorityOverrides kept) {
+        long keptVersion = copy.getOverridesVersion();
         int site = origin.getSite();
         SiteOverrides ours = overrides.getOrDefault(site, SiteOverrides.getDefaultInstance());
         if (keptVersion <= (origin.hasUnheard() ? origin.getUnheard().getFromVersion() : ours.getVersion())) {
             return;
         }
-        List<Long> edited = origin.getUnheard().getEditedViewersList();
+        Set<Long> edited = new TreeSet<>(origin.getUnheard().getEditedViewersList());
+        if (copy.getKeysVersion() < origin.getUnheard().getEarlierKeysVersion()) {
+            edited.addAll(origin.getUnheard().getEarlierViewersList());
+        }
         PriorityOverrides ruled = new PriorityOverrides(ours.getOverrides());
         PriorityOverrides merged = kept;
         for (long viewer : edited) {
@@ -142,12 +157,18 @@ final class HandBack {
                         .build());
     }
 
+    /** Whether an operator has applied a network since the loss. */
+    private boolean isOverruled(NetworkConfig kept) {
+        return LostChannels.mayBeIn(kept.getVersion(), before);
+    }
+
     private String describeConfig() {
         String ofSites = changedSites.isEmpty() ? "" : "the entries that sites " + setOf(changedSites) + " had kept";
         return catalog == null
                 ? ofSites
-                : "the channels, devices and policy of the lost version " + catalog.getVersion()
-                        + ", which an agent had kept" + (ofSites.isEmpty() ? "" : ", and " + ofSites);
+                : (isOverruled(catalog) ? "the further channels" : "the channels, devices and policy")
+                        + " of the lost version " + catalog.getVersion() + ", which an agent had kept"
+                        + (ofSites.isEmpty() ? "" : ", and " + ofSites);
     }
 
     private static SiteSet setOf(Set<Integer> sites) {

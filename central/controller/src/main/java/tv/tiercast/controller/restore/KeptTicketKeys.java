@@ -1,5 +1,6 @@
 package tv.tiercast.controller.restore;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,8 +31,10 @@ final class KeptTicketKeys {
         TreeSet<Integer> known = new TreeSet<>(working);
         settings.getRetiredTicketKeysList().forEach(key -> known.add(key.getId()));
         // A key from before all that we remember was retired long ago.
-        List<Integer> lost = made.stream()
+        // One that is retired is noted all the same, as a site that was away may still name it as working.
+        List<Integer> lost = Sets.union(made, retired).stream()
                 .filter(id -> id > known.first() && !known.contains(id))
+                .filter(id -> !retired.contains(id) || SettingsEdits.wouldRememberRetired(settings, id))
                 .toList();
         List<Integer> ended = Stream.concat(working.stream(), lost.stream())
                 .filter(retired::contains)
@@ -44,7 +47,9 @@ final class KeptTicketKeys {
         masters.removeIf(key -> retired.contains(key.getId()));
         // The operator has rotated away from any key that is older than a lost one.
         if (masters.isEmpty()
-                || lost.stream().anyMatch(id -> id > MasterKeys.newest(masters).getId())) {
+                || lost.stream()
+                        .anyMatch(id -> !retired.contains(id)
+                                && id > MasterKeys.newest(masters).getId())) {
             masters.add(MasterKeys.generate(SettingsEdits.nextTicketKeyId(next), random));
         }
         for (int id : ended) {

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.operator.LostChannels;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
@@ -68,7 +69,8 @@ public final class LostSettings {
 
     public void onCatalog(SealedCatalog offer, String agent) {
         Settings settings = operator.settings();
-        if (offer.getConfig().getVersion() < SettingsEdits.catalogVersion(settings)) {
+        long version = offer.getConfig().getVersion();
+        if (version < SettingsEdits.catalogVersion(settings) && !LostChannels.mayBeIn(version, settings)) {
             return;
         }
         if (!Seals.isGenuine(offer, settings)) {
@@ -136,7 +138,7 @@ public final class LostSettings {
         if (sites.containsKey(offer.getSite())) {
             return true;
         }
-        if (offer.getAdopt().getConfigVersion() <= SettingsEdits.catalogVersion(settings)) {
+        if (!SettingsEdits.mayLackCatalog(settings, offer.getAdopt().getConfigVersion())) {
             return false;
         }
         // A version above ours may also be one that an earlier generation gave to the same catalog.

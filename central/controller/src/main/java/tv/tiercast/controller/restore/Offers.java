@@ -25,12 +25,14 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
     /** The very same settings, if they lack nothing. */
     Settings addTo(Settings settings, long wallMs, LongSupplier random) {
         Map<Integer, SiteSettings> genuine = open(settings);
-        Settings begun = begun(settings, genuine, wallMs);
+        Settings begun = begun(SiteOrigins.dated(settings), genuine, wallMs);
         HandBack handBack = new HandBack(begun);
         for (SealedCatalog catalog : catalogs) {
             // An agent of 0.4.0 does not say whose catalog it has kept.
             if (catalog.getFounding() == settings.getFounding()
-                    || (catalog.getFounding() == 0 && settings.hasRestoredFrom() && !settings.getRecovered())) {
+                    || (catalog.getFounding() == 0
+                            && (settings.hasRestoredFrom() || settings.hasUnheardCatalog())
+                            && !settings.getRecovered())) {
                 handBack.takeCatalog(catalog.getConfig());
             }
         }

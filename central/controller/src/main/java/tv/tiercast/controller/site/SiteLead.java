@@ -279,6 +279,10 @@ public final class SiteLead {
         return planner.plan(ledger, host.node().fleet().lineup(), measurements(commitMs), work, siteNowMs);
     }
 
+    private long unreportedIn(ClusterView fleet) {
+        return site.isUnreported() ? fleet.settings().getGeneration() : 0;
+    }
+
     private Budget wantedBudget(ClusterView fleet, long wallMs) {
         Ledger ledger = site.ledger();
         Budget budget = inFlight.budget();
@@ -288,7 +292,9 @@ public final class SiteLead {
         if (fleet.lineup().version() >= ledger.configVersion()) {
             budget = Budgets.withBase(budget, fleet.baseKbps(site.id()));
         }
-        budget = Budgets.expire(site.declarations.addTo(withSitesReading(budget)), wallMs);
+        budget = withSitesReading(budget);
+        budget = Budgets.expire(
+                AdoptedBudget.marked(budget, site.declarations.addTo(budget), unreportedIn(fleet)), wallMs);
         // Only readings need the share, so it starts no record at a site that has none.
         if (fleet.lineup().version() >= ledger.configVersion()
                 && (Budgets.hasReading(budget) || !budget.equals(inFlight.budget()))) {
@@ -323,7 +329,7 @@ public final class SiteLead {
         ClusterView fleet = host.node().fleet();
         Ledger adopted = Ledger.fromSnapshot(snapshot);
         Budget budget =
-                AdoptedBudget.of(adopted.budget(), wantedBudget(fleet, 0).getDeclarationsList());
+                AdoptedBudget.of(adopted.budget(), wantedBudget(fleet, 0).getDeclarationsList(), unreportedIn(fleet));
         budget = Budgets.withBase(Budgets.expire(budget, wallMs), fleet.baseKbps(site.id()));
         budget = Budgets.withUplink(budget, fleet.uplinkKbps(site.id()));
         planner = new SitePlanner();

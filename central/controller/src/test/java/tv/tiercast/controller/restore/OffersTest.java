@@ -13,6 +13,7 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TicketKey;
@@ -65,8 +66,9 @@ class OffersTest {
     @Test
     void noCatalogReplacesOneThatAnOperatorHasAppliedSince() {
         Settings applied = SettingsEdits.withConfig(restored, network(4, 5_000));
-        assertThat(withCatalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)), applied))
-                .isEqualTo(applied);
+        assertThat(withCatalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)), applied)
+                        .getConfig())
+                .isEqualTo(applied.getConfig());
     }
 
     @Test
@@ -95,12 +97,50 @@ class OffersTest {
     }
 
     @Test
-    void anOperatorsLaterChangeCountsOnlyForTheSitesThatItTouched() {
-        Settings lost = SettingsEdits.withConfig(backedUp, network(2, 100_000, 7_000));
-        Settings applied = SettingsEdits.withConfig(restored, network(3, 5_000, 8_000));
-        assertThat(withSiteOf(lost, 1, withSiteOf(lost, 0, applied)).getConfig().getSitesList())
+    void anOperatorsLaterNetworkDecidesEverySiteThatItNamesAndNoOther() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(2, 100_000, 7_000, 6_000));
+        Settings taken = SettingsEdits.withConfig(restored, network(3, 5_000, 8_000));
+        for (int site = 0; site < 3; site++) {
+            taken = withSiteOf(lost, site, taken);
+        }
+        assertThat(taken.getConfig().getSitesList())
                 .extracting(SiteConfig::getUplinkKbps)
-                .containsExactly(100_000L, 8_000L);
+                .containsExactly(5_000L, 8_000L, 6_000L);
+    }
+
+    @Test
+    void channelsThatAnOperatorCouldNotSeeComeBackButNoneThatWasRemoved() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(4, 5_000));
+        Settings taken = withCatalogOf(lost, SettingsEdits.withConfig(restored, network(1, 5_000)));
+        assertThat(taken.getConfig().getChannelsList())
+                .extracting(ChannelConfig::getNumber)
+                .containsExactly(1, 3, 4);
+        assertThat(SettingsEdits.catalogVersion(taken))
+                .isEqualTo(taken.getConfig().getVersion());
+
+        Settings removed = SettingsEdits.withConfig(taken, network(1, 5_000));
+        assertThat(withCatalogOf(lost, removed)).isEqualTo(removed);
+    }
+
+    @Test
+    void aLostChannelStaysOutIfItsNameOrItsGroupHasBeenGivenToAnother() {
+        NetworkConfig later = network(5, 5_000);
+        NetworkConfig.Builder applied = network(2, 5_000).toBuilder();
+        applied.getChannelsBuilder(0).setName(later.getChannels(2).getName());
+        applied.getChannelsBuilder(1)
+                .getTiersBuilder(0)
+                .setAddress(later.getChannels(3).getTiers(1).getAddress() + 2);
+        Settings taken = withCatalogOf(
+                SettingsEdits.withConfig(backedUp, later), SettingsEdits.withConfig(restored, applied.build()));
+        assertThat(taken.getConfig().getChannelsList())
+                .extracting(ChannelConfig::getNumber)
+                .containsExactly(1, 2, 5);
+    }
+
+    @Test
+    void anOverrideThatIsClearedBeforeItsSiteHasReportedStaysCleared() {
+        Settings taken = withSiteOf(ruled(backedUp, 1, Priority.BASIC), 0, ruled(restored, 1, null));
+        assertThat(SettingsEdits.overridesOf(taken, 0)).isEqualTo(PriorityOverrides.NONE);
     }
 
     @Test
@@ -113,6 +153,27 @@ class OffersTest {
 
         Settings retired = SettingsEdits.withoutLostKey(taken, 2);
         assertThat(withSiteOf(rotated(backedUp), 0, retired)).isEqualTo(retired);
+    }
+
+    @Test
+    void aKeyThatOneSiteKnowsAsRetiredDoesNotComeBackFromAnotherThatWasAway() {
+        List<TicketKey> keys = List.of(FIRST_KEY, MasterKeys.generate(2, () -> 8), MasterKeys.generate(3, () -> 9));
+        Settings away = SettingsEdits.withTicketKeys(backedUp, keys.subList(0, 2));
+        Settings last = SettingsEdits.withTicketKeys(away, List.of(FIRST_KEY, keys.get(2)));
+        assertThat(SettingsEdits.ticketKeyIds(withSiteOf(away, 0, withSiteOf(last, 0, restored))))
+                .contains(3)
+                .doesNotContain(2);
+    }
+
+    @Test
+    void anEntryThatAnEarlierReleaseChangedIsHandedBackToo() {
+        Settings undated = backedUp.toBuilder()
+                .setConfig(network(2, 9_000).toBuilder().setVersion(2))
+                .build();
+        Settings lost = add(new Offers(false, List.of(), Map.of(), List.of()), undated);
+        assertThat(lost.getTicketKeysVersion()).isGreaterThan(undated.getTicketKeysVersion());
+        assertThat(withSiteOf(lost, 0, restored).getConfig().getSites(0).getUplinkKbps())
+                .isEqualTo(9_000);
     }
 
     @Test
@@ -141,8 +202,20 @@ class OffersTest {
     @Test
     void anOperatorsVersionStaysForARollbackWhenASiteHandsItsEntryBack() {
         Settings applied = SettingsEdits.withConfig(restored, network(3, 5_000));
-        Settings taken = withSiteOf(SettingsEdits.withConfig(backedUp, network(2, 9_000)), 0, applied);
+        Settings taken = withSiteOf(SettingsEdits.withConfig(backedUp, network(2, 5_000, 9_000)), 1, applied);
         assertThat(taken.getEarlierConfigsList()).contains(applied.getConfig());
+    }
+
+    @Test
+    void aRulingInABackupOfAnUnreportedSiteCountsOnlyIfTheSiteNeverHadIt() {
+        Settings first = ruled(backedUp, 1, Priority.BASIC);
+        Settings backup = ruled(restored, 1, Priority.PREMIUM);
+        Settings lost = ruled(withSiteOf(first, 0, backup), 1, PriorityOverrides.REVOKED);
+        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup));
+        assertThat(SettingsEdits.overridesOf(withSiteOf(lost, 0, again), 0).get(1))
+                .isEqualTo(PriorityOverrides.REVOKED);
+        assertThat(SettingsEdits.overridesOf(withSiteOf(first, 0, again), 0).get(1))
+                .isEqualTo(Priority.PREMIUM);
     }
 
     @Test

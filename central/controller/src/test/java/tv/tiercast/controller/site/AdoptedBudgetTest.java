@@ -46,6 +46,49 @@ class AdoptedBudgetTest {
                 .isEqualTo(3);
     }
 
+    @Test
+    void aReadingStaysWithdrawnThoughItsSourceHasDeclaredSince() {
+        Declaration.Builder reading = made(Budgets.readingOf("noc"), 5, 10).setLinkReading(true);
+        Budget sites = Budgets.take(Budgets.of(BASE_KBPS), reading.build());
+        Budget ours = Budgets.take(sites, made("noc", 1, 20).setWithdrawn(true).build());
+        ours = Budgets.take(ours, made("noc", 2, 30).setKbps(500).build());
+        assertThat(Budgets.effectiveKbps(AdoptedBudget.of(sites, ours.getDeclarationsList())))
+                .isEqualTo(500);
+
+        Budget later =
+                Budgets.take(sites, reading.setSequence(6).setMadeWallMs(25).build());
+        assertThat(Budgets.effectiveKbps(AdoptedBudget.of(later, ours.getDeclarationsList())))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aReadingThatOnlyTheSiteHoldsStaysWithdrawnToo() {
+        Budget sites = Budgets.take(
+                Budgets.of(BASE_KBPS),
+                made(Budgets.readingOf("noc"), 5, 10).setLinkReading(true).build());
+        Budget ours = Budgets.take(
+                Budgets.of(BASE_KBPS), made("noc", 1, 20).setWithdrawn(true).build());
+        ours = Budgets.take(ours, made("noc", 2, 30).setKbps(500).build());
+        assertThat(Budgets.effectiveKbps(AdoptedBudget.of(sites, ours.getDeclarationsList())))
+                .isEqualTo(500);
+    }
+
+    @Test
+    void aTurnThatWasBorrowedSinceTheLossFollowsTheSitesThoughItsClockWasAhead() {
+        Budget sites = Budgets.take(
+                Budgets.of(BASE_KBPS), made("noc", 7, 600).setKbps(500).build());
+        Budget restored = Budgets.of(BASE_KBPS);
+        Budget ours = AdoptedBudget.marked(
+                restored,
+                Budgets.take(restored, made("noc", 1, 30).setBorrowed(1).build()),
+                9);
+        assertThat(Budgets.effectiveKbps(AdoptedBudget.of(sites, ours.getDeclarationsList(), 9)))
+                .isEqualTo(3);
+        assertThat(AdoptedBudget.of(sites, ours.getDeclarationsList(), 10))
+                .as("out of a backup")
+                .isEqualTo(sites);
+    }
+
     private static Declaration.Builder made(String source, long sequence, long wallMs) {
         return Declaration.newBuilder()
                 .setSource(source)

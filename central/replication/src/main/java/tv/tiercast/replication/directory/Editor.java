@@ -83,6 +83,14 @@ public final class Editor {
         offerNext();
     }
 
+    /** Stops repeating an offer of new settings, whose numbers may be those of changes that were lost. */
+    public void giveUpSettings() {
+        if (offered != null && offered.getSettingsVersion() != current.getSettingsVersion()) {
+            giveUp();
+            offerNext();
+        }
+    }
+
     private void repeat() {
         while (!waiting.isEmpty() && loop.nowMs() >= waiting.element().deadlineMs()) {
             giveUp();

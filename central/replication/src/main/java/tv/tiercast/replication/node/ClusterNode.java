@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +81,8 @@ public final class ClusterNode implements Cluster {
         NodeFolder folder = NodeFolder.open(platform, settings);
         store = folder.store();
         roster = new Roster(settings.id());
-        folder.directory().ifPresent(roster::adopt);
+        folder.file().map(DirectoryFile::getDirectory).ifPresent(roster::adopt);
+        folder.file().map(DirectoryFile::getRecoveryMark).ifPresent(roster::raiseRecoveryMark);
         check = new DirectoryCheck(settings.id(), settings.peers(), roster);
         mesh = new Mesh(platform, settings.id(), settings.routes(), new Peers());
         editor = new Editor(mesh.loopOf(NO_SHARD), platform::randomLong, this::offer);
@@ -134,7 +136,13 @@ public final class ClusterNode implements Cluster {
 
     @Override
     public CompletableFuture<Boolean> updateSettings(long expectedVersion, ByteString newer) {
-        return edit(Edit.settings(expectedVersion, newer), Editor.Outcome::changed);
+        long mark = recoveryMark();
+        Edit edit = (now, next) -> {
+            if (mark == recoveryMark()) {
+                Edit.settings(expectedVersion, newer).apply(now, next);
+            }
+        };
+        return edit(edit, Editor.Outcome::changed);
     }
 
     @Override
@@ -163,17 +171,32 @@ public final class ClusterNode implements Cluster {
     }
 
     @Override
-    public boolean recover() {
+    public boolean recover(long mark) {
         Map<Integer, ClusterStatus.LostCopies> lost = reports.lostCopies(id(), shards.status(), roster);
         lost.values().removeIf(copies -> copies.survivors().isEmpty());
-        lost.forEach((shard, copies) -> {
+        lost.keySet().forEach(shard -> {
             PeerMessage word = PeerMessage.newBuilder()
                     .setShard(shard)
                     .setVoteThoughEmpty(true)
+                    .setRecoveryMark(mark)
                     .build();
-            copies.empty().forEach(id -> route(id, word));
+            roster.directory().members().forEach(member -> route(member.id(), word));
         });
         return !lost.isEmpty();
+    }
+
+    @Override
+    public long recoveryMark() {
+        return roster.recoveryMark();
+    }
+
+    @Override
+    public List<String> formerPeers() {
+        DirectoryState state = roster.state();
+        Stream<String> gone = state.getMembersList().stream()
+                .filter(member -> state.getGoneList().contains(member.getId()))
+                .map(DirectoryState.Controller::getPeerAddress);
+        return Stream.concat(state.getFormerPeersList().stream(), gone).toList();
     }
 
     @Override
@@ -292,8 +315,7 @@ public final class ClusterNode implements Cluster {
             return;
         }
         roster.adopt(newer);
-        store.saveDirectory(
-                DirectoryFile.newBuilder().setMember(id()).setDirectory(newer).build());
+        store.saveDirectory(fileOf(newer));
         if (known == 0) {
             listen();
         }
@@ -301,6 +323,25 @@ public final class ClusterNode implements Cluster {
             publish();
         } else {
             beginOnce();
+        }
+    }
+
+    private DirectoryFile fileOf(DirectoryState directory) {
+        return DirectoryFile.newBuilder()
+                .setMember(id())
+                .setDirectory(directory)
+                .setRecoveryMark(recoveryMark())
+                .build();
+    }
+
+    /** Only a controller that has a directory is linked to members, and so hears of a mark. */
+    private void onRecoveryMark(long mark) {
+        if (roster.raiseRecoveryMark(mark)) {
+            editor.giveUpSettings();
+            store.saveDirectory(fileOf(roster.state()));
+            if (begun) {
+                requireNonNull(handler).onRecovery();
+            }
         }
     }
 
@@ -318,10 +359,7 @@ public final class ClusterNode implements Cluster {
             if (!discarding) {
                 discarding = true;
                 store.discardAndStop(
-                        DirectoryFile.newBuilder()
-                                .setMember(id())
-                                .setDirectory(theirs)
-                                .build(),
+                        fileOf(theirs),
                         "this controller has served alone from a disk that is older than its cluster's other members."
                                 + " Its shards are set aside, and it will copy theirs when it is started again");
             }
@@ -389,6 +427,7 @@ public final class ClusterNode implements Cluster {
                 PeerMessage.newBuilder()
                         .setShard(NO_SHARD)
                         .setProposeDirectory(next)
+                        .setRecoveryMark(recoveryMark())
                         .build());
     }
 
@@ -402,16 +441,21 @@ public final class ClusterNode implements Cluster {
 
     private void deliver(int from, PeerMessage message) {
         int shard = message.getShard();
+        if (message.getRecoveryMark() > recoveryMark()) {
+            loop().execute(() -> onRecoveryMark(message.getRecoveryMark()));
+        }
         if (message.hasApplication()) {
             loopOf(shard).execute(() -> requireNonNull(handler).onMessage(from, shard, message.getApplication()));
         } else if (message.hasDirectory()) {
             loop().execute(() -> onPeersDirectory(message.getDirectory()));
         } else if (message.hasProposeDirectory()) {
             loop().execute(() -> {
-                if (keeper != null) {
+                if (keeper != null && (!message.hasRecoveryMark() || message.getRecoveryMark() >= recoveryMark())) {
                     keeper.onOffer(dated(message.getProposeDirectory()));
                 }
             });
+        } else if (message.hasVoteThoughEmpty()) {
+            loop().execute(() -> store.afterSaved(loop(), () -> shards.deliver(from, message)));
         } else if (message.hasConfirmQuestion()) {
             loop().execute(() -> prove(from, message.getConfirmQuestion()));
         } else if (message.hasConfirmAnswer()) {
@@ -467,6 +511,7 @@ public final class ClusterNode implements Cluster {
 
         @Override
         public void onNotice(int from, Link link, Notice notice) {
+            onRecoveryMark(notice.getRecoveryMark());
             reports.onNotice(from, notice);
             confirmations.onNotice(from, notice);
             if (notice.hasDirectory()) {

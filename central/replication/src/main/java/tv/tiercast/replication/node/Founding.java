@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Member;
@@ -35,6 +36,7 @@ public final class Founding {
             Path path,
             int id,
             List<Member> members,
+            List<String> formerPeers,
             ByteString settings,
             List<List<ByteString>> shards) {
         if (members.stream().noneMatch(member -> member.id() == id)) {
@@ -43,7 +45,7 @@ public final class Founding {
         if (shards.isEmpty() || shards.size() > MAX_SHARDS) {
             throw new BadInputException("a cluster has from 1 to " + MAX_SHARDS + " shards");
         }
-        DirectoryState directory = firstDirectory(members, settings, shards);
+        DirectoryState directory = firstDirectory(members, formerPeers, settings, shards);
         DataFolder folder = new DataFolder(platform.disk(path));
         try {
             if (!folder.disk().list().isEmpty()) {
@@ -63,8 +65,9 @@ public final class Founding {
     }
 
     private static DirectoryState firstDirectory(
-            List<Member> members, ByteString settings, List<List<ByteString>> shards) {
-        DirectoryState.Builder first = DirectoryState.newBuilder().setVersion(1);
+            List<Member> members, List<String> formerPeers, ByteString settings, List<List<ByteString>> shards) {
+        DirectoryState.Builder first =
+                DirectoryState.newBuilder().setVersion(1).addAllFormerPeers(new TreeSet<>(formerPeers));
         for (Member member :
                 members.stream().sorted(Comparator.comparingInt(Member::id)).toList()) {
             Edit.add(member).apply(Directories.view(first.build()), first);

@@ -142,7 +142,15 @@ final class HostedReplicas implements ReplicaHost {
 
     @Override
     public void send(int to, PeerMessage message) {
-        mesh.send(to, message);
+        // So no keeper is elected by a recovery without knowing of it.
+        boolean marked = message.getShard() == Cluster.NO_SHARD && roster.recoveryMark() != 0;
+        mesh.send(
+                to,
+                marked
+                        ? message.toBuilder()
+                                .setRecoveryMark(roster.recoveryMark())
+                                .build()
+                        : message);
     }
 
     @Override

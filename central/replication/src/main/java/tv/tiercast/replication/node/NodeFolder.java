@@ -11,33 +11,33 @@ import tv.tiercast.replication.directory.Directories;
 import tv.tiercast.replication.store.DataFolder;
 import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.wire.DirectoryFile;
-import tv.tiercast.replication.wire.DirectoryState;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.storage.DamagedFileException;
 
-/** A controller's folder at start-up, with the directory that it holds, if any. */
-record NodeFolder(NodeStore store, Optional<DirectoryState> directory) {
+/** A controller's folder at start-up, with the directory file that it holds, if any. */
+record NodeFolder(NodeStore store, Optional<DirectoryFile> file) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeFolder.class);
 
     static NodeFolder open(Platform platform, ClusterSettings settings) {
         DataFolder folder = new DataFolder(platform.disk(settings.folder()));
         try {
-            Optional<DirectoryState> state = readDirectory(folder, settings);
-            Optional<Directory> directory = state.map(Directories::view);
+            Optional<DirectoryFile> file = readDirectory(folder, settings);
+            Optional<Directory> directory =
+                    file.map(DirectoryFile::getDirectory).map(Directories::view);
             NodeStore store = new NodeStore(
                     platform,
                     folder,
                     shard ->
                             directory.map(known -> hasOtherCopies(known, shard)).orElse(true));
-            return new NodeFolder(store, state);
+            return new NodeFolder(store, file);
         } catch (IOException e) {
             throw new OperationFailedException("cannot use " + settings.folder() + ": " + e.getMessage(), e);
         }
     }
 
-    private static Optional<DirectoryState> readDirectory(DataFolder folder, ClusterSettings settings)
+    private static Optional<DirectoryFile> readDirectory(DataFolder folder, ClusterSettings settings)
             throws IOException {
         Optional<DirectoryFile> file;
         try {
@@ -57,7 +57,7 @@ record NodeFolder(NodeStore store, Optional<DirectoryState> directory) {
             throw new BadInputException(
                     settings.folder() + " belongs to controller " + file.get().getMember() + ", not " + settings.id());
         }
-        return file.map(DirectoryFile::getDirectory);
+        return file;
     }
 
     private static boolean hasOtherCopies(Directory directory, int shard) {

@@ -46,6 +46,7 @@ final class Roster {
     private volatile List<Integer> absent = List.of();
     private volatile List<Integer> declaredGone = List.of();
     private volatile long announcedVersion;
+    private volatile long recoveryMark;
     private @Nullable Long fetchedMs;
 
     Roster(int self) {
@@ -62,6 +63,17 @@ final class Roster {
 
     boolean hasNewestDirectory() {
         return announcedVersion <= directory.version();
+    }
+
+    long recoveryMark() {
+        return recoveryMark;
+    }
+
+    /** Tells whether it is news. */
+    boolean raiseRecoveryMark(long mark) {
+        long before = recoveryMark;
+        recoveryMark = Math.max(before, mark);
+        return mark > before;
     }
 
     boolean isUp(int member) {
@@ -163,6 +175,7 @@ final class Roster {
         DirectoryState now = state;
         Notice.Builder notice = Notice.newBuilder()
                 .setDirectoryVersion(now.getVersion())
+                .setRecoveryMark(recoveryMark)
                 .addAllGone(declaredGone)
                 .addAllHears(up);
         return withDirectory ? notice.setDirectory(now) : notice;

@@ -11,6 +11,8 @@ import tv.tiercast.protocol.site.SealedCatalog;
  */
 final class KeptCatalog {
     private SealedCatalog kept = SealedCatalog.getDefaultInstance();
+    /** One that an operator went past without seeing it. Each controller is offered it until one has taken it in. */
+    private SealedCatalog unseen = SealedCatalog.getDefaultInstance();
 
     SealedCatalog get() {
         return kept;
@@ -31,6 +33,10 @@ final class KeptCatalog {
         if (keptVersion >= sent.getVersion() && !kept.getConfig().equals(sent)) {
             handBack.accept(kept);
         }
+        unseen = isLost(kept, frame) ? kept : unseen;
+        if (isLost(unseen, frame)) {
+            handBack.accept(unseen);
+        }
         boolean madeAnew = frame.getFounding() != 0 && frame.getFounding() != kept.getFounding();
         // Even a cluster that was made anew must first number its catalog past ours.
         if (newest && (madeAnew ? frame.getConfig().getVersion() : sent.getVersion()) >= keptVersion) {
@@ -40,5 +46,11 @@ final class KeptCatalog {
                     .setFounding(frame.getFounding())
                     .build();
         }
+    }
+
+    private static boolean isLost(SealedCatalog catalog, ControllerFrame frame) {
+        long version = catalog.getConfig().getVersion();
+        return version > frame.getLostCatalogs().getAfter()
+                && version < frame.getLostCatalogs().getBefore();
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.LostCatalogs;
 
 class KeptCatalogTest {
     private final KeptCatalog kept = new KeptCatalog();
@@ -32,6 +33,17 @@ class KeptCatalogTest {
         handedBack.clear();
         hear(frame(5_000).setRestoredFrom(1).setFounding(8));
         assertThat(handedBack).isEmpty();
+    }
+
+    @Test
+    void aCatalogThatAnOperatorNeverSawIsOfferedUntilItIsTakenIn() {
+        LostCatalogs.Builder lost = LostCatalogs.newBuilder().setAfter(1).setBefore(9_000);
+        hear(frame(3));
+        hear(frame(9_001).setLostCatalogs(lost));
+        hear(frame(9_001).setLostCatalogs(lost));
+        hear(frame(9_002).setLostCatalogs(lost.setAfter(3)));
+        assertThat(handedBack).containsExactly(3L, 3L);
+        assertThat(kept.get().getConfig().getVersion()).isEqualTo(9_002);
     }
 
     private void hear(ControllerFrame.Builder frame) {
