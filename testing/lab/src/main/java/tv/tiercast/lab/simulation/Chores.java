@@ -14,6 +14,7 @@ import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -36,6 +37,7 @@ final class Chores {
     private final List<String> unfinished = new ArrayList<>();
     private final List<Runnable> atEnd = new ArrayList<>();
     private NetworkConfig network;
+    private boolean changedConfig;
     private long addedByVersion;
 
     Chores(SimFleet fleet, SimSeat seat, RunLog log, Settings first, boolean watched) {
@@ -80,18 +82,34 @@ final class Chores {
                 () -> {});
     }
 
+    /** Later changes start from a network that was applied by other means. */
+    void onApplied(NetworkConfig applied) {
+        network = applied;
+    }
+
     void changeConfig(int pick) {
-        NetworkConfig next = edit(network, pick);
-        network = next;
+        network = edit(network, pick);
+        changedConfig = true;
+        repeatConfigChange();
+    }
+
+    /** After a loss no disk may hold it. */
+    void repeatConfigChange() {
+        if (!changedConfig) {
+            return;
+        }
+        NetworkConfig next = network;
         insist(
                 "the change of configuration",
                 node -> {
                     Settings now = node.operator().settings();
                     return now.getRevision() == 0
-                                    || now.getConfig()
-                                            .equals(next.toBuilder()
-                                                    .setVersion(now.getConfig().getVersion())
-                                                    .build())
+                                    || (SiteOrigins.inDoubt(now).size() == 0
+                                            && now.getConfig()
+                                                    .equals(next.toBuilder()
+                                                            .setVersion(now.getConfig()
+                                                                    .getVersion())
+                                                            .build()))
                             ? CompletableFuture.completedFuture(now.getRevision() != 0)
                             : node.operator().updateSettings(logged(SettingsEdits.withConfig(now, next)));
                 },
@@ -186,7 +204,9 @@ final class Chores {
         switch (pick % 4) {
             case 0, 1 -> {
                 for (ChannelConfig.Builder channel : next.getChannelsBuilderList()) {
-                    channel.removeTiers(pick / 4 % channel.getTiersCount());
+                    if (channel.getTiersCount() > 1) {
+                        channel.removeTiers(pick / 4 % channel.getTiersCount());
+                    }
                 }
             }
             case 2 -> next.getSitesBuilderList().forEach(site -> site.setTvShare(0.2));

@@ -32,6 +32,11 @@ final class KeptChanges {
         this.later = next.build();
     }
 
+    /** The one that is applied after the backup. */
+    NetworkConfig network() {
+        return later;
+    }
+
     Settings beforeBackup(Settings settings) {
         return withKey(ruled(settings, REVOKED_EARLY, true), RETIRED_KEY);
     }
@@ -51,14 +56,14 @@ final class KeptChanges {
         return next.equals(settings) ? settings : withKey(next, SettingsEdits.nextTicketKeyId(settings));
     }
 
-    List<String> missingFrom(Settings last) {
+    List<String> missingFrom(Settings last, NetworkConfig wanted) {
         List<String> missing = new ArrayList<>();
         NetworkConfig config = last.getConfig();
-        if (!config.getSitesList().equals(later.getSitesList())) {
+        if (!config.getSitesList().equals(wanted.getSitesList())) {
             missing.add("the sites' uplinks");
         }
-        if (!config.getChannelsList().equals(later.getChannelsList())
-                || !config.getPolicy().equals(later.getPolicy())) {
+        if (!config.getChannelsList().equals(wanted.getChannelsList())
+                || !config.getPolicy().equals(wanted.getPolicy())) {
             missing.add("the catalog");
         }
         List<Integer> keys = SettingsEdits.ticketKeyIds(last);

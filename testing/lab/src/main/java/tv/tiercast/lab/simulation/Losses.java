@@ -44,6 +44,7 @@ final class Losses {
     void prepare(int pick) {
         KeptChanges kept = new KeptChanges(chores.network(), pick, world.random()::nextLong);
         changes = kept;
+        chores.onApplied(kept.network());
         change(
                 kept::beforeBackup,
                 () -> later(() -> {
@@ -100,7 +101,7 @@ final class Losses {
 
     /** What is wrong with the settings once the faults are long over. */
     List<String> flaws() {
-        return changes == null ? List.of() : changes.missingFrom(watch.newest());
+        return changes == null ? List.of() : changes.missingFrom(watch.newest(), chores.network());
     }
 
     private void carryOn() {
@@ -108,6 +109,7 @@ final class Losses {
             return;
         }
         change(changes::afterLoss, () -> {});
+        chores.repeatConfigChange();
         // No disk that is left may hold these.
         List<SiteDeclaration> pending = seat.notInForce();
         if (!pending.isEmpty()) {

@@ -126,8 +126,6 @@ public final class Plotter {
                 if (random.nextInt(4) == 0) {
                     twists.add(restore);
                 } else {
-                    // It would overwrite the changes that the sites are to hand back.
-                    twists.removeIf(twist -> twist.kind() == Twist.Kind.CONFIG_CHANGE);
                     twists.addAll(LossTraps.widen(restore, script));
                 }
             }

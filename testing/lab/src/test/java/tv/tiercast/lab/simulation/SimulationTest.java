@@ -27,7 +27,7 @@ class SimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FALLBACK, 20", "UNHEARD, 10", "STALLS, 4"})
+    @CsvSource({"FALLBACK, 20", "UNHEARD, 10", "STALLS, 4", "RESTORE, 20"})
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         assertThat(Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {}).failures())
                 .isEmpty();
