@@ -44,8 +44,9 @@ class AssignedHls {
       hls.startLevel = hls.loadLevel = hls.autoLevelCapping = this.#level(); // setting a level turns the choice of hls.js off
       hls.startLoad();
     });
-    hls.on(Hls.Events.FRAG_LOADED, (_, { frag }) => {
-      if (frag.type === "main" && frag.sn !== "initSegment") this.#lastSegment = frag.stats;
+    hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => {
+      // A low-latency segment comes in parts as they are made, so only a part's rate is the link's.
+      if (frag.type === "main" && frag.sn !== "initSegment") this.#lastSegment = (part ?? frag).stats;
     });
     hls.on(Hls.Events.ERROR, (_, { fatal, details }) => {
       if (!fatal) return;

@@ -24,7 +24,7 @@ REASONS.update(enumerate(
     "ticket_expired".split(), 20))
 REASONS.update({40: "no_address", 41: "id_in_use"})
 MOST_STANDBYS = 4
-RESYNC_S, LOOK_UP_EVERY_S = 120, 20
+RESYNC_S, LOOK_UP_EVERY_S, LOST_S = 120, 20, 2
 HELLO_EVERY_S = 0.1
 CHECK_IN_EVERY_S, CHECK_IN_RETRY_S, OVERDUE_PAUSE_S = 22, 2, 0.1
 
@@ -38,7 +38,7 @@ class Retry:
     """Something to send when due, and again with growing pauses."""
 
     def __init__(self, send, due=0):
-        self.send, self.due, self.pause = send, due, 0.03
+        self.send, self.due, self.pause, self.since = send, due, 0.03, now()
 
     def poll(self):
         if now() >= self.due:
@@ -54,6 +54,7 @@ class Viewer:
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
         self.agent_name, self.look_up_at = agent, now() + LOOK_UP_EVERY_S
         self.found: list[tuple[str, list[tuple[str, int]]]] = []  # names and their addresses, from look_up
+        self.moved_to: list[tuple[str, int]] = []  # the name's addresses, while the agent's is not among them
         self.at_stand_in = False
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
         self.checked_in: set[int] = set()  # the ids of those that have answered the open check-in
@@ -88,8 +89,13 @@ class Viewer:
             threading.Thread(target=self.look_up, args=(self.agent_name,), daemon=True).start()
         while self.found:
             name, agents = self.found.pop(0)
-            if name == self.agent_name and self.agent not in agents:  # it may name standbys too, in any order
-                self.agent = agents[0]
+            if name == self.agent_name:
+                # It may name standbys too, in any order. One of those calls us when it has the site.
+                self.moved_to = [] if self.agent in agents else [one for one in agents if one not in self.standbys]
+                if self.moved_to:
+                    self.greet()  # the name may have moved ahead of the site, so see whether the agent has gone
+        if self.moved_to and self.hello and now() - self.hello.since >= LOST_S:
+            self.agent, self.moved_to = self.moved_to[0], []
         if self.clock_id is None or now() - self.welcomed_at > RESYNC_S:
             self.greet()
         if self.clock_id is not None and self.channel is not None and not self.request:
@@ -176,7 +182,7 @@ class Viewer:
         self.standby_id, self.check_in_nonce, self.check_in_at = notice_id, 0, 0
 
     def move_to(self, name, epoch, stand_in=False):
-        agent, self.agent_name = address(name), name
+        agent, self.agent_name, self.moved_to = address(name), name, []
         left, self.agent, self.epoch, self.at_stand_in, self.hello = self.agent, agent, epoch, stand_in, None
         if left != agent:
             self.stand_by_at(self.standbys + [left], 0)  # it may come back as a standby
@@ -245,16 +251,17 @@ def main():
         viewer = Viewer(Ticket(args.ticket), args.agent, args.device, args.bandwidth_kbps, show, args.standby)
     except (ValueError, OSError) as error:
         flags.error(str(error))
-    answer = viewer.tune(args.channel)
-    if answer is None:
-        sys.exit(f"the agent at {args.agent} did not settle the join")
-    if answer[3] == REFUSED:
-        sys.exit(f"refused: {REASONS.get(answer.get(4), answer.get(4))}")
-    try:
-        viewer.run(args.seconds)
-    except KeyboardInterrupt:
-        pass
-    viewer.tune(0, within_s=2)
+    problem = None
+    with contextlib.suppress(KeyboardInterrupt):
+        answer = viewer.tune(args.channel)
+        if answer is None:
+            problem = f"the agent at {args.agent} did not settle the join"
+        elif answer[3] == REFUSED:
+            sys.exit(f"refused: {REASONS.get(answer.get(4), answer.get(4))}")
+        else:
+            viewer.run(args.seconds)
+    viewer.tune(0, within_s=2)  # an unsettled join may yet be admitted, and would hold its room for 260 s
+    sys.exit(problem)
 
 
 if __name__ == "__main__":

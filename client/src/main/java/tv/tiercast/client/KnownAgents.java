@@ -24,9 +24,14 @@ public record KnownAgents(InetSocketAddress agent, List<InetSocketAddress> other
         return of(next, others, List.of(agent));
     }
 
-    /** After a look-up of the agent's name. It may name standbys too, in any order, so an agent among them stays. */
-    KnownAgents foundAt(List<InetSocketAddress> addresses) {
-        return addresses.isEmpty() || addresses.contains(agent) ? this : movedTo(addresses.get(0));
+    /**
+     * After a look-up of a silent agent's name. It may name standbys too, in any order, so an agent among them stays. A
+     * standby is no place to go either: it calls the viewer when it has the site.
+     */
+    KnownAgents foundAt(List<InetSocketAddress> addresses, List<InetSocketAddress> standbys) {
+        return addresses.contains(agent)
+                ? this
+                : addresses.stream().filter(found -> !standbys.contains(found)).findFirst().map(this::movedTo).orElse(this);
     }
 
     public KnownAgents withStandbys(List<InetSocketAddress> named) {

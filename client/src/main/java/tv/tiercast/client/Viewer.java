@@ -34,7 +34,7 @@ import tv.tiercast.runtime.SleepWatch;
 public final class Viewer {
     private static final int MAX_CHANNEL = 65_535;
     private static final int MAX_DEVICE_CHARS = 64;
-    private static final long LOOK_UP_EVERY_S = 10;
+    private static final long LOOK_UP_EVERY_S = 5;
     private static final Answer SUPERSEDED = Answer.newBuilder()
             .setOutcome(Answer.Outcome.REFUSED)
             .setReason(Reason.SUPERSEDED)
@@ -63,6 +63,8 @@ public final class Viewer {
 
     private boolean lookingUp;
     private KnownAgents agents;
+    /** As the agent last named them. */
+    private List<InetSocketAddress> standbys = List.of();
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
 
@@ -195,7 +197,10 @@ public final class Viewer {
         }
     }
 
-    /** Reports get no reply, so nothing else would show that the agent's name has moved to another address. */
+    /**
+     * Reports get no reply, so nothing else would show that the agent's name has moved to another address. The name may
+     * have moved ahead of the site, so the viewer follows only if its agent no longer answers.
+     */
     private void lookUpAgent() {
         Address name = agentName;
         if (lookingUp || InetAddresses.isInetAddress(name.host())) {
@@ -207,7 +212,9 @@ public final class Viewer {
             List<InetSocketAddress> found = resolver.apply(name);
             loop.execute(() -> {
                 lookingUp = false;
-                agents = name.equals(agentName) ? agents.foundAt(found) : agents;
+                if (name.equals(agentName) && !found.isEmpty() && !found.contains(agents.agent())) {
+                    session.doubtAgent(nowUs());
+                }
             });
         });
     }
@@ -272,7 +279,7 @@ public final class Viewer {
 
         @Override
         public void onAgentLost() {
-            agents = agents.foundAt(resolver.apply(agentName));
+            agents = agents.foundAt(resolver.apply(agentName), standbys);
         }
 
         @Override
@@ -281,9 +288,9 @@ public final class Viewer {
         }
 
         @Override
-        public void onStandbys(List<Address> standbys) {
-            agents = agents.withStandbys(
-                    standbys.stream().map(Viewer.this::firstAddressOf).toList());
+        public void onStandbys(List<Address> named) {
+            standbys = named.stream().map(Viewer.this::firstAddressOf).toList();
+            agents = agents.withStandbys(standbys);
         }
 
         @Override

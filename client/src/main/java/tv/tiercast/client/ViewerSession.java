@@ -171,6 +171,13 @@ public final class ViewerSession {
         }
     }
 
+    /** Says Hello, so that {@link SessionHost#onAgentLost} follows if the agent has gone. */
+    public void doubtAgent(long nowUs) {
+        if (welcomed) {
+            greet(nowUs);
+        }
+    }
+
     /** Encodes the newest measurement for the caller to send. Returns its length, or 0 if it cannot be dated yet. */
     public int writeReport(byte[] into) {
         if (!datable()) {

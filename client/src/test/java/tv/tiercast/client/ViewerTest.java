@@ -41,6 +41,7 @@ class ViewerTest {
     private final Viewer viewer =
             new Viewer(device.boot(), AGENT, TICKET, "tv", place -> channelsHeard.add(place.getChannel()));
     private int reports;
+    private Address standby;
 
     @Test
     void aSleeperFindsAnAgentWhoseNameHasMoved() {
@@ -66,36 +67,47 @@ class ViewerTest {
     @Test
     void aViewerThatOnlyReportsFollowsItsAgentsNameToANewAddress() {
         InetSocketAddress[] named = {AGENT.resolve()};
-        Viewer watcher = new Viewer(
-                world.machine("box").boot(),
-                new Address("agent.example", 7500),
-                null,
-                TICKET,
-                "tv",
-                place -> {},
-                name -> List.of(named));
-        world.runUntil("the join", Duration.ofSeconds(1), watcher.tune(5)::isDone);
+        watcherByName(named);
         List<InetSocketAddress> senders = new ArrayList<>();
         Address next = Address.loopback(7501);
         agent.network().bind(next, agent.newLoop("next"), (from, data, length) -> senders.add(from));
         named[0] = next.resolve();
+        port.close();
         world.runFor(Duration.ofSeconds(12));
 
         assertThat(senders).isNotEmpty();
     }
 
     @Test
+    void aViewerKeepsAnAgentThatAnswersWhileItsNamePointsElsewhere() {
+        InetSocketAddress[] named = {AGENT.resolve()};
+        Viewer watcher = watcherByName(named);
+        named[0] = Address.loopback(7501).resolve();
+        world.runFor(Duration.ofMillis(30_500));
+
+        assertThat(reports).isEqualTo(30);
+        world.runUntil("the leave", Duration.ofSeconds(1), watcher.leave()::isDone);
+    }
+
+    @Test
+    void aViewerDoesNotFollowTheNameToTheStandbyWhenItsAgentIsSlow() {
+        InetSocketAddress[] named = {AGENT.resolve()};
+        standby = Address.loopback(7501);
+        Viewer watcher = watcherByName(named);
+        named[0] = standby.resolve();
+        world.network().setDatagramFaults(new DatagramFaults(1, 0, 0, Duration.ZERO));
+        CompletableFuture<Answer> left = watcher.leave();
+        world.runFor(Duration.ofSeconds(5));
+        world.network().setDatagramFaults(new DatagramFaults(0, 0, 0, Duration.ZERO));
+        world.runFor(Duration.ofSeconds(4));
+
+        assertThat(left).isCompleted();
+    }
+
+    @Test
     void aViewerKeepsItsAgentWhileTheNameStillHasItsAddress() {
         InetSocketAddress[] named = {AGENT.resolve(), Address.loopback(7501).resolve()};
-        Viewer watcher = new Viewer(
-                world.machine("box").boot(),
-                new Address("agent.example", 7500),
-                null,
-                TICKET,
-                "tv",
-                place -> {},
-                name -> List.of(named));
-        world.runUntil("the join", Duration.ofSeconds(1), watcher.tune(5)::isDone);
+        Viewer watcher = watcherByName(named);
         Collections.reverse(Arrays.asList(named));
         world.runFor(Duration.ofMillis(30_500));
         assertThat(reports).isEqualTo(30);
@@ -182,6 +194,20 @@ class ViewerTest {
         }
     }
 
+    /** A viewer that has joined through a name with these addresses, which may change. */
+    private Viewer watcherByName(InetSocketAddress[] named) {
+        Viewer watcher = new Viewer(
+                world.machine("box").boot(),
+                new Address("agent.example", 7500),
+                null,
+                TICKET,
+                "tv",
+                place -> {},
+                name -> name.host().equals("agent.example") ? List.of(named) : List.of(name.resolve()));
+        world.runUntil("the join", Duration.ofSeconds(1), watcher.tune(5)::isDone);
+        return watcher;
+    }
+
     private void admitAnything(InetSocketAddress from, byte[] data, int length) {
         FromViewer message = Datagrams.readFromViewer(data, length);
         heard.add(message);
@@ -191,6 +217,9 @@ class ViewerTest {
                     .setNonce(message.getHello().getNonce())
                     .setClockId(1)
                     .setNowMs(1_000));
+            if (standby != null) {
+                reply.getStandbyBuilder().setId(1).setAddress(standby.toString());
+            }
         } else if (message.hasRequest()) {
             reply.setAnswer(Answer.newBuilder()
                             .setMadeUnder(1)

@@ -132,14 +132,27 @@ public final class WatchCommand implements Callable<Integer> {
             Viewer viewer = new Viewer(
                     platform, seat.agent(), seat.standby(), seat.ticket(), device, video == null ? log : video);
             log.begin(device, seat.agent());
-            requireAdmission(within(viewer.tune(number), ANSWER_WITHIN_S), seat.agent(), log);
+            CompletableFuture<Answer> joined = viewer.tune(number);
             // Once, since Ctrl-C ends the player too.
-            FutureTask<Viewer> leaving = new FutureTask<>(() -> leave(viewer, video, log), viewer);
+            FutureTask<Viewer> leaving = new FutureTask<>(
+                    () -> {
+                        if (!joined.isDone()) {
+                            callOff(platform, seat);
+                        } else if (!joined.isCompletedExceptionally() && isAdmission(joined.join())) {
+                            leave(viewer, video, log);
+                        }
+                    },
+                    viewer);
             Runnable leaveOnce = () -> {
                 leaving.run();
                 Futures.getUnchecked(leaving);
             };
             Runtime.getRuntime().addShutdownHook(new Thread(leaveOnce));
+            Answer answer = within(joined.copy(), ANSWER_WITHIN_S);
+            if (answer == null) {
+                leaveOnce.run();
+            }
+            requireAdmission(answer, seat.agent(), log);
             CompletableFuture<OperationFailedException> end = video == null
                     ? platform.failure().copy()
                     : platform.failure().applyToEither(video.ended(), failure -> failure);
@@ -213,9 +226,20 @@ public final class WatchCommand implements Callable<Integer> {
         }
     }
 
+    /**
+     * An unsettled join may yet be admitted, and would hold its room for 260 s. Its own viewer would keep a leave waiting
+     * behind it, so another one hands that to the agent.
+     */
+    private void callOff(RealPlatform platform, Seat seat) {
+        within(new Viewer(platform, seat.agent(), seat.standby(), seat.ticket(), device, place -> {}).leave(), LEAVE_WITHIN_S);
+    }
+
+    private static boolean isAdmission(@Nullable Answer answer) {
+        return answer != null && answer.getOutcome() == Answer.Outcome.ADMITTED;
+    }
+
     private static void leave(Viewer viewer, @Nullable WatchedVideo video, WatchLog log) {
-        Answer answer = within(viewer.leave(), LEAVE_WITHIN_S);
-        boolean left = answer != null && answer.getOutcome() == Answer.Outcome.ADMITTED;
+        boolean left = isAdmission(within(viewer.leave(), LEAVE_WITHIN_S));
         if (video != null) {
             video.finish();
         }

@@ -1,5 +1,8 @@
 package tv.tiercast.agent;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import tv.tiercast.runtime.keys.Pki;
+import java.nio.file.Files;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
@@ -206,7 +209,7 @@ class WebPlayersTest {
         Address next = site.startAgent(WebSettings.PLAIN);
         awaitText(inbox, next.toString());
         String location = call("/v1/assignment", null).location;
-        assertThat(location).isEqualTo("http://" + next + "/v1/assignment?ticket=" + ticket);
+        assertThat(location).startsWith("http://" + next + "/v1/assignment?");
         assertThat(send("/v1/assignment", null, "Tiercast-Keeps-Ticket", "yes").join().location)
                 .isEqualTo("http://" + next + "/v1/assignment");
         HttpRequest withoutAuthorization =
@@ -215,6 +218,43 @@ class WebPlayersTest {
                         .join()
                         .statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aRedirectHoldsNoSecretAndItsPassIsGoodOnlyForThatPathAndTime() {
+        settled("/v1/tune", TUNE);
+        Address next = site.startAgent(WebSettings.PLAIN);
+        String secret = ticket.substring(ticket.lastIndexOf('.') + 1);
+        String location = awaitReply("/v1/assignment", reply -> reply.status == 307 && !reply.location.contains(secret)).location;
+        String pass = location.substring(location.indexOf('=') + 1);
+        origin = "http://" + next;
+        ticket = "none";
+
+        assertThat(call("/v1/assignment?pass=" + pass, null).body.at("/assignment/channel").asInt()).isEqualTo(5);
+        expect(401, "not genuine", call("/v1/leave?pass=" + pass, "{}"));
+        expect(401, "not genuine", call("/v1/assignment?pass=1" + pass, null));
+        expect(401, "not genuine", call("/v1/assignment?ticket=" + pass.substring(pass.indexOf('.') + 1), null));
+        expect(401, "expired", call("/v1/assignment?pass=" + pass.substring(1), null));
+    }
+
+    @Test
+    void aRenewedCertificateIsShownOnceItsKeyHasComeToo() throws Exception {
+        Path keys = folder.resolve("web");
+        Path renewed = folder.resolve("renewed");
+        Pki other = Pki.create(folder.resolve("other-ca"));
+        Identity web = new Identity(Identity.Role.AGENT, "web", SiteSet.NONE);
+        site.pki.issue(web, List.of(Address.LOOPBACK), 1, keys);
+        other.issue(web, List.of(Address.LOOPBACK), 1, renewed);
+        origin = "https://" + site.startAgent(new WebSettings(keys.resolve("cert.pem"), keys.resolve("key.pem"), false));
+
+        Files.copy(renewed.resolve("cert.pem"), keys.resolve("cert.pem"), REPLACE_EXISTING);
+        Thread.sleep(2_500);
+        assertThat(isServedUnder(site.pki)).isTrue();
+        Files.copy(renewed.resolve("key.pem"), keys.resolve("key.pem"), REPLACE_EXISTING);
+        for (int tries = 0; !isServedUnder(other); tries++) {
+            assertThat(tries).as("tries under the new authority").isLessThan(60);
+            Thread.sleep(500);
+        }
     }
 
     @Test
@@ -373,6 +413,11 @@ class WebPlayersTest {
                 .isEqualTo(409);
         assertThat(settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'id': " + id + "}").status)
                 .isEqualTo(200);
+    }
+
+    private boolean isServedUnder(Pki authority) {
+        client = HttpClient.newBuilder().sslContext(Credentials.trusting(authority.authorityFile())).build();
+        return send("/v1/assignment", null).handle((reply, failure) -> failure == null).join();
     }
 
     private Reply awaitReply(String path, Predicate<Reply> wanted) {

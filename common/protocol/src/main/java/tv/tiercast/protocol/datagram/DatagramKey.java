@@ -17,4 +17,9 @@ public record DatagramKey(long k0, long k1) {
     public String toString() {
         return "DatagramKey[hidden]";
     }
+
+    /** Takes the same time wherever the keys differ. */
+    public boolean matches(DatagramKey other) {
+        return ((k0 ^ other.k0) | (k1 ^ other.k1)) == 0;
+    }
 }

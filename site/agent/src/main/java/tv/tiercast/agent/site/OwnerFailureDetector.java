@@ -144,6 +144,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 .setViewerAddress(lane.viewerAddress())
                 .setVersion(Release.VERSION)
                 .setTakesFallbacks(true)
+.setTakesPasses(true)
                 .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                 .setFailure(failure.shown(nowMs));
     }
@@ -340,6 +341,13 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     @Override
     public boolean answersAt(String viewerAddress) {
         return viewerAddress.equals(lane.viewerAddress()) || (colleagues != null && colleagues.anyAt(viewerAddress));
+    }
+
+    @Override
+    public boolean takesPasses(String viewerAddress) {
+        return viewerAddress.equals(lane.viewerAddress())
+                || (colleagues != null
+                        && colleagues.alive().stream().anyMatch(agent -> agent.getTakesPasses() && agent.getViewerAddress().equals(viewerAddress)));
     }
 
     private static Redirect redirect(String address, long epoch) {

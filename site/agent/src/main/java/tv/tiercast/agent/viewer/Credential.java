@@ -4,9 +4,4 @@ import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
 
 /** What the agent keeps of a ticket. It counts only once the sender has proved that it holds {@code key}. */
-public record Credential(DatagramKey key, Priority priority, int keyId, long expiresS, String port) {
-    /** Takes the same time wherever the keys differ. */
-    public boolean hasKey(DatagramKey shown) {
-        return ((key.k0() ^ shown.k0()) | (key.k1() ^ shown.k1())) == 0;
-    }
-}
+public record Credential(DatagramKey key, Priority priority, int keyId, long expiresS, String port) {}

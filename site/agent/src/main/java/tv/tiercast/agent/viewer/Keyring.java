@@ -62,6 +62,11 @@ public final class Keyring {
         return keys.stream().allMatch(key -> key.id() < claims.getKeyId()) && !awaited.isGivenUp(claims);
     }
 
+    /** The Unix time by which tickets expire. */
+    public long nowS() {
+        return wallMs.getAsLong() / 1_000;
+    }
+
     public long version() {
         return version;
     }
@@ -181,7 +186,7 @@ public final class Keyring {
     /** Whether its time is up, or its key is retired. */
     boolean expired(Credential credential) {
         return find(credential.keyId()) == null
-                || (credential.expiresS() > 0 && wallMs.getAsLong() / 1_000 >= credential.expiresS());
+                || (credential.expiresS() > 0 && nowS() >= credential.expiresS());
     }
 
     private void set(SiteKeys sent) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Assignment;
@@ -76,11 +75,6 @@ public final class Session extends SessionRow {
         return offered != null && Datagrams.verify(offered.key(), datagram, length) ? offered : null;
     }
 
-    /** The ticket with this secret, if it is the one in use. */
-    public @Nullable Credential holderOf(DatagramKey secret) {
-        return credential != null && credential.hasKey(secret) ? credential : null;
-    }
-
     /** Only web players have one. */
     public ReportPace undatedPace() {
         undatedPace = undatedPace != null ? undatedPace : new ReportPace();
@@ -92,8 +86,8 @@ public final class Session extends SessionRow {
         return clock().needsHello();
     }
 
-    @Nullable
-    Credential credential() {
+    /** The ticket in use. */
+    public @Nullable Credential credential() {
         return credential;
     }
 

@@ -56,6 +56,10 @@ public final class ViewerMessageHandler {
         return keyring;
     }
 
+    public AgentAddresses whereabouts() {
+        return site.whereabouts();
+    }
+
     /** The clock id that this viewer should use. */
     public long clockId(Session session) {
         return session.clock().clockId(site.clockId());

@@ -89,16 +89,17 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         Call call = (isCmcd ? cmcd(request, query) : route(path, request)).sentAfter(idleSinceNanos);
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
-        Ticket ticket = ticket(request, query);
-        String onwards = request.headers().contains(KEEPS_TICKET_HEADER) ? uri : withTicket(uri, query, ticket);
+        Proof proof = proof(request, path, query);
+        // Browsers and most libraries drop Authorization when a redirect leads to another origin.
+        boolean keepsProof = proof.isPass() || query.containsKey("ticket") || request.headers().contains(KEEPS_TICKET_HEADER);
         return new HttpExchange(
                 door,
-                ticket,
+                proof,
                 request.headers().contains(WebProtocolAdapter.PROXY_HEADER),
                 call,
                 after,
                 context.channel(),
-                agent -> scheme + "://" + agent + onwards,
+                (agent, passUntilS) -> scheme + "://" + agent + (keepsProof ? uri : withProof(uri, path, proof.ticket(), passUntilS)),
                 response -> respond(context, response));
     }
 
@@ -113,9 +114,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                         PlayerJson.object().put("site", site).put("ready", ready))));
     }
 
-    /** Browsers and most libraries drop {@code Authorization} when a redirect leads to another origin. */
-    private static String withTicket(String uri, Map<String, List<String>> query, Ticket ticket) {
-        return query.containsKey("ticket") ? uri : uri + (uri.contains("?") ? "&" : "?") + "ticket=" + ticket.toText();
+    private static String withProof(String uri, String path, Ticket ticket, long passUntilS) {
+        return uri + (uri.contains("?") ? "&" : "?") + (passUntilS == 0 ? "ticket=" + ticket.toText() : "pass=" + Proof.toPass(ticket, passUntilS, path));
     }
 
     private static Call route(String path, FullHttpRequest request) {
@@ -168,22 +168,26 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     /** An application may put a header of its own on every request, so one that holds no ticket yields to the URL. */
-    private static Ticket ticket(FullHttpRequest request, Map<String, List<String>> query) {
+    private static Proof proof(FullHttpRequest request, String path, Map<String, List<String>> query) {
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         List<String> given = query.get("ticket");
+        List<String> passes = query.get("pass");
         if (header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             try {
-                return PlayerJson.ticket(header.substring(BEARER.length()));
+                return Proof.of(PlayerJson.ticket(header.substring(BEARER.length())));
             } catch (Rejection notATicket) {
-                if (given == null) {
+                if (given == null && passes == null) {
                     throw notATicket;
                 }
             }
         }
-        if (given == null) {
+        if (given != null) {
+            return Proof.of(PlayerJson.ticket(given.get(0)));
+        }
+        if (passes == null) {
             throw new Rejection(HttpResponseStatus.UNAUTHORIZED, "send 'Authorization: Bearer TICKET', or ?ticket=");
         }
-        return PlayerJson.ticket(given.get(0));
+        return Proof.ofPass(passes.get(passes.size() - 1), path);
     }
 
     private void respond(ChannelHandlerContext context, FullHttpResponse response) {

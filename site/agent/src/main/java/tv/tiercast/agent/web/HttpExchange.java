@@ -12,9 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Standby;
@@ -29,11 +27,17 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private static final long ANSWER_WITHIN_MS = 1_500;
     private static final long LONG_POLL_MS = 25_000;
 
+    /** Gives this request's URL at another agent's address. */
+    interface Onwards {
+        /** @param passUntilS 0 unless that agent takes a pass */
+        String urlAt(String agent, long passUntilS);
+    }
+
     private final WebProtocolAdapter door;
     private final WebProtocolAdapter.Visit visit;
     private final Call call;
     private long afterNumber;
-    private final UnaryOperator<String> urlAt;
+    private final Onwards onwards;
     private final Consumer<FullHttpResponse> respond;
     private Future<?> timeout;
     private @Nullable Welcome welcome;
@@ -43,6 +47,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private Standby standby = Standby.getDefaultInstance();
     private @Nullable String unmeasured;
     private boolean keepsConnection = true;
+    private long passUntilS;
     private boolean taken;
     private boolean over;
 
@@ -50,23 +55,22 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
      * Starts the call.
      *
      * @param afterNumber respond only once the viewer has an assignment above this, or after a long wait
-     * @param urlAt this request's URL at another agent's address
      */
     HttpExchange(
             WebProtocolAdapter door,
-            Ticket ticket,
+            Proof proof,
             boolean proxied,
             Call call,
             long afterNumber,
             Channel channel,
-            UnaryOperator<String> urlAt,
+            Onwards onwards,
             Consumer<FullHttpResponse> respond) {
         this.door = door;
-        this.visit = new WebProtocolAdapter.Visit(ticket, this, channel, proxied);
+        this.visit = new WebProtocolAdapter.Visit(proof, this, channel, proxied);
         this.call = call;
         this.unmeasured = call.unmeasured() == null ? null : call.unmeasured().why();
         this.afterNumber = afterNumber;
-        this.urlAt = urlAt;
+        this.onwards = onwards;
         this.respond = respond;
         timeout = afterNumber == NO_WAIT
                 ? channel.eventLoop().schedule(this::conclude, ANSWER_WITHIN_MS, MILLISECONDS)
@@ -83,7 +87,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         if (message.hasRedirect()) {
             String agent = message.getRedirect().getAddress();
             FullHttpResponse moved = Responses.json(HttpResponseStatus.TEMPORARY_REDIRECT, PlayerJson.whither(message));
-            moved.headers().set(HttpHeaderNames.LOCATION, urlAt.apply(agent));
+            moved.headers().set(HttpHeaderNames.LOCATION, onwards.urlAt(agent, passUntilS));
             finish(moved);
             return;
         }
@@ -122,6 +126,11 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     @Override
     public void onSeldomReports() {
         keepsConnection = false;
+    }
+
+    @Override
+    public void onPassOffered(long untilS) {
+        passUntilS = untilS;
     }
 
     @Override

@@ -185,7 +185,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
             heldStated = true;
         }
         if (visit == null) {
-            visit = new WebProtocolAdapter.Visit(ticket, this, channel, proxied);
+            visit = new WebProtocolAdapter.Visit(Proof.of(ticket), this, channel, proxied);
         } else if (visit.isOfHolder(ticket)) {
             door.renew(visit, ticket);
         } else {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.web;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Throwables;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -17,7 +18,6 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +50,12 @@ public final class WebGateway extends ChannelInitializer<Channel> {
             .build();
 
     private final WebProtocolAdapter door;
-    private final @Nullable SslContext tls;
+    private final @Nullable WebCertificate tls;
     private final WebConnections connections;
     private final UnfinishedMessages unfinished;
 
     private WebGateway(
-            Entrance lane, WebConnections connections, UnfinishedMessages unfinished, @Nullable SslContext tls) {
+            Entrance lane, WebConnections connections, UnfinishedMessages unfinished, @Nullable WebCertificate tls) {
         this.unfinished = unfinished;
         this.door = new WebProtocolAdapter(lane, connections);
         this.connections = connections;
@@ -67,7 +67,10 @@ public final class WebGateway extends ChannelInitializer<Channel> {
         WebConnections connections = new WebConnections(platform.lobby(), lanes.size());
         UnfinishedMessages unfinished =
                 new UnfinishedMessages(Runtime.getRuntime().maxMemory() / MEMORY_DIVISOR);
-        SslContext tls = settings.loadTls();
+        WebCertificate tls = settings.loadTls();
+        if (tls != null) {
+            platform.newLoop("web-certificate").every(1, SECONDS, tls::refresh);
+        }
         lanes.forEach(lane -> new WebGateway(lane, connections, unfinished, tls).listen(platform, lane));
     }
 

@@ -55,6 +55,9 @@ final class WebProtocolAdapter {
         /** The viewer sends undated reports, too far apart for one to be dated from the last. */
         default void onSeldomReports() {}
 
+        /** The agent that the next message redirects to takes a pass that lasts until this Unix time. */
+        default void onPassOffered(long untilS) {}
+
         void onRejected(Rejection rejection);
 
         /** A new ticket was not taken, and the visit goes on under the old one. */
@@ -69,15 +72,15 @@ final class WebProtocolAdapter {
         private final int site;
         private final long viewer;
         /** It belongs to the lane's loop. */
-        private Ticket ticket;
+        private Proof proof;
 
-        Visit(Ticket ticket, Visitor visitor, Channel channel, boolean proxied) {
-            this.ticket = ticket;
+        Visit(Proof proof, Visitor visitor, Channel channel, boolean proxied) {
+            this.proof = proof;
             this.visitor = visitor;
             this.channel = channel;
             this.proxied = proxied;
-            this.site = ticket.site();
-            this.viewer = ticket.viewer();
+            this.site = proof.ticket().site();
+            this.viewer = proof.ticket().viewer();
         }
 
         boolean isOfHolder(Ticket other) {
@@ -126,8 +129,8 @@ final class WebProtocolAdapter {
     void renew(Visit visit, Ticket ticket) {
         onLane(visit, () -> {
             try {
-                authenticate(receptionOf(visit), ticket, false);
-                visit.ticket = ticket;
+                authenticate(receptionOf(visit), Proof.of(ticket), false);
+                visit.proof = Proof.of(ticket);
             } catch (Rejection rejection) {
                 visit.channel.eventLoop().execute(() -> visit.visitor.onNotRenewed(rejection));
             }
@@ -172,9 +175,9 @@ final class WebProtocolAdapter {
     }
 
     private void take(Visit visit, Call call, long heldNumber) {
-        Ticket ticket = visit.ticket;
+        Ticket ticket = visit.proof.ticket();
         ViewerMessageHandler reception = receptionOf(visit);
-        Credential credential = authenticate(reception, ticket, call.leaves());
+        Credential credential = authenticate(reception, visit.proof, call.leaves());
         // A datagram's receiver can tell a replaced agent by its epoch. A response is believed as it stands.
         if (lane.isIsolated(visit.site)) {
             throw new Rejection(
@@ -241,16 +244,20 @@ final class WebProtocolAdapter {
     }
 
     /** @param leaving a lapsed ticket may leave, and hear the outcome again */
-    private static Credential authenticate(ViewerMessageHandler reception, Ticket ticket, boolean leaving) {
+    private static Credential authenticate(ViewerMessageHandler reception, Proof proof, boolean leaving) {
+        Ticket ticket = proof.ticket();
+        if (proof.isPass() && proof.passUntilS() < reception.keyring().nowS()) {
+            throw new Rejection(UNAUTHORIZED, "the pass has expired; repeat the call with your ticket");
+        }
         Session session = reception.find(ticket.viewer());
-        Credential credential = session == null ? null : session.holderOf(ticket.key());
-        if (credential == null) {
+        Credential credential = session == null ? null : session.credential();
+        if (credential == null || !proof.proves(credential)) {
             credential = reception.credential(ticket.viewer(), ticket.claimBytes());
         }
         if (credential == null && (reception.keyring().mayLack(ticket.claims()) || !reception.canAnswer())) {
             throw new Rejection(SERVICE_UNAVAILABLE, "the agent does not have the key of this ticket yet");
         }
-        if (credential == null || !credential.hasKey(ticket.key())) {
+        if (credential == null || !proof.proves(credential)) {
             throw new Rejection(UNAUTHORIZED, "the ticket is not genuine, or its key has been retired");
         }
         if (!leaving && !reception.honours(ticket.viewer(), credential)) {
@@ -287,6 +294,14 @@ final class WebProtocolAdapter {
         return message.setRequest(report == null ? request : request.setReport(report));
     }
 
+    private void offerPass(Visit visit, String agent) {
+        ViewerMessageHandler reception = receptionOf(visit);
+        if (reception.whereabouts().takesPasses(agent)) {
+            long untilS = reception.keyring().nowS() + Proof.PASS_LASTS_S;
+            visit.channel.eventLoop().execute(() -> visit.visitor.onPassOffered(untilS));
+        }
+    }
+
     private Mailbox mailboxOf(Visit visit) {
         return new Mailbox(this, visit.site, visit.viewer);
     }
@@ -295,7 +310,12 @@ final class WebProtocolAdapter {
     private record Mailbox(WebProtocolAdapter door, int site, long viewer) implements ViewerEndpoint {
         @Override
         public void send(ToViewer message) {
-            door.visits.get(this).forEach(visit -> visit.deliver(message));
+            for (Visit visit : door.visits.get(this)) {
+                if (message.hasRedirect()) {
+                    door.offerPass(visit, message.getRedirect().getAddress());
+                }
+                visit.deliver(message);
+            }
         }
 
         @Override

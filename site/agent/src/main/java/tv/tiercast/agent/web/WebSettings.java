@@ -1,10 +1,7 @@
 package tv.tiercast.agent.web;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -36,15 +33,7 @@ public record WebSettings(
     }
 
     @Nullable
-    SslContext loadTls() {
-        if (certificate == null || key == null) {
-            return null;
-        }
-        try {
-            return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                    .build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new BadInputException("cannot use " + certificate + " and " + key + " for TLS: " + e.getMessage(), e);
-        }
+    WebCertificate loadTls() {
+        return certificate == null || key == null ? null : new WebCertificate(certificate, key);
     }
 }

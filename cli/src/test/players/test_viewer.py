@@ -1,0 +1,123 @@
+"""The Python example, with a scripted agent, name server and clock."""
+
+import errno
+import sys
+import threading
+import unittest
+from pathlib import Path
+from unittest import mock
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[4] / "examples/python"))
+import viewer as example
+from wire import HEADER, TAG_BYTES, Ticket, fixed64, nested, number, parse
+
+TICKET = "tc1.CCoQBxgDKAE.0jq3kE95BVBbkdg1b1qJTQ"
+OWNER, STANDBY, ELSEWHERE = (("127.0.0.%d" % host, 7500) for host in (1, 2, 3))
+
+
+class OpenTicket(Ticket):
+    """Takes what the scripted agent sends as it stands."""
+
+    def open(self, datagram):
+        return datagram, True
+
+
+class Network:
+    """The viewer's socket and clock. Only the agents in `alive` answer, and only a Hello."""
+
+    def __init__(self):
+        self.seconds, self.offline, self.alive = 1000.0, False, {OWNER}
+        self.sent, self.inbox = [], []
+
+    def sendto(self, datagram, agent):
+        if self.offline:
+            raise OSError(errno.ENETUNREACH, "Network is unreachable")
+        message = parse(datagram[HEADER.size:-TAG_BYTES])
+        self.sent.append((agent, message))
+        if example.HELLO in message and agent in self.alive:
+            welcome = fixed64(1, parse(message[example.HELLO])[2]) + fixed64(2, 9) + number(3, int(self.seconds * 1000))
+            self.inbox.append(nested(example.WELCOME, welcome) + nested(example.STANDBY, nested(1, b"standby:7500") + fixed64(2, 1)))
+
+    def recv(self, size):
+        return self.inbox.pop(0)
+
+    def select(self, readers, writers, errors, wait):
+        if not self.inbox:
+            self.seconds += wait + 0.001
+        return (readers if self.inbox else []), [], []
+
+    def recipients(self, kind):
+        return [agent for agent, message in self.sent if kind in message]
+
+
+class ExampleTest(unittest.TestCase):
+    def setUp(self):
+        self.network, self.names = Network(), {"agent": [OWNER], "standby": [STANDBY]}
+        for target, name, stand_in in [
+                (example, "now", lambda: self.network.seconds),
+                (example, "Ticket", OpenTicket),
+                (example.select, "select", self.network.select),
+                (example.socket, "socket", lambda *_: self.network),
+                (example.socket, "getaddrinfo", lambda host, *_: [(0, 0, 0, "", one) for one in self.names[host]])]:
+            self.addCleanup(mock.patch.stopall)
+            mock.patch.object(target, name, stand_in).start()
+        self.viewer = example.Viewer(OpenTicket(TICKET), "agent:7500", "tv", 9000, print)
+        self.run_for(3)
+
+    def run_for(self, seconds):
+        """Lets each look-up end. Returns to whom the viewer reported in that time."""
+        self.network.sent.clear()
+        for _ in range(seconds):
+            self.viewer.run(1)
+            for thread in set(threading.enumerate()) - {threading.current_thread()}:
+                thread.join()
+        return self.network.recipients(example.REPORT)
+
+    def test_it_goes_on_after_its_box_had_no_address(self):
+        self.network.offline = True
+        self.run_for(130)  # long enough for a report, a check-in and a Hello
+        self.network.offline = False
+        self.assertIn(OWNER, self.run_for(2))
+
+    def test_it_follows_the_name_of_an_agent_that_has_gone(self):
+        self.names["agent"], self.network.alive = [ELSEWHERE], {ELSEWHERE}
+        self.assertEqual(self.run_for(25)[-1], ELSEWHERE)
+
+    def test_it_stays_while_the_name_still_has_its_agent(self):
+        self.names["agent"], self.network.alive = [ELSEWHERE, OWNER], set()
+        self.assertEqual(set(self.run_for(45)), {OWNER})
+
+    def test_it_stays_with_an_agent_that_answers(self):
+        self.names["agent"] = [ELSEWHERE]
+        self.assertEqual(set(self.run_for(45)), {OWNER})
+
+    def test_it_waits_for_a_standby_to_call(self):
+        self.names["agent"], self.network.alive = [STANDBY], set()
+        self.assertEqual(set(self.run_for(45)), {OWNER})
+
+    def test_it_reports_while_the_name_server_is_silent(self):
+        answered, askers = threading.Event(), []
+
+        def look_up(*_):
+            askers.append(threading.current_thread())
+            if askers[-1] is not threading.main_thread():
+                answered.wait()
+            raise OSError(errno.EAGAIN, "no answer")
+        with mock.patch.object(example.socket, "getaddrinfo", look_up):
+            self.network.sent.clear()
+            self.viewer.run(30)
+            answered.set()
+            reports = len(self.network.recipients(example.REPORT))
+            self.run_for(1)
+        self.assertGreaterEqual(reports, 29)
+        self.assertEqual([asker is threading.main_thread() for asker in askers], [False])
+
+    def test_it_leaves_after_a_join_that_was_not_settled(self):
+        with mock.patch.object(sys, "argv", ["viewer.py", "agent:7500", TICKET]), self.assertRaisesRegex(SystemExit, "did not settle"):
+            example.main()
+        channels = [parse(message[example.REQUEST]).get(3) for _, message in self.network.sent if example.REQUEST in message]
+        self.assertEqual((channels[0], channels[-1]), (1, 0))
+
+
+if __name__ == "__main__":
+    unittest.main()
