@@ -13,11 +13,15 @@ blindly. That was the standby. Its redirect carries the epoch that the viewer al
 Trying the name's next address on silence was considered and not built: a slow owner's answer could then arrive just
 after the move, and leave the viewer reporting to the standby.
 
-**Test.** `ViewerTest.aViewerKeepsItsAgentWhileTheNameStillHasItsAddress` covers both look-ups. The Python example has
-only the tester's script.
+**Test.** `ViewerTest.aViewerKeepsItsAgentWhileTheNameStillHasItsAddress` covers both look-ups. `cli/src/test/players/test_viewer.py`
+covers the Python example.
 
 **Cost.** A viewer whose dead agent is still in the name does not try the name's other addresses. It finds the next owner
 through its standbys, as in 0.4.0.
 
-**Not fixed.** By the code, a name that is pointed at the standby alone before a handover still takes viewers there, and
-they stay unmeasured until the handover or until the name points back.
+**A name that moves ahead of the site.** A name that was pointed at the standby alone before a handover still took viewers
+there, unmeasured. So a look-up no longer moves anybody by itself. If the name has lost the agent's address, the client says
+Hello, and moves only after 2 s without a reply, as 0.4.0 did. It never moves to a named standby, which calls it on taking over.
+Following the standby's redirect of an equal epoch was rejected: that redirect may hold the very name that has moved.
+The tests are `ViewerTest.aViewerKeepsAnAgentThatAnswersWhileItsNamePointsElsewhere` and
+`aViewerDoesNotFollowTheNameToTheStandbyWhenItsAgentIsSlow`. It costs a Hello at each look-up while the name is elsewhere.

@@ -8,6 +8,6 @@
 
 **Fix.** All go through `send_to`, which counts the datagram as lost.
 
-**Test.** The script `python-example-dies-offline.py`, which needs a network namespace.
+**Test.** `test_it_goes_on_after_its_box_had_no_address` in `cli/src/test/players/test_viewer.py`, which `ViewersIT` runs.
 
 **Cost.** None.

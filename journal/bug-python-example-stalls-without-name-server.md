@@ -10,6 +10,6 @@ move after 8.1 s.
 **Fix.** The look-up runs on a daemon thread. The loop takes its result, and drops it if a redirect has changed the name
 meanwhile. The names in redirects and standby notices are still looked up in the loop, as in 0.4.0.
 
-**Test.** Only the tester's script shows it.
+**Test.** `test_it_reports_while_the_name_server_is_silent` in `cli/src/test/players/test_viewer.py`, which `ViewersIT` runs.
 
 **Cost.** One short-lived thread every 20 s.

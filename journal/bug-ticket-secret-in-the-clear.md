@@ -8,8 +8,12 @@
 
 **Fix.** Off loopback the agent does not start with plain HTTP unless it is given `--plain-http`. A player that sends `Tiercast-Keeps-Ticket` gets a `Location` without the ticket.
 
-The default redirect still holds the ticket, because the documented `curl -L` and browsers drop `Authorization` on the way. We weighed a short-lived pass in its place. A 0.4.0 agent would answer that with 401 during an upgrade, and it needs wall clocks that agree.
+The documented `curl -L` and browsers drop `Authorization` on the way, so by default `Location` holds a *pass*: the claims, a time, and an HMAC of that time and the path under the ticket's secret (`Proof`).
+We had first rejected that, because a 0.4.0 agent would answer it with 401. But the roster can say which agents take one, and any other is still sent the ticket.
+A short-lived ticket would have needed no new format, but an expired ticket may report and leave for ever.
 
-**Test.** `AgentFileTest.plainHttpOffLoopbackNeedsTheOperatorsWord`, and `WebPlayersTest.aSocketIsToldOfAnswersMovesAndANewAgent`.
+The agent also reads its certificate's files every second (`WebCertificate`). It takes up a new pair only after a handshake in memory has shown that they belong together, since one file is always replaced first.
 
-**Cost.** An upgrade step for agents with a bare `--http` off loopback.
+**Test.** `AgentFileTest.plainHttpOffLoopbackNeedsTheOperatorsWord`, and in `WebPlayersTest` `aRedirectHoldsNoSecretAndItsPassIsGoodOnlyForThatPathAndTime` and `aRenewedCertificateIsShownOnceItsKeyHasComeToo`.
+
+**Cost.** An upgrade step for agents with a bare `--http` off loopback. A player that drops its header and keeps a redirect's URL gets 401 after five minutes.

@@ -8,6 +8,6 @@
 
 **Fix.** `WebGateway.start` takes all lanes, and makes one pool. No caller can make a pool for one lane any more.
 
-**Test.** The script `web-players-use-up-the-descriptors.py`. It needs a process with a low limit on files, so there is no unit test.
+**Test.** `ViewersIT.webPlayersAtTwoLanesLeaveTheAgentSomeOfItsFiles`, on a process with a low limit on files.
 
 **Cost.** With the unit's 65,536 files, an agent takes 52,428 web connections however many ports it has.

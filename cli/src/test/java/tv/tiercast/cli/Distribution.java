@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 /** Runs the built {@code bin/tiercast} as a user would, with a home folder of its own. Closing it stops what is left. */
 public final class Distribution implements AutoCloseable {
     public static final Path ROOT = Path.of(System.getProperty("tiercast.root"));
+    public static final Path LAUNCHER = ROOT.resolve("cli/target/tiercast/bin/tiercast");
 
     private static final int PATIENCE_MINUTES = 5;
 
@@ -28,8 +29,7 @@ public final class Distribution implements AutoCloseable {
 
     /** Starts a command in the home folder. */
     public Command start(Object... arguments) throws IOException {
-        List<String> words = new ArrayList<>(
-                List.of(ROOT.resolve("cli/target/tiercast/bin/tiercast").toString()));
+        List<String> words = new ArrayList<>(List.of(LAUNCHER.toString()));
         for (Object argument : arguments) {
             words.add(argument.toString());
         }

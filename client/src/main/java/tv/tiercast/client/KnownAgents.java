@@ -31,7 +31,11 @@ public record KnownAgents(InetSocketAddress agent, List<InetSocketAddress> other
     KnownAgents foundAt(List<InetSocketAddress> addresses, List<InetSocketAddress> standbys) {
         return addresses.contains(agent)
                 ? this
-                : addresses.stream().filter(found -> !standbys.contains(found)).findFirst().map(this::movedTo).orElse(this);
+                : addresses.stream()
+                        .filter(found -> !standbys.contains(found))
+                        .findFirst()
+                        .map(this::movedTo)
+                        .orElse(this);
     }
 
     public KnownAgents withStandbys(List<InetSocketAddress> named) {

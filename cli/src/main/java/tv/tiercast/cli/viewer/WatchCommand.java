@@ -231,7 +231,9 @@ public final class WatchCommand implements Callable<Integer> {
      * behind it, so another one hands that to the agent.
      */
     private void callOff(RealPlatform platform, Seat seat) {
-        within(new Viewer(platform, seat.agent(), seat.standby(), seat.ticket(), device, place -> {}).leave(), LEAVE_WITHIN_S);
+        within(
+                new Viewer(platform, seat.agent(), seat.standby(), seat.ticket(), device, place -> {}).leave(),
+                LEAVE_WITHIN_S);
     }
 
     private static boolean isAdmission(@Nullable Answer answer) {

@@ -100,6 +100,23 @@ class ExampleClassesIT {
                         return [hls.preserveManualLevelOnError, hls.autoLevelCapping];""")).isEqualTo(List.of(true, 1L));
     }
 
+    @Test
+    void theHlsPlayerMeasuresALowLatencyStreamByItsParts() throws IOException {
+        assertThat(run(read("examples/hls/assigned-hls.js") + """
+                        let hls;
+                        window.Hls = class {
+                          static Events = { FRAG_LOADED: "loaded" };
+                          constructor() { hls = this; }
+                          on(event, listener) { this[event] = listener; }
+                          loadSource() {} attachMedia() {}
+                        };
+                        const player = new AssignedHls(null, String);
+                        player.follow({ state: "watching", channel: 1, kbps: 900 });
+                        const stats = (loaded, ms) => ({ loaded, loading: { start: performance.now() - ms, end: performance.now() } });
+                        hls.loaded(null, { frag: { type: "main", stats: stats(400000, 4000) }, part: { stats: stats(50000, 20) } });
+                        return player.measure().bandwidth_kbps > 10000;""")).isEqualTo(true);
+    }
+
     private static Object run(String script) throws IOException {
         browser.open(
                 Distribution.ROOT.resolve("examples/browser/index.html").toUri().toString());

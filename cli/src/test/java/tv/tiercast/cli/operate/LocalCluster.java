@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,6 +102,27 @@ final class LocalCluster implements AutoCloseable {
         return process;
     }
 
+    /** Starts a standby that may open so many files, with sites 0 and 1 in a lane each. */
+    Distribution.Command addStandbyOfTwoLanes(int mostFiles, Address first, Address second) throws Exception {
+        tiercast.run("keys", "enrol", keys, "agent", "lanes", "--sites", SITES);
+        Path file = Files.writeString(
+                home.resolve("lanes.yaml"), """
+                keys: keys/lanes
+                controllers: ['%s']
+                role: standby
+                http: true
+                lanes:
+                  - {sites: 0, listen: '%s', forwarder: '%s'}
+                  - {sites: 1, listen: '%s', forwarder: '%3$s'}
+                """.formatted(founders.get(0).siteAddress(), first, forwarder, second));
+        return tiercast.startProgram(List.of(
+                "sh",
+                "-c",
+                "ulimit -n " + mostFiles + " && exec \"$0\" agent --config \"$1\"",
+                Distribution.LAUNCHER.toString(),
+                file.toString()));
+    }
+
     private Distribution.Command startAgent(String name, Address listen, String role) throws Exception {
         return tiercast.start(
                 "agent",
@@ -143,10 +165,21 @@ final class LocalCluster implements AutoCloseable {
         return runPython("cli/src/test/players/behind_nat.py", ticket, flags);
     }
 
+    /** The Python example's own tests, which need no agent. */
+    Distribution.Command pythonTests() {
+        return startPython("cli/src/test/players/test_viewer.py", List.of());
+    }
+
     private Distribution.Command runPython(String file, String ticket, String... flags) {
-        String script = Distribution.ROOT.resolve(file).toString();
-        List<String> words = new ArrayList<>(List.of("python3", "-B", script, agent.toString(), ticket));
-        words.addAll(List.of(flags));
+        List<String> arguments = new ArrayList<>(List.of(agent.toString(), ticket));
+        arguments.addAll(List.of(flags));
+        return startPython(file, arguments);
+    }
+
+    private Distribution.Command startPython(String file, List<String> arguments) {
+        List<String> words = new ArrayList<>(
+                List.of("python3", "-B", Distribution.ROOT.resolve(file).toString()));
+        words.addAll(arguments);
         try {
             return tiercast.startProgram(words);
         } catch (IOException e) {

@@ -1,6 +1,7 @@
 package tv.tiercast.cli.operate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -8,6 +9,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -58,6 +61,46 @@ class ProxyExampleIT {
             LocalCluster.eventually(
                     () -> assertThat(call(proxy, "name").join().body()).isEqualTo(second.address()));
             LocalCluster.eventually(() -> assertThat(stranded).isDone());
+        }
+    }
+
+    @Test
+    void aWaitThatItsPlayerGivesUpEndsAtTheAgentToo(@TempDir Path home) throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home);
+                MadeUpAgent second = new MadeUpAgent();
+                ServerSocket first = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<Socket> held = new CompletableFuture<>();
+            new Thread(() -> passChecksAndHoldACall(first, held)).start();
+            Address proxy = cluster.freeAddress();
+            start(cluster.tiercast, proxy.toString(), "127.0.0.1:" + first.getLocalPort(), second.address());
+            try (Socket player = new Socket(InetAddress.getLoopbackAddress(), proxy.port())) {
+                player.getOutputStream().write("GET /site-0/v1/wait HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(UTF_8));
+                held.get(PATIENCE.toSeconds(), SECONDS);
+            }
+
+            try (Socket call = held.join()) {
+                call.setSoTimeout(20_000); // the proxy itself gives up after 60 s
+                assertThat(call.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+    }
+
+    private static void passChecksAndHoldACall(ServerSocket agent, CompletableFuture<Socket> held) {
+        while (!agent.isClosed()) {
+            try {
+                Socket caller = agent.accept();
+                byte[] request = new byte[4_096];
+                if (new String(request, 0, Math.max(0, caller.getInputStream().read(request)), UTF_8)
+                        .contains("/wait")) {
+                    held.complete(caller);
+                } else {
+                    try (caller) {
+                        caller.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+                    }
+                }
+            } catch (IOException e) {
+                held.completeExceptionally(e);
+            }
         }
     }
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,7 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.KnownBug;
 
 /** Clocks that are slewed, or that stand still while their machine sleeps. */
 class ClocksTest {
@@ -259,6 +262,52 @@ class ClocksTest {
         SiteRequest request = rig.controllers.settled.get(rig.controllers.settled.size() - 1);
         assertThat(LinkState.ceilingKbps(request.getLink())).isLessThanOrEqualTo(ScriptedControllers.JOIN_KBPS);
         assertThat(clockIdInUse()).isNotEqualTo(before);
+    }
+
+    @Test
+    @KnownBug("a lead that grows behind a steady delay of under 1 s looks like a path that has got quicker")
+    void aSlewHidesNoAgeBehindAShortDelay() {
+        viewer.reportDelayMs = 900;
+        home.setClockRatePpm(FASTEST_SLEW_PPM);
+        rig.run(9_000);
+        viewer.reporting = false;
+        rig.run(1_000);
+        long lastMeasuredMs = rig.controllers.siteNowMs();
+        viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0);
+        byte[] report = Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
+        rig.run(900);
+        viewer.sendRaw(report);
+
+        for (int i = 0; i < 60; i++) {
+            rig.run(100);
+            assertThat(isMeasured() ? rig.controllers.measurements.oldestMs() : 0)
+                    .isLessThanOrEqualTo(lastMeasuredMs + 50);
+        }
+    }
+
+    @Test
+    @KnownBug("the allowance for slew grows between readings of the clock, until reports that take 3 s no longer count")
+    void aViewerWhoseReportsTakeThreeSecondsStaysMeasured() {
+        viewer.reportDelayMs = 3_000;
+        rig.run(90_000);
+
+        for (int i = 0; i < 40; i++) {
+            assertThat(isMeasured()).isTrue();
+            rig.run(1_000);
+        }
+    }
+
+    @Test
+    @KnownBug("a move that the forwarder accepted in time is delivered once it is saved, however late that is")
+    void aSlowDiskDeliversNoRaiseAfterItsDeadline() {
+        viewer.reporting = false;
+        rig.controllers.move(1, 7_800, 4_000);
+        rig.forwarder.disk().setSyncTime(Duration.ofSeconds(10));
+        rig.run(1_000);
+        int atDeadlineKbps = rig.holdings.get(1L).getKbps();
+        rig.run(120_000);
+
+        assertThat(rig.ratesHeld.get(1L)).allMatch(kbps -> kbps <= atDeadlineKbps);
     }
 
     /** Viewers 2 to 3,001, whose reports were late for 17 s and have been prompt for 2.1 s. */

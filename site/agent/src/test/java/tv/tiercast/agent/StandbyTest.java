@@ -290,6 +290,23 @@ class StandbyTest {
     }
 
     @Test
+    void aViewerStaysAtTheStandInWhileTheOwnerHearsNobody() {
+        rig.run(3_000);
+        cutOffBoth();
+        rig.world.network().partition(rig.agent, rig.forwarder);
+        rig.run(40_000);
+        viewer.checkIns.clear();
+        for (int i = 0; i < 300; i++) {
+            assertThat(viewer.agent.getPort()).isEqualTo(STANDBY.port());
+            rig.run(100);
+        }
+
+        assertThat(viewer.checkIns).hasSizeLessThan(4);
+        standby.kill();
+        assertThat(viewer.tune(6).getReason()).as("from the only agent left").isEqualTo(Reason.CUT_OFF);
+    }
+
+    @Test
     void aStandInNamesItsOwnStandby() {
         rig.run(3_000);
         cutOffBoth();

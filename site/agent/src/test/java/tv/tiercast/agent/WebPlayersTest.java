@@ -1,8 +1,6 @@
 package tv.tiercast.agent;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import tv.tiercast.runtime.keys.Pki;
-import java.nio.file.Files;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
@@ -16,6 +14,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.keys.Pki;
 
 class WebPlayersTest {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -225,12 +225,17 @@ class WebPlayersTest {
         settled("/v1/tune", TUNE);
         Address next = site.startAgent(WebSettings.PLAIN);
         String secret = ticket.substring(ticket.lastIndexOf('.') + 1);
-        String location = awaitReply("/v1/assignment", reply -> reply.status == 307 && !reply.location.contains(secret)).location;
+        String location =
+                awaitReply("/v1/assignment", reply -> reply.status == 307 && !reply.location.contains(secret)).location;
         String pass = location.substring(location.indexOf('=') + 1);
         origin = "http://" + next;
         ticket = "none";
 
-        assertThat(call("/v1/assignment?pass=" + pass, null).body.at("/assignment/channel").asInt()).isEqualTo(5);
+        assertThat(call("/v1/assignment?pass=" + pass, null)
+                        .body
+                        .at("/assignment/channel")
+                        .asInt())
+                .isEqualTo(5);
         expect(401, "not genuine", call("/v1/leave?pass=" + pass, "{}"));
         expect(401, "not genuine", call("/v1/assignment?pass=1" + pass, null));
         expect(401, "not genuine", call("/v1/assignment?ticket=" + pass.substring(pass.indexOf('.') + 1), null));
@@ -245,7 +250,8 @@ class WebPlayersTest {
         Identity web = new Identity(Identity.Role.AGENT, "web", SiteSet.NONE);
         site.pki.issue(web, List.of(Address.LOOPBACK), 1, keys);
         other.issue(web, List.of(Address.LOOPBACK), 1, renewed);
-        origin = "https://" + site.startAgent(new WebSettings(keys.resolve("cert.pem"), keys.resolve("key.pem"), false));
+        origin =
+                "https://" + site.startAgent(new WebSettings(keys.resolve("cert.pem"), keys.resolve("key.pem"), false));
 
         Files.copy(renewed.resolve("cert.pem"), keys.resolve("cert.pem"), REPLACE_EXISTING);
         Thread.sleep(2_500);
@@ -416,8 +422,12 @@ class WebPlayersTest {
     }
 
     private boolean isServedUnder(Pki authority) {
-        client = HttpClient.newBuilder().sslContext(Credentials.trusting(authority.authorityFile())).build();
-        return send("/v1/assignment", null).handle((reply, failure) -> failure == null).join();
+        client = HttpClient.newBuilder()
+                .sslContext(Credentials.trusting(authority.authorityFile()))
+                .build();
+        return send("/v1/assignment", null)
+                .handle((reply, failure) -> failure == null)
+                .join();
     }
 
     private Reply awaitReply(String path, Predicate<Reply> wanted) {

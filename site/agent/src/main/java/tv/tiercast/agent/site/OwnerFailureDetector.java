@@ -144,7 +144,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 .setViewerAddress(lane.viewerAddress())
                 .setVersion(Release.VERSION)
                 .setTakesFallbacks(true)
-.setTakesPasses(true)
+                .setTakesPasses(true)
                 .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                 .setFailure(failure.shown(nowMs));
     }
@@ -334,6 +334,11 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     }
 
     @Override
+    public boolean isAlone() {
+        return hearing.isCutOff() && colleagues == null;
+    }
+
+    @Override
     public long passedOverMs() {
         return passedOverMs;
     }
@@ -347,7 +352,9 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     public boolean takesPasses(String viewerAddress) {
         return viewerAddress.equals(lane.viewerAddress())
                 || (colleagues != null
-                        && colleagues.alive().stream().anyMatch(agent -> agent.getTakesPasses() && agent.getViewerAddress().equals(viewerAddress)));
+                        && colleagues.alive().stream()
+                                .anyMatch(agent -> agent.getTakesPasses()
+                                        && agent.getViewerAddress().equals(viewerAddress)));
     }
 
     private static Redirect redirect(String address, long epoch) {

@@ -27,6 +27,9 @@ public interface AgentAddresses {
     /** Whether we are next in line, but have neither a controller nor a forwarder to tell us if the owner has failed. */
     boolean isBlind();
 
+    /** Whether we hear neither the forwarder nor a controller. */
+    boolean isAlone();
+
     /** When another agent was last ahead of us in line; 0 if none ever was. */
     long passedOverMs();
 

@@ -185,8 +185,7 @@ public final class Keyring {
 
     /** Whether its time is up, or its key is retired. */
     boolean expired(Credential credential) {
-        return find(credential.keyId()) == null
-                || (credential.expiresS() > 0 && nowS() >= credential.expiresS());
+        return find(credential.keyId()) == null || (credential.expiresS() > 0 && nowS() >= credential.expiresS());
     }
 
     private void set(SiteKeys sent) {

@@ -120,7 +120,9 @@ final class StandbyAnnouncer {
             waiting.putAndMoveToLast(session, nowMs);
         }
         Redirect toUs = agents.toUs();
-        if (toUs != null) {
+        // A stand-in that answers the viewer can do no less for it than we, and would call it back at once.
+        boolean atStandIn = clockId != 0 && !ViewerClock.ofAnOwner(clockId) && !checkIn.getWaiting();
+        if (toUs != null && !(atStandIn && agents.isAlone())) {
             return ToViewer.newBuilder().setRedirect(toUs).build();
         }
         boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);

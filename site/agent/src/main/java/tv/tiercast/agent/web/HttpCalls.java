@@ -91,7 +91,9 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Proof proof = proof(request, path, query);
         // Browsers and most libraries drop Authorization when a redirect leads to another origin.
-        boolean keepsProof = proof.isPass() || query.containsKey("ticket") || request.headers().contains(KEEPS_TICKET_HEADER);
+        boolean keepsProof = proof.isPass()
+                || query.containsKey("ticket")
+                || request.headers().contains(KEEPS_TICKET_HEADER);
         return new HttpExchange(
                 door,
                 proof,
@@ -99,7 +101,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 call,
                 after,
                 context.channel(),
-                (agent, passUntilS) -> scheme + "://" + agent + (keepsProof ? uri : withProof(uri, path, proof.ticket(), passUntilS)),
+                (agent, passUntilS) ->
+                        scheme + "://" + agent + (keepsProof ? uri : withProof(uri, path, proof.ticket(), passUntilS)),
                 response -> respond(context, response));
     }
 
@@ -115,7 +118,9 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     private static String withProof(String uri, String path, Ticket ticket, long passUntilS) {
-        return uri + (uri.contains("?") ? "&" : "?") + (passUntilS == 0 ? "ticket=" + ticket.toText() : "pass=" + Proof.toPass(ticket, passUntilS, path));
+        return uri
+                + (uri.contains("?") ? "&" : "?")
+                + (passUntilS == 0 ? "ticket=" + ticket.toText() : "pass=" + Proof.toPass(ticket, passUntilS, path));
     }
 
     private static Call route(String path, FullHttpRequest request) {

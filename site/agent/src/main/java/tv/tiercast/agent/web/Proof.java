@@ -31,13 +31,15 @@ record Proof(Ticket ticket, long passUntilS, String path) {
         int dot = text.indexOf('.');
         Long untilS = dot < 0 ? null : Longs.tryParse(text.substring(0, dot));
         if (untilS == null || untilS <= 0) {
-            throw new Rejection(HttpResponseStatus.UNAUTHORIZED, "the pass is damaged; repeat the call with your ticket");
+            throw new Rejection(
+                    HttpResponseStatus.UNAUTHORIZED, "the pass is damaged; repeat the call with your ticket");
         }
         return new Proof(PlayerJson.ticket(text.substring(dot + 1)), untilS, path);
     }
 
     static String toPass(Ticket ticket, long untilS, String path) {
-        return untilS + "." + new Ticket(ticket.claims(), ticket.claimBytes(), sign(ticket.key(), untilS, path)).toText();
+        return untilS + "."
+                + new Ticket(ticket.claims(), ticket.claimBytes(), sign(ticket.key(), untilS, path)).toText();
     }
 
     boolean isPass() {
@@ -46,7 +48,8 @@ record Proof(Ticket ticket, long passUntilS, String path) {
 
     /** Whether only the holder of that credential's secret can have made it. */
     boolean proves(Credential credential) {
-        return ticket.key().matches(isPass() ? DatagramKey.of(sign(credential.key(), passUntilS, path)) : credential.key());
+        return ticket.key()
+                .matches(isPass() ? DatagramKey.of(sign(credential.key(), passUntilS, path)) : credential.key());
     }
 
     private static ByteString sign(DatagramKey secret, long untilS, String path) {

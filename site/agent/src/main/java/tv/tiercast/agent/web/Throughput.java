@@ -25,6 +25,11 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long
     /** A player has had the time to switch up by then. Lowering it must still count as a failed try, which takes 15 s at most. */
     private static final long SWITCH_MS = 9_000;
 
+    /** A tier costs more than its track's rate: it has packet headers, and in DASH the sound is a track of its own. */
+    private static final double MOST_OVERHEAD = 1.05;
+
+    private static final int MOST_SOUND_KBPS = 400;
+
     /** As a report of what was received if the stream may be paced, and else of what the link could carry. */
     Report reportOn(TierInUse tier) {
         boolean starved = stalled || (bufferMs >= 0 && bufferMs < LEAST_EDGE_BUFFER_MS);
@@ -33,15 +38,24 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long
         double share = (double) kbps / (double) (trackKbps > 0 ? trackKbps : tier.kbps());
         boolean paced = !starved && share <= MOST_PACED_SHARE && (atEdge || share >= LEAST_PACED_SHARE);
         Report.Builder report = Report.newBuilder();
-        if (paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS) {
-            // One that keeps to a lower tier's track has failed its own, and will never show that by loss or by
-            // starving.
-            for (int lowerKbps : tier.lowerKbps()) {
-                if (trackKbps <= lowerKbps) {
-                    return report.setBandwidthKbps(lowerKbps).build();
-                }
-            }
+        // One that keeps to a lower tier's track has failed its own, and will never show that by loss or by starving.
+        int fetchedKbps = paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS ? lowerTierFetched(tier) : 0;
+        if (fetchedKbps > 0) {
+            return report.setBandwidthKbps(fetchedKbps).build();
         }
         return (paced ? report.setReceivedKbps(kbps) : report.setBandwidthKbps(kbps)).build();
+    }
+
+    /** The highest lower tier that the track may belong to; 0 if it may be the viewer's own tier's. */
+    private int lowerTierFetched(TierInUse tier) {
+        int found = 0;
+        for (int lowerKbps : tier.lowerKbps()) {
+            found = trackKbps <= lowerKbps && (found == 0 || !isTooLowFor(lowerKbps)) ? lowerKbps : found;
+        }
+        return isTooLowFor(tier.kbps()) ? found : 0;
+    }
+
+    private boolean isTooLowFor(int tierKbps) {
+        return trackKbps < tierKbps / MOST_OVERHEAD - MOST_SOUND_KBPS;
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.web;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -7,7 +8,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,18 +64,25 @@ final class WebCertificate {
         } catch (IOException | IllegalArgumentException | DecoderException e) {
             if (!e.toString().equals(lastFailure)) {
                 lastFailure = e.toString();
-                LOG.warn("Keeping the earlier web certificate, as {} and {} cannot be used: {}", chain, key, lastFailure);
+                LOG.warn(
+                        "Keeping the earlier web certificate, as {} and {} cannot be used: {}",
+                        chain,
+                        key,
+                        lastFailure);
             }
         }
     }
 
     private Contents read() throws IOException {
-        return new Contents(ByteString.copyFrom(Files.readAllBytes(chain)), ByteString.copyFrom(Files.readAllBytes(key)));
+        return new Contents(
+                ByteString.copyFrom(Files.readAllBytes(chain)), ByteString.copyFrom(Files.readAllBytes(key)));
     }
 
     /** Throws if the key is not the certificate's, whatever its kind. Whom players trust is not ours to know. */
     private static void shakeHands(SslContext server) throws SSLException {
-        SslContext anyPlayer = SslContextBuilder.forClient().trustManager(InsecureTrustManagerFactory.INSTANCE).build();
+        SslContext anyPlayer = SslContextBuilder.forClient()
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .build();
         EmbeddedChannel player = new EmbeddedChannel(anyPlayer.newHandler(ByteBufAllocator.DEFAULT));
         EmbeddedChannel agent = new EmbeddedChannel(server.newHandler(ByteBufAllocator.DEFAULT));
         try {

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.web;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.base.Throwables;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;

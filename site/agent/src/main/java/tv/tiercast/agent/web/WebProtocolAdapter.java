@@ -139,7 +139,7 @@ final class WebProtocolAdapter {
 
     /** Follows a call of a player that does not say what it holds. See {@link ViewerMessageHandler#lookForExpiry}. */
     void lookForExpiry(Visit visit, boolean actsAsWatcher) {
-        lane.loop().execute(() -> {
+        onLane(visit, () -> {
             Mailbox mailbox = mailboxOf(visit);
             if (visits.containsEntry(mailbox, visit)) {
                 receptionOf(visit).lookForExpiry(visit.viewer, actsAsWatcher, mailbox, lane.siteTimeUs() / 1_000);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.protocol.viewer.Report;
+import tv.tiercast.testing.KnownBug;
 
 class CmcdTest {
     private static final long NOW_MS = 1_799_147_359_500L;
@@ -127,6 +129,28 @@ class CmcdTest {
                         .reportOn(topTier(60_000))
                         .hasBandwidthKbps())
                 .isFalse();
+    }
+
+    /** The tiers of 6,061 and 6,270 kbit/s have tracks of 5,800 in HEVC and 6,000 in H.264. */
+    @Test
+    void aTrackIsNotTakenForThatOfACloseTierBelowItsOwn() {
+        Throughput own = (Throughput) read("mtp=6000,br=6000,bl=3000");
+
+        assertThat(own.reportOn(new TierInUse(6_270, List.of(4_703, 6_061), 60_000))
+                        .hasBandwidthKbps())
+                .isFalse();
+        assertThat(own.reportOn(new TierInUse(8_151, List.of(4_703, 6_061, 6_270), 60_000))
+                        .getBandwidthKbps())
+                .isEqualTo(6_270);
+    }
+
+    /** Its link carries nine tenths of its track, so its buffer shrinks by a tenth of a second each second. */
+    @Test
+    @KnownBug("each call is also that of a paced stream on a wide link, so the player is lowered only once it starves")
+    void aPlayerOnALinkALittleTooNarrowIsLoweredBeforeItStarves() {
+        assertThat(IntStream.iterate(4_000, bufferMs -> bufferMs >= 1_000, bufferMs -> bufferMs - 100))
+                .map(bufferMs -> ((Throughput) read("mtp=3870,br=4300,bl=" + bufferMs)).reportOn(topTier(60_000)))
+                .anyMatch(Report::hasBandwidthKbps);
     }
 
     private static TierInUse topTier(long heldMs) {
