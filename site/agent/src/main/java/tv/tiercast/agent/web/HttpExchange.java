@@ -29,7 +29,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
 
     /** Gives this request's URL at another agent's address. */
     interface Onwards {
-        /** @param passUntilS 0 unless that agent takes a pass */
+        /** The time is 0 unless that agent takes a pass. */
         String urlAt(String agent, long passUntilS);
     }
 
