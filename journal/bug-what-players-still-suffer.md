@@ -1,9 +1,18 @@
-# Three faults of players that stay
+# Faults of players and their clocks that stay
 
-All were found by the project's own records. None was mended; this is what was weighed.
+All were found by the project's own records. Each has a test that is expected to fail.
 
-**A retired key and a restart.** A member may watch on under a retired key, but a restarted agent cannot check its datagrams, and its session expires. The forwarder's note could keep the key, but a key is retired because it may have leaked, and the site would then go on believing it for every member. Keeping each member's own secret does not fit the note's 64 KiB. `DatagramsTest.aMemberWhoseKeyIsRetiredWatchesOnThroughARestart` is expected to fail.
+**A link that is a little too narrow.** A CMCD player that keeps its tier's track on such a link is lowered only once its buffer is under 0.5 s. Each of its calls is also that of a paced stream of varying rate
+on a wide link, which must lower nobody. A buffer that shrinks over many reports would tell them apart, but within the 5 s that a decision may use it falls by about 0.4 s, and a segment moves it by several seconds.
+A player that steps down by itself, as hls.js, dash.js and Shaka do, is [lowered](bug-cmcd-raises-viewer-past-its-link.md). The test is `CmcdTest.aPlayerOnALinkALittleTooNarrowIsLoweredBeforeItStarves`.
 
-**A raced copy of a report.** Whoever sees a report and gets a copy to the agent first draws the viewer's assignments away until its next report. The copy is the same bytes, so only a challenge to the new address could tell, and one who sees the viewer's traffic can relay that too. `DatagramsTest.aRacedCopyOfAReportDivertsNothing` is expected to fail.
+**A slew behind a short delay.** The agent sees only a report's delay less its viewer's lead. A lead that grows behind a steady delay of under 1 s gives the same stamps as a path that gets quicker.
+Only a round trip bounds the lead, and at chrony's fastest slew every viewer would need one every 6 s to keep it under 0.5 s.
+`ClocksTest.aSlewHidesNoAgeBehindAShortDelay` hides 0.65 s.
 
-**A link that is a little too narrow.** A CMCD player that keeps its tier's track on such a link reports the same `mtp` as a paced stream on a wide one, and is lowered only once it starves. One that steps down by itself is now [lowered](bug-cmcd-raises-viewer-past-its-link.md). A buffer that shrinks over many reports would tell the rest apart, but it rests on measurements older than 5 s.
+**Reports that take over 2 s.** This is the price of the same bound. A late viewer's allowance grows to 1.4 s between [its readings of the clock](bug-late-reporter-never-lowered.md), and the window is 3.9 s.
+More readings would cost a congested path and an overloaded agent [the round trips that they can least afford](viewer-clocks.md#a-wrong-guess-a-new-reading-for-every-late-viewer).
+The test is `ClocksTest.aViewerWhoseReportsTakeThreeSecondsStaysMeasured`.
+
+**A slow disk.** The forwarder accepts a move in time, and delivers it once it is saved. A second look at the clock would find a move that is committed and on disk, and that a restart would deliver anyway.
+Nor can any look bind the delivery, since the process may be paused just after it. This was reasoned and not built. The test is `ClocksTest.aSlowDiskDeliversNoRaiseAfterItsDeadline`.

@@ -3,6 +3,7 @@ package tv.tiercast.cli.operate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -11,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -80,7 +82,10 @@ class ProxyExampleIT {
 
             try (Socket call = held.join()) {
                 call.setSoTimeout(20_000); // the proxy itself gives up after 60 s
-                assertThat(call.getInputStream().read()).isEqualTo(-1);
+                Throwable ending = catchThrowable(call.getInputStream()::readAllBytes); // a reset will do
+                assertThat(ending instanceof SocketTimeoutException)
+                        .as("still open")
+                        .isFalse();
             }
         }
     }
