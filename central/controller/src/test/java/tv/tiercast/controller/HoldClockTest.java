@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.SiteSet;
 
-/** The time of a site's holds goes on through a change of agent, though the claim is late or the leader's clock is set. */
+/** The time of a site's holds goes on through a change of agent, a late claim, and a clock that is set or stands still. */
 class HoldClockTest {
     private final TestCluster cluster = new TestCluster();
 
@@ -36,5 +36,47 @@ class HoldClockTest {
         cluster.await("the answer", () -> next.ledger.throughSeq() == 1);
 
         assertThat(next.ledger.contains(22)).isEqualTo(admitted);
+    }
+
+    /** The leader believes a clock that has fallen behind only after 5 s. */
+    @ParameterizedTest
+    @CsvSource({"9000, false", "11000, true"})
+    void soItIsIfTheAgentsClockHasStoodStill(long afterMs, boolean admitted) {
+        TestAgent agent = cluster.audience(0, 20);
+        cluster.declare(0, 0, TestCluster.declaration(1, 4_000));
+        agent.machine.sleep();
+        cluster.run(9_000);
+        agent.machine.wake();
+        cluster.run(1_500);
+
+        assertThat(isAdmittedAfterARefusal(agent, () -> {}, afterMs)).isEqualTo(admitted);
+    }
+
+    /** The leader takes a delay that lasts for a clock that has stood still. */
+    @ParameterizedTest
+    @CsvSource({"9000, false", "11000, true"})
+    void soItIsIfALongDelayEnds(long afterMs, boolean admitted) {
+        TestAgent agent = cluster.audience(0, 20);
+        cluster.declare(0, 0, TestCluster.declaration(1, 4_000));
+        agent.lateMs = 1_400;
+        cluster.run(8_000);
+
+        assertThat(isAdmittedAfterARefusal(agent, () -> agent.lateMs = 0, afterMs))
+                .isEqualTo(admitted);
+    }
+
+    private boolean isAdmittedAfterARefusal(TestAgent agent, Runnable meanwhile, long afterMs) {
+        Priority usual = agent.priority;
+        agent.priority = Priority.PREMIUM;
+        agent.request(21, 15);
+        cluster.await("the refusal", () -> agent.ledger.throughSeq() == 21);
+        long refusedMs = cluster.world.nowMs();
+        meanwhile.run();
+        cluster.declare(0, 0, TestCluster.declaration(2, 4_400));
+        cluster.run(refusedMs + afterMs - cluster.world.nowMs());
+        agent.priority = usual;
+        agent.request(22, 16);
+        cluster.await("the answer", () -> agent.ledger.throughSeq() == 22);
+        return agent.ledger.contains(22);
     }
 }

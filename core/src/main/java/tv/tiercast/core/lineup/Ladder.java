@@ -3,6 +3,7 @@ package tv.tiercast.core.lineup;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.core.quality.Quality;
@@ -140,6 +141,19 @@ public final class Ladder {
     /** The tiers that a device can play, within the {@link CodecRule}: bit t for tier t. None for a device that the lineup lacks. */
     public int playable(int device) {
         return device < 0 ? 0 : playableByDevice[device];
+    }
+
+    /** The rates of the tiers that a device can play, rising. */
+    public int[] playableKbps(int device) {
+        return IntStream.range(0, kbps.length)
+                .filter(tier -> (playable(device) >> tier & 1) != 0)
+                .map(this::kbps)
+                .toArray();
+    }
+
+    /** Whether some device cannot play a tier below one that it can. */
+    public boolean hasGaps() {
+        return IntStream.of(playableByDevice).anyMatch(playable -> (playable & (playable + 1)) != 0);
     }
 
     /** Whether all devices that can play the channel have the same lowest tier. */

@@ -60,6 +60,7 @@ public final class SitePlanner {
 
     private boolean wasFresh;
     private long leaptMs;
+    private long setBackMs;
 
     /** The last record left too little room for the dearest tier, or someone waiting for uplink. */
     private boolean wasTight;
@@ -75,9 +76,15 @@ public final class SitePlanner {
         this.exhaustive = exhaustive;
     }
 
-    /** So much of the site time's advance under its present agent has only corrected an estimate that was late. */
-    public void noteClockLeaps(long totalMs) {
-        leaptMs = totalMs;
+    /**
+     * Takes the steps of the site time under its present agent, in which no time passed.
+     *
+     * @param leaptMs so much of its advance has only corrected an estimate that was late
+     * @param setBackMs how far it has been set back
+     */
+    public void noteClockSteps(long leaptMs, long setBackMs) {
+        this.leaptMs = leaptMs;
+        this.setBackMs = setBackMs;
     }
 
     /**
@@ -91,7 +98,7 @@ public final class SitePlanner {
         SiteHolds holds = holdsFor(ledger, asExpected);
         boolean timed = siteNowMs != NO_SITE_TIME;
         boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
-        holds.discountLeaps(leaptMs);
+        holds.discountSteps(leaptMs, setBackMs);
         holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty(), fresh);
         LongList listed = measurements.takeChanges();
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
@@ -219,6 +226,7 @@ public final class SitePlanner {
                 || !holds.isFor(ledger)
                 || !basisOf(ledger, lineup).equals(expected)
                 || ledger.configVersion() != lineup.version()
+                || !holds.knowsOfSetBack(setBackMs)
                 || measurements.hasChanges()
                 || (mayResume && ledger.parked() > 0)
                 || (!wasFresh && measurements.hasNews())) {

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.KnownBug;
 
 /** The agent says when a viewer has been unmeasured for too long to keep a claim. */
 class LapsedClaimsTest {
@@ -62,6 +63,17 @@ class LapsedClaimsTest {
 
         rig.run(10_000);
         assertThat(link()).isEqualTo(LinkState.NONE);
+    }
+
+    @Test
+    @KnownBug("A lone agent's restart starts a silent viewer's 15 s anew")
+    void aRestartedAgentGoesOnFromItsCount() {
+        fallSilent();
+        rig.run(14_500);
+        rig.agent.restart();
+
+        rig.run(10_000);
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
     }
 
     private void fallSilent() {

@@ -16,6 +16,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
@@ -82,6 +83,10 @@ final class ScriptedControllers {
     boolean served = true;
     boolean answersMends = true;
     boolean settlesRequests = true;
+
+    /** Sent to agents that connect from now on. */
+    NetworkConfig network = BuiltIn.network(120);
+
     List<Integer> missedFallbacks = List.of();
     Digest lastDigest = Digest.getDefaultInstance();
     List<NodeVitals> vitals = List.of();
@@ -346,7 +351,7 @@ final class ScriptedControllers {
         @Override
         public void onOpen(Link link) {
             replicaOf.put(link, id);
-            ControllerFrame.Builder frame = ControllerFrame.newBuilder().setConfig(BuiltIn.network(120));
+            ControllerFrame.Builder frame = ControllerFrame.newBuilder().setConfig(network);
             frame.getConfigBuilder().getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
             send(link, frame);
         }

@@ -128,6 +128,11 @@ final class SiteContact {
         return firstDelayMs;
     }
 
+    /** How far {@link #siteNowMs} has been set back, as for a site whose clock stood still. That time has passed all the same. */
+    long setBackMs() {
+        return offset.setBackMs();
+    }
+
     /** The site time by which to age measurements. While this machine sleeps, only its wall clock runs. */
     long latestSiteMs(long nowMs, long wallMs) {
         return heard ? Math.max(nowMs + offset.ms(), wallMs + wallOffset.ms()) : 0;

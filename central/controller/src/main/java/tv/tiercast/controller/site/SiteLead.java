@@ -105,6 +105,7 @@ public final class SiteLead {
         }
         Ledger ledger = site.ledger();
         ClusterView fleet = host.node().fleet();
+        noteClockSteps();
         // A cut-off site keeps its assignments, and so does one planned under settings that have not come here yet.
         // Under a fallback, a record would only be held back.
         boolean due = site.isConnected()
@@ -153,6 +154,7 @@ public final class SiteLead {
     }
 
     private @Nullable LogStep nextStep(List<SiteRequest> requests, long wallMs, long commitMs) {
+        noteClockSteps();
         try {
             FromSite offer = site.adoption.takeOffer();
             if (offer != null) {
@@ -275,12 +277,15 @@ public final class SiteLead {
             Ledger ledger, List<SiteRequest> requests, Budget budget, @Nullable Mend mend, long commitMs) {
         Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
         long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
-        planner.noteClockLeaps(site.session.contact.firstDelayMs());
         return planner.plan(ledger, host.node().fleet().lineup(), measurements(commitMs), work, siteNowMs);
     }
 
     private long unreportedIn(ClusterView fleet) {
         return site.isUnreported() ? fleet.settings().getGeneration() : 0;
+    }
+
+    private void noteClockSteps() {
+        planner.noteClockSteps(site.session.contact.firstDelayMs(), site.session.contact.setBackMs());
     }
 
     private Budget wantedBudget(ClusterView fleet, long wallMs) {
@@ -333,6 +338,7 @@ public final class SiteLead {
         budget = Budgets.withBase(Budgets.expire(budget, wallMs), fleet.baseKbps(site.id()));
         budget = Budgets.withUplink(budget, fleet.uplinkKbps(site.id()));
         planner = new SitePlanner();
+        noteClockSteps();
         SiteRecord.Builder record =
                 planner.plan(adopted, fleet.lineup(), unmeasured, Work.of(budget), SitePlanner.NO_SITE_TIME);
         if (record == null) {

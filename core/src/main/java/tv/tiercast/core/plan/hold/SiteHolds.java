@@ -35,6 +35,7 @@ public final class SiteHolds {
     private boolean tiedHere;
 
     private long leaptMs;
+    private long setBackMs;
     private long unsavedLeapMs;
 
     private final ReviewClock reviews;
@@ -115,18 +116,27 @@ public final class SiteHolds {
         }
     }
 
-    /** A new agent's clock is tied to the holds' by its claim, which may have been on its way for seconds. */
-    public void discountLeaps(long totalMs) {
-        if (tiedHere && offsetMs != null) {
-            offsetMs = offsetMs - (totalMs - leaptMs);
-            unsavedLeapMs += totalMs - leaptMs;
+    /**
+     * A new agent's clock is tied to the holds' by its claim, which may have been on its way for seconds. And the holds' clock
+     * goes on when site time is set back.
+     */
+    public void discountSteps(long totalLeaptMs, long totalSetBackMs) {
+        if (offsetMs != null) {
+            long stepMs = (tiedHere ? totalLeaptMs - leaptMs : 0) - (totalSetBackMs - setBackMs);
+            offsetMs = offsetMs - stepMs;
+            unsavedLeapMs += stepMs;
         }
-        leaptMs = totalMs;
+        leaptMs = totalLeaptMs;
+        setBackMs = totalSetBackMs;
+    }
+
+    public boolean knowsOfSetBack(long totalMs) {
+        return setBackMs == totalMs;
     }
 
     /** Whether the ledger has the holds' clock tied to site time, and rightly. */
     private boolean isTiedIn(Ledger ledger) {
-        return ledger.holds().saved().hasSiteMs() && unsavedLeapMs <= TIE_SLACK_MS;
+        return ledger.holds().saved().hasSiteMs() && Math.abs(unsavedLeapMs) <= TIE_SLACK_MS;
     }
 
     /** The ledger carries the clock over a change of agent, until a record ties it to the new one's site time. */

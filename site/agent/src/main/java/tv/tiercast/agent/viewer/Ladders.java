@@ -1,7 +1,9 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -10,6 +12,9 @@ import tv.tiercast.protocol.config.TierConfig;
 /** A lane's copy of the catalog: the rates of every channel's tiers for the link filter, and the lineup for fallbacks. */
 public final class Ladders {
     private int[][] kbpsByChannel = {};
+
+    /** For each channel on which some device must skip a tier, the rates that each device plays. */
+    private int[][][] kbpsByChannelAndDevice = {};
 
     private @Nullable Lineup lineup;
 
@@ -35,10 +40,29 @@ public final class Ladders {
                         .toArray();
             }
         }
+        kbpsByChannelAndDevice = new int[kbpsByChannel.length][][];
+        for (Ladder ladder : lineup.ladders()) {
+            if (ladder.hasGaps() && known(ladder.number())) {
+                kbpsByChannelAndDevice[ladder.number()] = IntStream.range(0, config.getDevicesCount())
+                        .mapToObj(ladder::playableKbps)
+                        .toArray(int[][]::new);
+            }
+        }
     }
 
     int @Nullable [] of(int channel) {
         return known(channel) ? kbpsByChannel[channel] : null;
+    }
+
+    /** The rates that a member's link filter steps through, which leave out those that its device must skip. */
+    int @Nullable [] stepsOf(int channel, Session member) {
+        if (lineup == null || !known(channel) || kbpsByChannelAndDevice[channel] == null) {
+            return of(channel);
+        }
+        int device = lineup.device(member.device);
+        return device < 0 || kbpsByChannelAndDevice[channel][device].length == 0
+                ? of(channel)
+                : kbpsByChannelAndDevice[channel][device];
     }
 
     private boolean known(int channel) {
