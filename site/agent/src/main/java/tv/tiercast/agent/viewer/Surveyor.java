@@ -68,7 +68,9 @@ final class Surveyor {
         SessionRow row = sessions.row(slot);
         LinkFilter filter = row.filter();
         // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
-        int[] ladder = blind || row.requestUnderWay() ? null : ladders.stepsOf(row.channel(), sessions.all().get(slot));
+        int[] ladder = blind || row.requestUnderWay()
+                ? null
+                : ladders.stepsOf(row.channel(), sessions.all().get(slot));
         int link = ladder == null
                 ? row.isMember() ? filter.unsurveyedState() : LinkState.NONE
                 : survey.survey(filter, row.channel(), ladder, row.kbps());

@@ -5,21 +5,21 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import tv.tiercast.lab.compare.rules.ComparedViewer;
+import tv.tiercast.lab.summary.Reversals;
 import tv.tiercast.protocol.ledger.Reason;
 
-/** Changes of tier that viewers did not ask for. A reversal is one opposite to another in the 10 s before. */
+/** Changes of tier that viewers did not ask for. */
 public final class Moves {
-    private static final int REVERSAL_TICKS = 10 * ComparisonTimeline.TICKS_PER_S;
+    private static final long TICK_US = 1_000_000 / ComparisonTimeline.TICKS_PER_S;
 
     private static final class Story {
-        int lastUpTick = Integer.MIN_VALUE / 2;
-        int lastDownTick = Integer.MIN_VALUE / 2;
         int all;
         int ups;
         int downs;
     }
 
     private final Int2ObjectOpenHashMap<Story> stories = new Int2ObjectOpenHashMap<>();
+    private final Reversals turns = new Reversals();
     private final Map<Reason, Long> byReason = new EnumMap<>(Reason.class);
     private final long[] byTick;
     private final long[] byDevice;
@@ -36,15 +36,13 @@ public final class Moves {
 
     void count(ComparedViewer viewer, boolean up, Reason reason, int tick) {
         Story story = stories.computeIfAbsent(viewer.index(), index -> new Story());
-        if (tick - (up ? story.lastDownTick : story.lastUpTick) <= REVERSAL_TICKS) {
+        if (turns.onMove(viewer.index(), viewer.ladder().number(), up, tick * TICK_US)) {
             reversalsByDevice[viewer.device()]++;
         }
         int notForLink = reason == Reason.OWN_LINK || reason == Reason.LOSS || reason == Reason.TRIAL ? 0 : 1;
         if (up) {
-            story.lastUpTick = tick;
             story.ups += notForLink;
         } else {
-            story.lastDownTick = tick;
             story.downs += notForLink;
         }
         most = Math.max(most, ++story.all);

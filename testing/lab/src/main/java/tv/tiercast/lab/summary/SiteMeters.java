@@ -1,7 +1,5 @@
 package tv.tiercast.lab.summary;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Uplink;
 import tv.tiercast.protocol.forwarder.Delivery;
@@ -9,16 +7,13 @@ import tv.tiercast.protocol.forwarder.Holding;
 
 /** Plays one site's recorded events to its meters, and counts its moves and its uplink. */
 final class SiteMeters {
-    private static final long REVERSAL_WITHIN_US = 10_000_000;
-
     private final SummaryFacts run;
     private final Figures figures;
     private final DeliveryTable table = new DeliveryTable();
     private final RequestMeter requests;
     private final FitMeter fit;
     private final RecoveryMeter recovery;
-    private final Long2LongMap lastUpUs = new Long2LongOpenHashMap();
-    private final Long2LongMap lastDownUs = new Long2LongOpenHashMap();
+    private final Reversals reversals = new Reversals();
     private boolean forwarderUp;
     private long fallbackNumber;
     private long sinceUs = Long.MIN_VALUE;
@@ -105,13 +100,10 @@ final class SiteMeters {
         }
         fit.onMove(after);
         boolean up = after.getKbps() > before.getKbps();
-        Long2LongMap opposite = up ? lastDownUs : lastUpUs;
+        boolean reversal = reversals.onMove(viewer, after.getChannel(), up, nowUs);
         if (run.measured(nowUs)) {
             figures.moves++;
-            if (opposite.containsKey(viewer) && nowUs - opposite.get(viewer) <= REVERSAL_WITHIN_US) {
-                figures.reversals++;
-            }
+            figures.reversals += reversal ? 1 : 0;
         }
-        (up ? lastUpUs : lastDownUs).put(viewer, nowUs);
     }
 }

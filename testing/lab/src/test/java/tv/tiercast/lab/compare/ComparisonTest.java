@@ -63,6 +63,18 @@ class ComparisonTest {
         assertThat(figure(rules, "/tiercast/over_budget_site_seconds")).isZero();
     }
 
+    @Test
+    void surfingAtAFifthOfNeedCostsAtMostOneReversalForTenChannelChanges() {
+        JsonNode rules = rules(Scenario.parse("""
+                duration_s: 120
+                sites: {count: 2, viewers: 667}
+                zaps_per_hour: 360
+                events: [{at_s: 2, do: budget, sites: all, to_share_of_need: 0.2}]
+                """), Contender.TIERCAST);
+
+        assertThat(figure(rules, "/tiercast/reversals_per_viewer_hour")).isBetween(1.0, 36.0);
+    }
+
     /** Ten TVs on one channel, at goal on 4,500 kbit/s. The naive rule gives them 18,000, or 2,500 during the cut. */
     @Test
     void figuresMatchACaseWorkedOutByHand() {
