@@ -69,6 +69,21 @@ class SiteProtocolTest {
     }
 
     @Test
+    void aStandbyHearsOfABudgetOnceTheOwnerHasInstalledIt() {
+        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        standby.standby = true;
+        agent.installs = false;
+        var unused = cluster.send(0, 0, TestCluster.declaration(1, 700_000));
+        cluster.run(2_000);
+        assertThat(standby.received).noneMatch(message -> message.getAppliedBudget().getKbps() == 700_000);
+
+        agent.installs = true;
+        agent.installedVersion = agent.ledger.version();
+        cluster.run(2_000);
+        assertThat(standby.received).anyMatch(message -> message.getAppliedBudget().getKbps() == 700_000);
+    }
+
+    @Test
     void aStandbyWaitsForTheOwnersSilence() {
         TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
         standby.standby = true;

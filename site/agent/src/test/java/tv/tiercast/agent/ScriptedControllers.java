@@ -25,6 +25,7 @@ import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
@@ -69,6 +70,7 @@ final class ScriptedControllers {
     int replicas = 3;
     boolean snapshotsOnly;
     ViewerOverrides overrides = ViewerOverrides.getDefaultInstance();
+    AppliedBudget appliedBudget = AppliedBudget.getDefaultInstance();
     long keysVersionHeard;
     boolean withholding;
     boolean deafToStrangers;
@@ -219,7 +221,7 @@ final class ScriptedControllers {
                         || (attach.getStandby()
                                 && (attach.getFailedEpoch() < ledger.owner().getEpoch() || isWellElsewhere)
                                 && !(loop.nowMs() - ownerHeardMs >= 3_000 && bidBefore)))) {
-            send(link, ToSite.newBuilder().setFencedBy(ledger.owner()));
+            send(link, ToSite.newBuilder().setFencedBy(ledger.owner()).setAppliedBudget(appliedBudget));
             return;
         }
         if (!owner) {

@@ -48,7 +48,7 @@ final class OwnershipClaims {
     }
 
     /** Takes a message from an agent that does not own the site. */
-    void onStranger(ReplicatedSite.Origin origin, FromSite sent, long ownerSilentMs, boolean ownerHasForwarder) {
+    void onStranger(ReplicatedSite.Origin origin, FromSite sent, long ownerSilentMs, boolean ownerHasForwarder, boolean budgetApplied) {
         FromSite message = mayDisplaceOwner(origin.link()) ? sent : asStandby(sent);
         boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
         Attach attach = message.getAttach();
@@ -70,7 +70,11 @@ final class OwnershipClaims {
             hold(new Claim(origin, message, host.nowMs(), vacant && !adoption.mustPrecede(message)));
         }
         if (log.isOwned() && !(wantsIt && vacant)) {
-            reply(origin, ToSite.newBuilder().setFencedBy(log.ledger().owner()));
+            ToSite.Builder answer = ToSite.newBuilder().setFencedBy(log.ledger().owner());
+            if (budgetApplied) {
+                answer.getAppliedBudgetBuilder().setVersion(log.budgetVersion()).setKbps(log.ledger().budgetKbps());
+            }
+            reply(origin, answer);
         }
         if (origin.link() != null && message.getRelay()) {
             host.tellLeader(PeerMessage.newBuilder().setPassedOn(message));

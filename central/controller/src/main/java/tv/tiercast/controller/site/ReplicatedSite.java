@@ -78,8 +78,8 @@ public final class ReplicatedSite implements SiteView {
             }
             settleDeclarations();
         } else {
-            claims.onStranger(
-                    origin, message, session.silentMs(), session.contact.isHeard() && !session.contact.forwarderDown());
+            boolean ownerHasForwarder = session.contact.isHeard() && !session.contact.forwarderDown();
+            claims.onStranger(origin, message, session.silentMs(), ownerHasForwarder, hasAppliedBudget());
         }
     }
 

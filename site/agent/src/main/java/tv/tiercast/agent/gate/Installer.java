@@ -20,6 +20,7 @@ import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.protocol.standby.Applied;
 import tv.tiercast.runtime.CutStage;
 
@@ -71,6 +72,10 @@ public final class Installer {
     private final ForwarderFitness fitness = new ForwarderFitness();
     private ByteString savedNote = ByteString.EMPTY;
     private SavedReadings readings = SavedReadings.getDefaultInstance();
+    private AppliedBudget inForce = AppliedBudget.getDefaultInstance();
+    /** The forwarder lacks our table, which is too old to deliver. It goes with the install that mends it. */
+    private boolean withheld;
+
     private boolean linked;
     private boolean shutOut;
     private int tablesAwaited;
@@ -146,6 +151,11 @@ public final class Installer {
         readings = capacity.getAll();
     }
 
+    /** The controllers say that the site's owner has installed this. */
+    public void onAppliedBudget(AppliedBudget budget) {
+        inForce = budget;
+    }
+
     /** With an epoch, it fences any predecessor first, so that the table cannot change behind our back. */
     public void readTable(long epoch) {
         sentFallback = null; // the table will show what became of it
@@ -196,8 +206,12 @@ public final class Installer {
         // An owner whose grant we never saw installed may be a new agent, which knows only what the disk says.
         long mendEpoch = epoch == 0 && table.getEpoch() > installed.owner().getEpoch() ? table.getEpoch() : epoch;
         boolean restores = (held.getVersion() < installed.version() || lostFallback) && mendEpoch != 0;
+        withheld = restores
+                && inForce.getVersion() > installed.version()
+                && inForce.getKbps() < backlog.delivered().loadKbps();
         // It may have been delivered, and lost with the disk. If it was not, it is a new one, and so needs the lease.
         if (restores
+                && !withheld
                 && held.getVersion() < installed.version()
                 && leaseEndMs != 0
                 && unconfirmedFallback != null
@@ -221,7 +235,9 @@ public final class Installer {
         backlog.witness().onTable(table, reading, sentVersion);
         // The forwarder keeps the owner's word for its table, so that it outlasts the agents.
         boolean vouches = table.getReloaded() && backlog.trust() == TableTrust.WITNESSED && epoch != 0;
-        if (restores) {
+        if (withheld) {
+            LOG.warn("Site {}: the forwarder has lost its table, and ours is from before a cut", site);
+        } else if (restores) {
             LOG.warn(
                     "Site {}: the forwarder is back at version {}; restoring {}", site, held.getVersion(), sentVersion);
             Install.Builder restore = restoring(note).setEpoch(mendEpoch).setWitnessed(vouches);
@@ -362,8 +378,9 @@ public final class Installer {
     private Install.Builder installOf(List<InstallStep> release) {
         Install.Builder install = Install.newBuilder().addAllRecords(InstallStep.recordsAfterLastSnapshot(release));
         SiteSnapshot snapshot = InstallStep.lastSnapshot(release);
-        if (snapshot != null) {
-            install.setSnapshot(snapshot);
+        if (snapshot != null || withheld) {
+            install.setSnapshot(snapshot != null ? snapshot : backlog.installed().snapshot());
+            withheld = false;
         }
         long deadlineMs = InstallStep.deadlineMs(release);
         if (deadlineMs != InstallStep.NEVER) {

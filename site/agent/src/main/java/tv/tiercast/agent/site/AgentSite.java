@@ -146,6 +146,9 @@ public final class AgentSite implements Standing {
         }
         receive(message.getRecordsList(), nowMs);
         observe(backlog.owner());
+        if (message.hasAppliedBudget()) {
+            installer.onAppliedBudget(message.getAppliedBudget());
+        }
         if (message.hasFencedBy()) {
             ownerDetector.onAnswer(nowMs);
             ownerDetector.onRefused(message.getFencedBy().getEpoch(), nowMs);

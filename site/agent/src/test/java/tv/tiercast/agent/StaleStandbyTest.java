@@ -1,0 +1,69 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.protocol.site.AppliedBudget;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork;
+
+/** A standby misses a new budget, and is the first to reach a forwarder that has lost its disk. */
+class StaleStandbyTest {
+    private final AgentRig rig = new AgentRig();
+    private final ScriptedControllers controllers = rig.controllers;
+    private final Player viewer = rig.watching(1, 5);
+    private final Machine standby = rig.startStandby("standby", Address.loopback(7501));
+
+    @Test
+    void itLeavesATableFromBeforeACutToTheOwner() {
+        SimNetwork.Partition ownerAway = missBudget(800);
+        rig.run(1_000);
+        ownerAway.heal();
+        rig.run(3_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
+    }
+
+    @Test
+    void asTheNextOwnerItInstallsThatTableOnlyWithItsMend() {
+        controllers.answersMends = false;
+        missBudget(800);
+        rig.agent.kill();
+        rig.await("the question", 10_000, () -> !controllers.mends.isEmpty());
+        controllers.commit(controllers.answering(controllers.moveOf(1, 800)));
+        rig.run(1_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+    }
+
+    @Test
+    void itStillPutsBackATableThatFitsTheNewBudget() {
+        missBudget(JOIN_KBPS);
+        rig.await("the table", 2_000, () -> rig.holdings.containsKey(1L));
+    }
+
+    /** Returns what keeps the owner from the forwarder. */
+    private SimNetwork.Partition missBudget(int kbps) {
+        rig.run(5_000);
+        SimNetwork.Partition standbyAway = rig.world.network().partition(standby, rig.forwarder);
+        controllers.commit(controllers.moveOf(1, kbps).setBudget(Budgets.of(kbps)));
+        controllers.appliedBudget = AppliedBudget.newBuilder()
+                .setVersion(controllers.ledger.version())
+                .setKbps(kbps)
+                .build();
+        rig.run(4_000);
+        rig.forwarder.kill();
+        rig.forwarder.disk().erase();
+        SimNetwork.Partition ownerAway = rig.world.network().partition(rig.agent, rig.forwarder);
+        rig.forwarder.restart();
+        standbyAway.heal();
+        rig.run(100);
+        return ownerAway;
+    }
+}
