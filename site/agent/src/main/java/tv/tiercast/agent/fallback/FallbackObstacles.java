@@ -35,7 +35,7 @@ final class FallbackObstacles {
 
     /** A controller renews the lease whether or not it has a quorum. */
     static long leaseEndMs(ShardRoute shard) {
-        return 0; // a cut waits for the controllers' disks
+        return shard.leaseRenewedMs() + LEASE_MS;
     }
 
     /** Whether the site may fall back now. If not, the reason is counted. */
