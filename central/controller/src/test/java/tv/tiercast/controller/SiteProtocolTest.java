@@ -75,12 +75,14 @@ class SiteProtocolTest {
         agent.installs = false;
         var unused = cluster.send(0, 0, TestCluster.declaration(1, 700_000));
         cluster.run(2_000);
-        assertThat(standby.received).noneMatch(message -> message.getAppliedBudget().getKbps() == 700_000);
+        assertThat(standby.received)
+                .noneMatch(message -> message.getAppliedBudget().getKbps() == 700_000);
 
         agent.installs = true;
         agent.installedVersion = agent.ledger.version();
         cluster.run(2_000);
-        assertThat(standby.received).anyMatch(message -> message.getAppliedBudget().getKbps() == 700_000);
+        assertThat(standby.received)
+                .anyMatch(message -> message.getAppliedBudget().getKbps() == 700_000);
     }
 
     @Test

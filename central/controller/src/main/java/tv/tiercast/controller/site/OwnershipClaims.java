@@ -48,7 +48,12 @@ final class OwnershipClaims {
     }
 
     /** Takes a message from an agent that does not own the site. */
-    void onStranger(ReplicatedSite.Origin origin, FromSite sent, long ownerSilentMs, boolean ownerHasForwarder, boolean budgetApplied) {
+    void onStranger(
+            ReplicatedSite.Origin origin,
+            FromSite sent,
+            long ownerSilentMs,
+            boolean ownerHasForwarder,
+            boolean budgetApplied) {
         FromSite message = mayDisplaceOwner(origin.link()) ? sent : asStandby(sent);
         boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
         Attach attach = message.getAttach();
@@ -72,7 +77,9 @@ final class OwnershipClaims {
         if (log.isOwned() && !(wantsIt && vacant)) {
             ToSite.Builder answer = ToSite.newBuilder().setFencedBy(log.ledger().owner());
             if (budgetApplied) {
-                answer.getAppliedBudgetBuilder().setVersion(log.budgetVersion()).setKbps(log.ledger().budgetKbps());
+                answer.getAppliedBudgetBuilder()
+                        .setVersion(log.budgetVersion())
+                        .setKbps(log.ledger().budgetKbps());
             }
             reply(origin, answer);
         }

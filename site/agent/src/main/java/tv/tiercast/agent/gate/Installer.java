@@ -379,7 +379,8 @@ public final class Installer {
         Install.Builder install = Install.newBuilder().addAllRecords(InstallStep.recordsAfterLastSnapshot(release));
         SiteSnapshot snapshot = InstallStep.lastSnapshot(release);
         if (snapshot != null || withheld) {
-            install.setSnapshot(snapshot != null ? snapshot : backlog.installed().snapshot());
+            install.setSnapshot(
+                    snapshot != null ? snapshot : backlog.installed().snapshot());
             withheld = false;
         }
         long deadlineMs = InstallStep.deadlineMs(release);
