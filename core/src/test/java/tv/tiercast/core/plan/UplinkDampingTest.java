@@ -3,11 +3,14 @@ package tv.tiercast.core.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,14 +97,14 @@ class UplinkDampingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {1, 2, 3})
     void tenMinutesOfFlappingCostAtMostEightMoves(int seed) {
         Crowd crowd = new Crowd(LINEUP, seed);
         TestSite site = watched(crowd.site(seed, 667));
         long lowKbps = site.needKbps() * 3 / 10;
 
         for (long endMs = site.nowMs + 600_000; site.nowMs < endMs; ) {
-            site.budget(seed <= 3 ? lowKbps : (long) (lowKbps * (1 + crowd.random.nextDouble() / 2)));
+            site.budget(lowKbps);
             site.run(1000 + crowd.random.nextInt(19_001));
             site.budget(AMPLE_KBPS);
             site.run(seed == 1 ? 20_000 : 1000 + crowd.random.nextInt(19_001));
@@ -112,6 +115,43 @@ class UplinkDampingTest {
         assertThat(moves.values())
                 .isNotEmpty()
                 .allSatisfy(story -> assertThat(story).hasSizeLessThanOrEqualTo(8));
+    }
+
+    /** What has lasted for a hold must be granted, so here no count of moves is right for every course of the dips. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6})
+    void dipsOfChangingDepthAreFollowedUpOnlyAsFarAsAWholeHoldAllows(int seed) {
+        Crowd crowd = new Crowd(LINEUP, seed);
+        TestSite site = watched(crowd.site(seed, 667));
+        long lowKbps = site.needKbps() * 3 / 10;
+        TreeMap<Long, Long> budgetsSince = new TreeMap<>(Map.of(0L, AMPLE_KBPS));
+        Iterator<Long> holdsMs = List.of(2_000L, 30_000L, 120_000L).iterator();
+        long holdMs = holdsMs.next();
+        long cutKbps = AMPLE_KBPS;
+
+        for (long endMs = site.nowMs + 600_000; site.nowMs < endMs; ) {
+            for (long kbps : List.of((long) (lowKbps * (1 + crowd.random.nextDouble() / 2)), AMPLE_KBPS)) {
+                if (kbps < site.ledger.loadKbps()) {
+                    holdMs = site.ledger.loadKbps() > cutKbps && holdsMs.hasNext() ? holdsMs.next() : holdMs;
+                    cutKbps = kbps;
+                }
+                site.budget(kbps);
+                budgetsSince.put(site.nowMs, kbps);
+                long fittedKbps = site.ledger.loadKbps();
+                for (long untilMs = site.nowMs + 1000 + crowd.random.nextInt(19_001); site.nowMs < untilMs; ) {
+                    site.run(100);
+                    long fromMs = budgetsSince.floorKey(Math.max(0, site.nowMs - holdMs));
+                    long lastedKbps =
+                            Collections.min(budgetsSince.tailMap(fromMs).values());
+                    // A rise of under 1% is a reading's wobble, which no hold delays.
+                    assertThat(site.ledger.loadKbps()).isLessThanOrEqualTo(Math.max(fittedKbps, lastedKbps * 100 / 99));
+                }
+            }
+        }
+        site.run(180_000);
+
+        assertThat(holdMs).isEqualTo(120_000);
+        assertThat(atGoalShare(site)).isEqualTo(atGoalBefore);
     }
 
     @Test
@@ -279,6 +319,38 @@ class UplinkDampingTest {
         site.run(3_000);
 
         assertThat(site.kbps(1)).isEqualTo(2500);
+    }
+
+    @Test
+    void aTickOfTheReadingThatRaisesNobodyIsNoRecovery() {
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        LongStream.rangeClosed(1, 8).forEach(viewer -> site.join(viewer, (int) viewer, Priority.CRITICAL, 2500));
+        for (long stepKbps : List.of(16_050L, 10_050L, 5_050L)) {
+            site.budget(stepKbps);
+            site.run(1_000);
+            site.budget(stepKbps + 10);
+            site.run(40_000);
+        }
+
+        site.budget(AMPLE_KBPS);
+        site.run(3_000);
+
+        assertThat(site.ledger.loadKbps()).isEqualTo(8 * 2500);
+    }
+
+    @Test
+    void aLinkThatSwingsAboveTheNeedRaisesAfterOneHold() {
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        LongStream.rangeClosed(1, 8).forEach(viewer -> site.join(viewer, (int) viewer, Priority.CRITICAL, 4500));
+        flap(site, 16_000);
+        long lowKbps = site.ledger.loadKbps();
+
+        for (int reading = 0; reading < 16; reading++) {
+            site.budget(reading % 2 == 0 ? 23_500 : 20_000);
+            site.run(2_000);
+        }
+
+        assertThat(site.ledger.loadKbps()).isGreaterThan(lowKbps);
     }
 
     /** Cuts a site again after a recovery, which makes its hold 30 s. */

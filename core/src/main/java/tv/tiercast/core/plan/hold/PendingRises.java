@@ -35,37 +35,22 @@ final class PendingRises {
         }
     }
 
-    /** When the first rise to more than this is due, or {@link #NEVER}. */
-    long dueMs(long aboveKbps) {
-        for (Rise rise : rises) {
-            if (rise.kbps > aboveKbps) {
-                return rise.dueMs;
-            }
-        }
-        return NEVER;
-    }
-
-    /** When the first is due of those that are not due before {@code fromMs}. That time itself if all are. */
-    long dueFromMs(long fromMs) {
-        for (Rise rise : rises) {
-            if (rise.dueMs >= fromMs) {
-                return rise.dueMs;
-            }
-        }
-        return rises.isEmpty() ? NEVER : fromMs;
+    /** When the first is due, or {@link #NEVER}. */
+    long nextDueMs() {
+        return rises.isEmpty() ? NEVER : rises.get(0).dueMs;
     }
 
     /** Removes those that are due by then, and returns the largest. */
     long takeDue(long atMs) {
         long kbps = 0;
-        while (dueMs(-1) <= atMs) {
+        while (nextDueMs() <= atMs) {
             kbps = rises.remove(0).kbps;
         }
         return kbps;
     }
 
     void saveIn(UplinkHold.Builder hold) {
-        hold.setOfferedKbps(rises.isEmpty() ? 0 : rises.get(0).kbps).setEarlyWaveMs(dueMs(-1));
+        hold.setOfferedKbps(rises.isEmpty() ? 0 : rises.get(0).kbps).setEarlyWaveMs(nextDueMs());
         rises.stream().skip(1).forEach(rise -> hold.addFurtherKbps(rise.kbps).addFurtherWaveMs(rise.dueMs));
     }
 

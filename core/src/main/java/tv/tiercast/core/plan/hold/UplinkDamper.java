@@ -16,8 +16,6 @@ final class UplinkDamper {
     private static final long WAVE_GAP_MS = 3_000;
     private static final long FORGIVE_MS = 180_000;
 
-    /** While the uplink keeps dipping, shallower dips are worth following only if they leave this many times more. */
-    private static final double WORTHWHILE_RISE = 1.5;
     /** A fall by less than one part in this many is a reading's wobble, unless it goes below the load. */
     private static final long LEAST_CUT_DIVISOR = 10;
 
@@ -31,6 +29,8 @@ final class UplinkDamper {
     private long lastRiseMs;
     /** The highest load that the present spell of cuts has interrupted. A dip that leaves room for it is no cut. */
     private long uncutLoadKbps;
+    /** The last budget that was below the load. A rise that took the load no higher was no recovery. */
+    private long bittenKbps;
 
     // What each wave may spend.
     private long earlyKbps = NEVER;
@@ -57,7 +57,7 @@ final class UplinkDamper {
         lateKbps = trusting ? budgetKbps : Math.min(lateKbps, budgetKbps);
         rises.follow(budgetKbps, earlyKbps, lastRiseMs + HOLD_MS[strikes] + spreadMs);
         boolean wave = false;
-        for (long dueMs = earlyWaveMs(); nowMs >= dueMs; dueMs = earlyWaveMs()) {
+        for (long dueMs = rises.nextDueMs(); nowMs >= dueMs; dueMs = rises.nextDueMs()) {
             lateWaveMs = Math.min(lateWaveMs, dueMs + WAVE_GAP_MS);
             earlyKbps = rises.takeDue(dueMs);
             recovered |= scarce && uncutLoadKbps > 0; // a rise that follows no cut is no recovery
@@ -93,6 +93,7 @@ final class UplinkDamper {
                 .setLastCutMs(lastCutMs)
                 .setLastRiseMs(lastRiseMs)
                 .setUncutLoadKbps(uncutLoadKbps)
+                .setBittenKbps(bittenKbps)
                 .setEarlyKbps(earlyKbps)
                 .setLateKbps(lateKbps)
                 .setLateWaveMs(lateWaveMs);
@@ -108,6 +109,7 @@ final class UplinkDamper {
         lastCutMs = saved.getLastCutMs();
         lastRiseMs = saved.getLastRiseMs();
         uncutLoadKbps = saved.getUncutLoadKbps();
+        bittenKbps = saved.getBittenKbps();
         earlyKbps = saved.getEarlyKbps();
         lateKbps = saved.getLateKbps();
         rises.restore(saved);
@@ -115,13 +117,7 @@ final class UplinkDamper {
     }
 
     long nextWaveMs() {
-        return Math.min(earlyWaveMs(), lateWaveMs);
-    }
-
-    /** The little that a flapping uplink's dips have left waits for a whole hold from the end of the last one. */
-    private long earlyWaveMs() {
-        long steadyMs = strikes == 0 ? Long.MIN_VALUE : lastCutMs + HOLD_MS[strikes];
-        return Math.min(rises.dueFromMs(steadyMs), rises.dueMs((long) (earlyKbps * WORTHWHILE_RISE)));
+        return Math.min(rises.nextDueMs(), lateWaveMs);
     }
 
     private void countStrikes(long newBudgetKbps, long loadKbps, boolean scarce, long nowMs) {
@@ -137,9 +133,10 @@ final class UplinkDamper {
         } else if (newBudgetKbps < budgetKbps && (bites || (scarce && deep))) {
             lastCutMs = nowMs;
             uncutLoadKbps = Math.max(uncutLoadKbps, loadKbps);
-            if (recovered && bites) {
-                strikes = Math.min(strikes + 1, HOLD_MS.length - 1);
+            if (bites) {
+                strikes = Math.min(strikes + (recovered && loadKbps > bittenKbps ? 1 : 0), HOLD_MS.length - 1);
                 recovered = false;
+                bittenKbps = newBudgetKbps;
             }
         }
     }
