@@ -65,6 +65,7 @@ final class Connection {
         } catch (IOException e) {
             throw new Unavailable(this + ": " + (e.getMessage() == null ? e.toString() : e.getMessage()));
         } finally {
+            SendOnceSockets.setSending(false);
             room.release();
         }
     }
@@ -89,6 +90,7 @@ final class Connection {
             http.disconnect();
             throw new Unavailable(this + ": the call has ended", true);
         }
+        SendOnceSockets.setSending(!endpoint.method().equals("GET"));
         if (endpoint.hasBody()) {
             try (OutputStream out = http.getOutputStream()) {
                 request.writeTo(out);

@@ -73,7 +73,8 @@ public final class OperatorClient implements AutoCloseable {
     private volatile int preferred;
 
     public OperatorClient(ClientProfile profile) {
-        SSLSocketFactory sockets = Trust.only(profile.contents()).getSocketFactory();
+        SSLSocketFactory sockets =
+                new SendOnceSockets(Trust.only(profile.contents()).getSocketFactory());
         profile.contents()
                 .getControllersList()
                 .forEach(listed -> controllers.add(new Connection(

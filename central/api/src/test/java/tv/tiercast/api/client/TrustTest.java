@@ -12,10 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.model.ConfigChange;
+import tv.tiercast.api.model.Leaders;
 import tv.tiercast.api.model.RevocationList;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.Endpoints;
@@ -96,12 +99,38 @@ class TrustTest {
         assertThat(Files.readString(keys.profile())).doesNotContain("distrusted");
     }
 
+    @Test
+    void aChangeWhoseAnswerIsLostIsNotSentAgain() {
+        serveWith(keys.controllerKeys(0));
+        AtomicInteger copies = new AtomicInteger();
+        server.createContext("/v1/config", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            if (copies.incrementAndGet() > 1) {
+                exchange.sendResponseHeaders(409, -1);
+            }
+            exchange.close();
+        });
+
+        try (OperatorClient client = new OperatorClient(ClientProfile.load(keys.profile()))) {
+            ConfigChange change = ConfigChange.newBuilder().setRollBackTo(1).build();
+            assertThatThrownBy(() -> client.call(Endpoints.CONFIG_APPLY, change))
+                    .hasMessageContaining("may have taken effect");
+        }
+        assertThat(copies).hasValue(1);
+    }
+
     private Identity serveWith(Path folder) {
         Credentials credentials = Credentials.load(folder);
         server.setHttpsConfigurator(new HttpsConfigurator(credentials.sslContext()));
         server.createContext("/", exchange -> {
             tokens.addAll(exchange.getRequestHeaders().getOrDefault("Authorization", List.of()));
             exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        server.createContext("/v1/leaders", exchange -> {
+            byte[] answer = Leaders.newBuilder().addLeaders(0).build().toByteArray();
+            exchange.sendResponseHeaders(200, answer.length);
+            exchange.getResponseBody().write(answer);
             exchange.close();
         });
         server.start();
