@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import tv.tiercast.config.field.Fields;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.config.table.Headings;
@@ -19,6 +20,7 @@ import tv.tiercast.runtime.SiteSet;
 
 /** A network file's sites: a list, or the name of a table. */
 final class SiteSection {
+    private static final Pattern DITTO = Pattern.compile("-?[\"'\\u201C-\\u201E\\u2033\\u3003]+-?");
     private static final List<String> FIELDS = List.of("site", "name", "region", "uplink_mbps", "tv_share");
     private static final double MAX_UPLINK_MBPS = NetworkCheck.MAX_UPLINK_KBPS / 1000.0;
     private static final double LEAST = 0.001;
@@ -80,6 +82,9 @@ final class SiteSection {
 
     private SiteConfig.Builder site(Fields fields) {
         String region = fields.text("region", "");
+        if (DITTO.matcher(region).matches()) {
+            throw fields.error("a ditto mark is no region; write the region's name");
+        }
         return SiteConfig.newBuilder()
                 .setName(fields.text("name", ""))
                 .setRegion(firstSpellings.computeIfAbsent(Regions.key(region), key -> region))

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
@@ -199,6 +200,15 @@ class NetworkFileTest extends NetworkFolder {
         assertThat(Regions.key("Süd-Ost "))
                 .isEqualTo(Regions.key("SU\u0308D  ost"))
                 .isNotEqualTo(Regions.key("Süd"));
+    }
+
+    @Test
+    void aDittoMarkIsNoRegion(@TempDir Path folder) throws IOException {
+        Files.writeString(folder.resolve("sites.csv"), "site,uplink_mbps,region\n0,9,North\n1,9,-\n2,9,\"\"\"\"\n");
+        Path file = Files.writeString(folder.resolve("network.yaml"), "sites: sites.csv\ncatalog: built-in\n");
+
+        assertThatThrownBy(() -> NetworkFile.read(file, warning -> {}))
+                .hasMessageContaining("sites.csv:4: a ditto mark");
     }
 
     @Test
