@@ -45,6 +45,17 @@ class LauncherIT {
                 .contains("Using Serial");
     }
 
+    @Test
+    void argumentsKeepTheirLettersWhereNoLocaleIsSet() throws Exception {
+        String asFromCron = "unset LANG LC_ALL LC_CTYPE; exec \"$0\" \"$(printf 'S\\303\\274d')\"";
+        try (Distribution tiercast = new Distribution(home)) {
+            assertThat(tiercast.startProgram(List.of("sh", "-c", asFromCron, Distribution.LAUNCHER.toString()))
+                            .ends(2)
+                            .all())
+                    .contains("S\u00FCd");
+        }
+    }
+
     private String launch(String javaOptions, String... arguments) throws Exception {
         List<String> words = new ArrayList<>(List.of(
                 "env",
