@@ -6,6 +6,7 @@ import java.net.NetworkInterface;
 import java.nio.channels.Selector;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.ViewerListener;
@@ -20,9 +21,13 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
     /** The old tier is kept for the new one's key frame this long. They may be 2 s apart, and a full site may skip one. */
     private static final long HANDOFF_MS = 4_600;
 
+    /** And for this long after the new one has begun to come, since a forwarder that has stopped goes on sending the old. */
+    private static final long KEY_FRAME_MS = 2_300;
+
     private static final long TICK_MS = 20;
 
     private final NetworkInterface via;
+    private final LongSupplier clockMs;
     private final Splicer splicer;
     private final Selector selector;
     private final byte[] buffer = new byte[1 << 16];
@@ -37,6 +42,11 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
      * @param sink is given whole transport stream packets, to keep. It must not block; see {@link PlayerPipe}.
      */
     public GroupReceiver(NetworkInterface via, Consumer<byte[]> sink) {
+        this(via, sink, () -> System.nanoTime() / 1_000_000);
+    }
+
+    GroupReceiver(NetworkInterface via, Consumer<byte[]> sink, LongSupplier clockMs) {
+        this.clockMs = clockMs;
         this.via = via;
         this.splicer = new Splicer(sink);
         try {
@@ -125,6 +135,9 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
         }
         if (assigned != null) {
             assigned.read(buffer, nowMs);
+            if (!assigned.hasBegun()) {
+                formerUntilMs = Math.max(formerUntilMs, nowMs + KEY_FRAME_MS);
+            }
         }
         splicer.advance(nowMs);
         if (former != null && (!splicer.isSwitching() || nowMs >= formerUntilMs)) {
@@ -155,7 +168,7 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
         boolean unused = failure == null ? stopped.complete(null) : stopped.completeExceptionally(failure);
     }
 
-    private static long nowMs() {
-        return System.nanoTime() / 1_000_000;
+    private long nowMs() {
+        return clockMs.getAsLong();
     }
 }

@@ -28,6 +28,7 @@ final class JoinedGroup {
     final GroupAddress address;
     final Demuxer demuxer;
     private final DatagramChannel socket;
+    private boolean begun;
 
     JoinedGroup(GroupAddress address, NetworkInterface via, Selector selector, long nowMs) throws IOException {
         this.address = address;
@@ -54,9 +55,14 @@ final class JoinedGroup {
         ByteBuffer buffer = ByteBuffer.wrap(scratch);
         for (int i = 0; i < MOST_IN_A_ROW && socket.receive(buffer.clear()) instanceof InetSocketAddress from; i++) {
             if (address.source() == 0 || InetAddresses.coerceToInteger(from.getAddress()) == address.source()) {
+                begun = true;
                 demuxer.onDatagram(scratch, buffer.position(), nowMs);
             }
         }
+    }
+
+    boolean hasBegun() {
+        return begun;
     }
 
     void leave() throws IOException {

@@ -44,6 +44,8 @@ final class FakeSwitch implements MulticastSwitch {
     /** One that sends whatever the site says. */
     Flow intruder;
 
+    Runnable onAdded = () -> {};
+
     private final World world;
     private final Map<Flow, Long> flowsUntilMs = new HashMap<>();
     private final Map<Flow, Long> bytes = new HashMap<>();
@@ -132,7 +134,9 @@ final class FakeSwitch implements MulticastSwitch {
 
     @Override
     public void change(List<Entry> add, List<Entry> remove) {
-        table.addAll(add);
+        if (table.addAll(add)) {
+            onAdded.run();
+        }
         remove.forEach(table::remove);
     }
 

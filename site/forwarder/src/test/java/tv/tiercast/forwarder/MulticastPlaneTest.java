@@ -8,6 +8,7 @@ import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
 import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,71 @@ class MulticastPlaneTest {
         assertThat(at(moments, cutMs + 150)).containsExactly(4_500);
     }
 
+    /** The viewer may not be listening yet, so the next one must reach it too. */
+    @Test
+    void aKeyFrameThatIsDueWhileTheViewerIsToldBeginsNoHandoff() {
+        List<Moment> moments = playSceneCuts();
+        rig.world.runFor(ofMillis(1_930));
+        long keyMs = rig.world.nowMs() + 60;
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(at(moments, keyMs)).containsExactly(2_500);
+        assertThat(at(moments, keyMs + 1_960)).containsExactly(2_500);
+        assertThat(at(moments, keyMs + 1_995)).containsExactly(4_500);
+    }
+
+    @Test
+    void aTierIsNotTakenBackOnceItHasBroughtAKeyFrame() {
+        List<Moment> moments = playSceneCuts();
+        rig.world.runFor(ofMillis(500));
+        long cutMs = rig.world.nowMs() + 60;
+        device.sceneCutsMs.add(cutMs);
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(at(moments, cutMs + 1_500)).containsOnly(2_500, 4_500);
+        assertThat(moments)
+                .filteredOn(moment -> moment.atMs() >= cutMs)
+                .allMatch(moment -> moment.kbps().contains(4_500));
+    }
+
+    @Test
+    void aHandoffReachesThePortOnlyOnceItIsConfirmed() {
+        settle(300, place(1, 7, 2_500, REQUESTED));
+        agent.events.clear();
+        List<Boolean> confirmed = new ArrayList<>();
+        device.onAdded = () -> confirmed.add(agent.events.stream().anyMatch(ForwarderEvent::hasInstalled));
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+
+        assertThat(device.gets("p1")).containsOnly(2_500, 4_500);
+        assertThat(confirmed).containsExactly(true);
+    }
+
+    @Test
+    void aSitesFirstLeaveAllowsForBurstsToo() {
+        device.burstMs = 100;
+        device.leaveMs = 2_000;
+        play(0, place(1, 7, 4_500, REQUESTED));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
+    void aSwapOfATierThatComesInBurstsStillMeetsItsKeyFrame() {
+        device.burstMs = 40;
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 85)).containsExactly(2_500);
+        assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
+    }
+
     @Test
     void aTierThatWasJustOpenedIsKnownToHaveItsChannelsSceneCuts() {
         List<Moment> moments = playSceneCuts();
@@ -185,11 +251,16 @@ class MulticastPlaneTest {
     @Test
     @KnownBug("a site's first swap guesses that no tier comes over 110 ms early, and so misses its key frame")
     void aSitesFirstSwapAllowsForATierThatComesVeryEarly() {
-        aSitesFirstSwapAllowsForATierThatComesEarly(220);
+        device.topTierEarlyMs = 220;
+        List<Moment> moments = play(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 225)).containsExactly(4_500);
     }
 
     @Test
-    @KnownBug("a left group that comes in bursts is taken for drained between two of them")
     void aGroupThatDrainsInBurstsCountsAgainstTheLink() {
         device.burstMs = 40;
         aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers();

@@ -27,6 +27,12 @@ final class KeyFrameSwitcher {
     /** Time for the viewer to hear of its move, with one repeat, and to open a socket. */
     private static final long TELLING_US = 100_000;
 
+    /**
+     * The confirmation is written as the loop's turn ends. Were the port changed before that, a crash in between would have
+     * the switch end the only group that the viewer knows of.
+     */
+    private static final long CONFIRMING_US = 1_000;
+
     /** The old group runs on for this long after the key frame, so that its own last frames arrive. */
     private static final long TAIL_US = 100_000;
 
@@ -61,7 +67,7 @@ final class KeyFrameSwitcher {
         } else if (tuner == null) {
             skews.onSeated(seat.feed());
             tuners.add(viewer, seat.feed(), seat.rank());
-        } else if (!seat.feed().equals(tuner.feed) || (tuner.stage == Stage.BOTH && !seat.handoff())) {
+        } else if (!seat.feed().equals(tuner.feed) || (tuner.isInHandoff() && !seat.handoff())) {
             skews.onSeated(seat.feed());
             tuner.rank = seat.rank();
             move(tuner, seat, isCut, nowUs);
@@ -75,11 +81,11 @@ final class KeyFrameSwitcher {
         boolean awaited = false;
         for (Tuner tuner : tuners.moving()) {
             if (tuner.stage == Stage.BOTH
-                    && !tuner.hasKeyFrame
-                    && atUs >= tuner.toldUs
+                    && atUs >= tuner.bothUntilUs - SWITCH_ENDS_HANDOFF_US
                     && tuner.feed.flow().equals(flow)) {
                 tuner.hasKeyFrame = true;
-                tuner.dueUs = atUs + TAIL_US;
+                // The viewer may have taken one that came while it was being told, or not, so it keeps both groups.
+                tuner.dueUs = Math.min(tuner.dueUs, atUs >= tuner.toldUs ? atUs + TAIL_US : Long.MAX_VALUE);
                 awaited = true;
             } else if (tuner.stage == Stage.WAITING
                     && tuner.untimed
@@ -109,7 +115,12 @@ final class KeyFrameSwitcher {
         long beforeKbps = upstream.wantedKbps();
         List<Tuner> swapped = new ArrayList<>();
         for (Tuner tuner : due) {
-            if (tuner.stage == Stage.BOTH) {
+            if (tuner.stage == Stage.CONFIRMING) {
+                tuner.dueUs = Long.MAX_VALUE;
+                tuner.bothUntilUs = nowUs + SWITCH_ENDS_HANDOFF_US;
+                tuners.set(tuner, Stage.BOTH);
+                continue;
+            } else if (tuner.stage == Stage.BOTH) {
                 finished.add(tuner.viewer);
             } else if (nowUs > dueUs(tuner, roomKbps) + LEAD_US / 2 && putOff(tuner)) {
                 continue;
@@ -194,7 +205,7 @@ final class KeyFrameSwitcher {
         }
         for (Tuner tuner : moving) {
             List<Tuner> channel = waiting.get(tuner.feed.channel());
-            if (channel != null && tuner.stage == Stage.BOTH && !tuner.hasKeyFrame) {
+            if (channel != null && tuner.isInHandoff() && !tuner.hasKeyFrame) {
                 tuner.dueUs = channel.get(0).dueUs;
                 tuners.set(tuner, Stage.WAITING);
                 finished.add(tuner.viewer);
@@ -246,12 +257,13 @@ final class KeyFrameSwitcher {
                 && nowUs >= tuner.showsUs
                 && clocks.hasKeyFrameSince(from.flow(), tuner.swappedUs)
                 && from.channel() == to.channel();
-        boolean mayCome = clocks.isUneven(from.flow()) || likelyUs + TAIL_US < nowUs + HANDOFF_US;
+        // A scene cut may come at any time. It is not hoped for if the viewer might or might not catch a sure key frame.
+        boolean mayCome = likelyUs + TAIL_US < nowUs + HANDOFF_US
+                || (clocks.isUneven(from.flow()) && likelyUs == keyFrameUs(from, to, nowUs, skews.measuredUs(from, to)));
         // A handoff pays for the group of its last place, which one that was still waiting has never had.
         if (hasOld && seat.handoff() && from.equals(tuner.feed) && mayCome) {
-            tuner.dueUs = Long.MAX_VALUE;
-            tuner.bothUntilUs = nowUs + SWITCH_ENDS_HANDOFF_US;
-            tuners.set(tuner, Stage.BOTH, from, to);
+            tuner.dueUs = nowUs + CONFIRMING_US;
+            tuners.set(tuner, Stage.CONFIRMING, from, to);
             return;
         }
         long keyUs = keyFrameUs(from, to, readyUs, skews.allowanceUs(from, to));
@@ -284,6 +296,6 @@ final class KeyFrameSwitcher {
         boolean needsRoom = tuner.stage == Stage.WAITING
                 && upstream.viewers(tuner.feed.flow()) == 0
                 && upstream.wantedKbps() + tuner.feed.kbps() > roomKbps;
-        return tuner.dueUs - (needsRoom ? UpstreamMemberships.silenceUs(tuner.old.kbps()) : 0);
+        return tuner.dueUs - (needsRoom ? upstream.silenceUs(tuner.old.flow(), tuner.old.kbps()) : 0);
     }
 }

@@ -23,13 +23,13 @@ import tv.tiercast.runtime.Loop;
  */
 public final class MulticastPlane implements DataPlane {
     private static final Logger LOG = LoggerFactory.getLogger(MulticastPlane.class);
-    private static final long DRAIN_POLL_US = 3_000;
 
     private final MulticastSwitch device;
     private final Supplier<Map<Long, String>> ports;
     private final Loop loop;
     private final LongSupplier clockUs;
     private final UplinkMeter meter;
+    private final BurstGaps bursts;
     private final UpstreamMemberships upstream;
     private final UpstreamAudit audit;
     private final PortEntries entries;
@@ -49,7 +49,8 @@ public final class MulticastPlane implements DataPlane {
         this.loop = loop;
         this.clockUs = clockUs;
         meter = new UplinkMeter(device);
-        upstream = new UpstreamMemberships(device, meter);
+        bursts = new BurstGaps(meter);
+        upstream = new UpstreamMemberships(device, meter, bursts);
         audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
         entries = new PortEntries(device);
         tuners = new Tuners(upstream, entries);
@@ -131,7 +132,7 @@ public final class MulticastPlane implements DataPlane {
         long nextUs = switcher.finishOpenings(roomKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
-        wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
+        wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + BurstGaps.POLL_US) : nextUs);
     }
 
     private void wakeAt(long atUs) {
@@ -143,6 +144,14 @@ public final class MulticastPlane implements DataPlane {
                 : loop.schedule(Math.max(0, atUs - clockUs.getAsLong()), MICROSECONDS, this::step);
     }
 
+    private void watchBursts() {
+        if (bursts.poll(clockUs.getAsLong())) {
+            loop.schedule(BurstGaps.POLL_US, MICROSECONDS, this::watchBursts);
+        } else {
+            step(); // a waiting swap may now have to begin sooner
+        }
+    }
+
     private void tend() {
         long nowUs = clockUs.getAsLong();
         tuners.setPorts(ports.get());
@@ -150,6 +159,9 @@ public final class MulticastPlane implements DataPlane {
         deadlines.repeat(clockUs.getAsLong());
         switcher.tend(nowUs);
         audit.run(nowUs);
+        if (bursts.beginWatch(audit.flowing(), nowUs)) {
+            watchBursts();
+        }
         List<String> faults = new ArrayList<>(device.faults());
         name(faults, "viewers have no port", tuners.withoutPort());
         name(

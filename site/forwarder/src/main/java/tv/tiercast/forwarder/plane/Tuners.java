@@ -14,6 +14,8 @@ final class Tuners {
     enum Stage {
         /** It has its group alone. */
         SETTLED,
+        /** The site draws both groups, but the port has the old one alone until the handoff has been confirmed. */
+        CONFIRMING,
         /** It has both groups, until the new one has brought a key frame. */
         BOTH,
         /** It has the old group alone, until just before a key frame. */
@@ -43,7 +45,9 @@ final class Tuners {
         /** When the switch ends its handoff, if the forwarder has not. */
         long bothUntilUs;
 
+        /** The new group has brought its port a key frame, so the viewer may have given the old one up. */
         boolean hasKeyFrame;
+
         boolean putOff;
         /** It waits, but no key frame has been seen from which to tell for how long. */
         boolean untimed;
@@ -56,6 +60,10 @@ final class Tuners {
             this.viewer = viewer;
             this.old = feed;
             this.feed = feed;
+        }
+
+        boolean isInHandoff() {
+            return stage == Stage.CONFIRMING || stage == Stage.BOTH;
         }
 
         /** The group that its picture comes from. */
@@ -140,7 +148,7 @@ final class Tuners {
         if (stage != Stage.WAITING) {
             countUpstream(tuner, tuner.feed, in);
         }
-        if (stage == Stage.WAITING || stage == Stage.BOTH) {
+        if (stage != Stage.SETTLED && stage != Stage.OPENING) {
             countUpstream(tuner, tuner.old, in);
         }
         if (stage == Stage.SETTLED || stage == Stage.BOTH) {

@@ -57,8 +57,13 @@ final class UplinkMeter {
     }
 
     boolean hasMovedSince(Flow flow, long sinceUs) {
+        return movedUs(flow) > sinceUs;
+    }
+
+    /** The first reading that showed the flow's last packet. */
+    long movedUs(Flow flow) {
         Count count = counts.get(flow);
-        return count != null && count.movedUs > sinceUs;
+        return count == null ? Long.MIN_VALUE : count.movedUs;
     }
 
     /** By their real sources. */

@@ -1,9 +1,11 @@
 package tv.tiercast.forwarder.plane;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Compares what the uplink brings with what the site has joined, and repeats the messages that seem to be lost. */
@@ -19,6 +21,7 @@ final class UpstreamAudit {
     private final UplinkMeter meter;
     private long lastUs;
     private long reportedAllUs;
+    private List<Flow> flowing = List.of();
     private List<Flow> silent = List.of();
     private List<Flow> unasked = List.of();
     private List<Flow> intruders = List.of();
@@ -36,9 +39,10 @@ final class UpstreamAudit {
         meter.read(nowUs);
         long sinceUs = lastUs;
         lastUs = nowUs;
-        silent = upstream.joined(sinceUs).stream()
-                .filter(flow -> !meter.hasMovedSince(flow, sinceUs))
-                .toList();
+        Map<Boolean, List<Flow>> byArrival =
+                upstream.joined(sinceUs).stream().collect(partitioningBy(flow -> meter.hasMovedSince(flow, sinceUs)));
+        flowing = byArrival.getOrDefault(true, List.of());
+        silent = byArrival.getOrDefault(false, List.of());
         if (nowUs - reportedAllUs >= REPORT_ALL_EVERY_US) {
             reportedAllUs = nowUs;
             device.join(upstream.joined(nowUs));
@@ -56,6 +60,10 @@ final class UpstreamAudit {
         device.join(upstream.joined(nowUs).stream()
                 .filter(flow -> group == 0 || flow.group() == group)
                 .toList());
+    }
+
+    List<Flow> flowing() {
+        return flowing;
     }
 
     List<Flow> silent() {

@@ -44,6 +44,7 @@ final class UpstreamMemberships {
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;
+    private final BurstGaps bursts;
     private final Map<Flow, Demand> demands = new HashMap<>();
     /** Those that are wanted and not joined, or joined and not wanted. */
     private final Set<Demand> unsettled = new LinkedHashSet<>();
@@ -51,14 +52,16 @@ final class UpstreamMemberships {
     private final Map<Flow, Draining> draining = new LinkedHashMap<>();
     private long wantedKbps;
 
-    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter) {
+    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter, BurstGaps bursts) {
         this.device = device;
         this.meter = meter;
+        this.bursts = bursts;
     }
 
-    /** How long a flow must be silent before it counts as stopped: two of its datagrams. */
-    static long silenceUs(int kbps) {
-        return 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US;
+    /** How long a flow must be silent before it counts as stopped: two of its datagrams, or the gap between two bursts. */
+    long silenceUs(Flow flow, int kbps) {
+        return Math.max(
+                bursts.gapUs(flow), 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US);
     }
 
     void want(Feed feed, int rank) {
@@ -119,6 +122,7 @@ final class UpstreamMemberships {
                 demands.remove(demand.flow);
                 if (demand.joined) {
                     left.add(demand.flow);
+                    bursts.onLeft(demand.flow);
                     draining.put(demand.flow, new Draining(demand.kbps, nowUs));
                 }
             }
@@ -210,7 +214,7 @@ final class UpstreamMemberships {
     }
 
     private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
-        long quietFromUs = nowUs - silenceUs(left.kbps);
+        long quietFromUs = nowUs - silenceUs(flow, left.kbps);
         return nowUs - left.leftUs <= LONGEST_DRAIN_US
                 && (left.leftUs > quietFromUs || meter.hasMovedSince(flow, quietFromUs));
     }
