@@ -48,6 +48,7 @@ final class CapacityReporter implements LinkHandler {
     private volatile LinkCapacity newest;
     private @Nullable Link link;
     private int framesHeard;
+    private boolean confirmsWithdrawals;
     /** How far the forwarder's clock is ahead of ours, at least. */
     private long aheadUs;
 
@@ -77,6 +78,7 @@ final class CapacityReporter implements LinkHandler {
         }
         link = opened;
         framesHeard = 0;
+        confirmsWithdrawals = false;
     }
 
     @Override
@@ -84,6 +86,7 @@ final class CapacityReporter implements LinkHandler {
         try {
             FromForwarder frame = FromForwarder.parseFrom(heard);
             aheadUs = frame.getNowUs() - loop.nowNanos() / 1_000;
+            confirmsWithdrawals |= frame.getConfirmsWithdrawals();
             for (ForwarderEvent event : frame.getEventsList()) {
                 if (event.hasRejected()) {
                     refuse((newest.getWithdraws()
@@ -102,7 +105,7 @@ final class CapacityReporter implements LinkHandler {
         }
         if (++framesHeard == 1) {
             send();
-        } else if (framesHeard == FRAMES_TO_BE_SURE && !refusal.isDone() && !newest.getWithdraws()) {
+        } else if (framesHeard == FRAMES_TO_BE_SURE && !refusal.isDone() && !(newest.getWithdraws() && confirmsWithdrawals)) {
             taken.complete(List.of());
         }
     }

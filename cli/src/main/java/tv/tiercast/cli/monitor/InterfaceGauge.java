@@ -26,6 +26,8 @@ final class InterfaceGauge implements CapacityGauge {
     private final KernelLinks kernel;
     private @Nullable Boolean seenToComeIn;
     private @Nullable Long lastShaperKbps;
+    private int lastIndex;
+    private long speedKbps = UNLIMITED;
 
     InterfaceGauge(String setting) {
         if (!System.getProperty("os.name").equals("Linux")) {
@@ -68,11 +70,17 @@ final class InterfaceGauge implements CapacityGauge {
     }
 
     private Reading read() {
-        KernelLinks.State state = kernel.read(name);
+        return read(kernel.read(name));
+    }
+
+    Reading read(KernelLinks.@Nullable State state) {
         if (state == null || !state.up()) {
             return new Reading(0, name + (state == null ? " is gone" : " is down"));
         }
-        long speedKbps = state.speedKbps().orElse(UNLIMITED);
+        if (state.speedKbps().isPresent() || state.index() != lastIndex) {
+            lastIndex = state.index();
+            speedKbps = state.speedKbps().orElse(UNLIMITED);
+        }
         ShaperLayout layout = new ShaperLayout(kernel.trafficControl(), state.index(), tvClass);
         boolean comesIn = comesIn(state, layout);
         Range shaped = unshaped ? Range.UNSHAPED : comesIn ? layout.incoming() : layout.outgoing();
@@ -94,6 +102,9 @@ final class InterfaceGauge implements CapacityGauge {
                     (comesIn ? "what enters " : "what leaves ") + name + " is shaped to "
                             + CapacityGauge.rate(shaped.mostKbps()));
         }
+        if (state.speedKbps().isEmpty() && speedKbps != UNLIMITED) {
+            return new Reading(speedKbps, name + " no longer gives its speed, so the last one stands", true);
+        }
         return new Reading(
                 speedKbps,
                 name
@@ -102,11 +113,14 @@ final class InterfaceGauge implements CapacityGauge {
                                 : " runs at " + CapacityGauge.rate(speedKbps)));
     }
 
-    /** Until the counters show which way most traffic goes, the side that has a shaper counts, the incoming first. */
+    /**
+     * TV enters a bridge by its uplink. Elsewhere it is taken to go the way of most traffic. Until the counters show that,
+     * the side that has a shaper counts, the incoming first.
+     */
     private boolean comesIn(KernelLinks.State state, ShaperLayout layout) {
         long leadBytes = state.receivedBytes() - state.sentBytes();
-        if (Math.abs(leadBytes) > CLEAR_LEAD_BYTES) {
-            seenToComeIn = leadBytes > 0;
+        if (state.isBridgesUplink() || Math.abs(leadBytes) > CLEAR_LEAD_BYTES) {
+            seenToComeIn = state.isBridgesUplink() || leadBytes > 0;
         }
         Boolean known = saidToComeIn != null ? saidToComeIn : seenToComeIn;
         return known != null ? known : !layout.incoming().equals(Range.UNSHAPED);

@@ -3,6 +3,7 @@ package tv.tiercast.cli.monitor;
 import static tv.tiercast.forwarder.linux.TrafficControl.NO_RATE;
 import static tv.tiercast.forwarder.linux.TrafficControl.ROOT;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.Optional;
@@ -91,19 +92,20 @@ final class ShaperLayout {
     }
 
     private Range filtered(int hook) {
-        Range ways = Range.NO_WAY;
-        for (Filter filter : kernel.filters(index, hook)) {
-            Range way = Range.of(filter.policeKbps());
-            if (filter.redirectsTo() != 0) {
-                way = way.then(new ShaperLayout(kernel, filter.redirectsTo(), tvClass).below(ROOT));
-            }
-            if (filter.matchesAll() && !(filter.acts() && way.equals(Range.UNSHAPED))) {
-                return ways.or(way);
-            }
-            // One that matches all and sets no limit marks or mirrors, and leaves the packet to the next.
-            ways = filter.matchesAll() ? ways : ways.or(way);
+        Range rest = Range.UNSHAPED;
+        for (Filter filter : Lists.reverse(kernel.filters(index, hook))) {
+            Range after = switch (filter.fate()) {
+                case PASSES -> Range.UNSHAPED;
+                case CONTINUES -> rest;
+                case REDIRECTED -> kernel.isUp(filter.redirectsTo())
+                        ? new ShaperLayout(kernel, filter.redirectsTo(), tvClass).below(ROOT)
+                        : Range.of(0);
+                case DROPPED -> Range.NO_WAY; // a firewall is taken to spare video, if anything gets past it
+            };
+            Range way = after.equals(Range.NO_WAY) ? after : Range.of(filter.policeKbps()).then(after);
+            rest = filter.takesAll() ? way : way.or(rest);
         }
-        return ways.or(Range.UNSHAPED);
+        return rest.equals(Range.NO_WAY) ? Range.of(0) : rest;
     }
 
     private Range below(int parent) {

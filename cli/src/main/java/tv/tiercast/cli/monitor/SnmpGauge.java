@@ -19,10 +19,14 @@ final class SnmpGauge implements CapacityGauge {
 
     private static final long QUICK_WALK_MS = 300;
 
+    /** A device that has just started lists its interfaces one by one, which is no reason to park a whole site. */
+    private static final long STARTING_MS = 600_000;
+
     private final SnmpFile settings;
     private final Map<String, Long> lastKbps = new HashMap<>();
     private @Nullable SnmpTable table;
     private Map<String, List<Row>> lastRows = Map.of();
+    private SnmpTable.Index index = SnmpTable.Index.NONE;
     private long walkedNs;
 
     SnmpGauge(SnmpFile settings) {
@@ -54,17 +58,20 @@ final class SnmpGauge implements CapacityGauge {
 
     private Reading poll() throws IOException {
         // A failed poll ends the session, since the device may come back with another address or engine.
-        SnmpTable open = table == null ? new SnmpTable(settings.open(), settings.interfaces) : table;
+        SnmpTable open = table == null ? new SnmpTable(settings.open(), settings.interfaces, index) : table;
+        boolean unbroken = table != null;
         table = null;
         try {
             Map<String, List<Row>> rows = open.read();
             if (!rows.equals(lastRows) || rows.isEmpty()) {
                 // An old row may say "down" while its name has moved to another, but a cut cannot wait for a long walk.
-                boolean settled = rows.keySet().equals(lastRows.keySet())
-                        && rows.values().stream().anyMatch(named -> Row.kbpsOf(named) > 0)
-                        && !open.mayBeRenumbered();
+                boolean settled = rows.values().stream().anyMatch(named -> Row.kbpsOf(named) > 0)
+                        && ((unbroken && rows.keySet().equals(lastRows.keySet())) || open.hasStayedUp());
                 open.startWalk();
-                rows = open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE) ? open.read() : rows;
+                if (!open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE)) {
+                    open.findNewRows();
+                }
+                rows = open.read();
                 walkedNs = System.nanoTime();
             } else if (open.isWalking()) {
                 walkedNs = System.nanoTime();
@@ -73,23 +80,23 @@ final class SnmpGauge implements CapacityGauge {
                 walkedNs = System.nanoTime();
             }
             lastRows = rows;
-            Reading reading = sum(rows);
+            Reading reading = sum(rows, rows.isEmpty() && (open.index().all().isEmpty() || open.upMs() < STARTING_MS));
             table = open;
             return reading;
         } finally {
+            index = open.index();
             if (table == null) {
                 open.close();
             }
         }
     }
 
-    private Reading sum(Map<String, List<Row>> rows) throws IOException {
+    private Reading sum(Map<String, List<Row>> rows, boolean mayBeStarting) throws IOException {
         boolean inDoubt = false;
         StringBuilder remarks = new StringBuilder();
         for (String name : settings.interfaces) {
             List<Row> named = rows.getOrDefault(name, List.of());
-            // A device that lists none of them is starting, which is no reason to park a whole site.
-            if (named.isEmpty() && (rows.isEmpty() || !lastKbps.containsKey(name))) {
+            if (named.isEmpty() && (mayBeStarting || !lastKbps.containsKey(name))) {
                 throw new IOException("it has no interface whose ifName is '" + name + "'");
             }
             long kbps = Row.kbpsOf(named);

@@ -7,10 +7,15 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.snmp4j.PDU;
 import org.snmp4j.smi.Integer32;
 import org.snmp4j.smi.OID;
@@ -30,13 +36,26 @@ import org.snmp4j.util.TreeUtils;
 
 /** The rows of a device's IF-MIB that bear some names. */
 final class SnmpTable implements Closeable {
-    private static final String IF_NUMBER = "1.3.6.1.2.1.2.1.0";
+    private static final String UP_TIME = "1.3.6.1.2.1.1.3.0";
     private static final String IF_NAME = "1.3.6.1.2.1.31.1.1.1.1";
     private static final String IF_OPER_STATUS = "1.3.6.1.2.1.2.2.1.8";
     private static final String IF_SPEED = "1.3.6.1.2.1.2.2.1.5";
     private static final String IF_HIGH_SPEED = "1.3.6.1.2.1.31.1.1.1.15";
     private static final List<String> COLUMNS = List.of(IF_NAME, IF_OPER_STATUS, IF_SPEED, IF_HIGH_SPEED);
     private static final String SILENT = "it does not answer, or refuses the credentials";
+
+    private static final int NEXT_AT_ONCE = 32;
+    private static final long SLACK_MS = 2_000;
+
+    /**
+     * What a walk of all names found.
+     *
+     * @param named the rows that bear one of the names
+     * @param upMs how long the device had been up at {@code beganNs}, or 0 if it does not say
+     */
+    record Index(Set<Integer> all, List<Integer> named, long upMs, long beganNs) {
+        static final Index NONE = new Index(Set.of(), List.of(), 0, 0);
+    }
 
     /** A value that the device does not give is 0. */
     record Row(long status, long bitsPerS, long mbps) {
@@ -76,12 +95,12 @@ final class SnmpTable implements Closeable {
             .setNameFormat("snmp-walk")
             .setDaemon(true)
             .build());
-    private volatile List<Integer> indexes = List.of();
-    private volatile long interfacesAtWalk;
+    private volatile Index index;
     private volatile boolean walkWaiting;
     private Future<?> walk = CompletableFuture.completedFuture(null);
 
-    SnmpTable(SnmpFile.Session session, List<String> names) {
+    SnmpTable(SnmpFile.Session session, List<String> names, Index known) {
+        this.index = known;
         this.session = session;
         this.names = names;
     }
@@ -110,15 +129,55 @@ final class SnmpTable implements Closeable {
         }
     }
 
-    /** Whether the device has gained or lost interfaces since the last walk, so that a name may have another row. */
-    boolean mayBeRenumbered() throws IOException {
-        return countInterfaces() != interfacesAtWalk;
+    Index index() {
+        return index;
+    }
+
+    /** 0 if the device does not say. */
+    long upMs() throws IOException {
+        return 10 * number(ask(PDU.GET, List.of(new OID(UP_TIME))).get(0));
+    }
+
+    /** Whether the device shows that it has run since the last walk. Its clock may be slower than ours. */
+    boolean hasStayedUp() throws IOException {
+        Index walked = index();
+        long sinceMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - walked.beganNs);
+        return walked.upMs > 0 && upMs() >= walked.upMs + sinceMs * 9 / 10 - SLACK_MS;
+    }
+
+    /**
+     * Looks for the names in the rows that have come since the last walk, by asking what follows each run of known rows.
+     * Only a restart may give a known row to another interface (RFC 2863, 3.1.5).
+     */
+    void findNewRows() throws IOException {
+        Index walked = index();
+        Set<Integer> named = new TreeSet<>(Integer::compareUnsigned);
+        named.addAll(walked.named);
+        Deque<Integer> ends = new ArrayDeque<>();
+        Stream.concat(Stream.of(0), walked.all.stream()).filter(row -> !walked.all.contains(row + 1)).forEach(ends::add);
+        Set<Integer> seen = new HashSet<>(walked.all);
+        while (!ends.isEmpty()) {
+            List<OID> asked = new ArrayList<>();
+            while (!ends.isEmpty() && asked.size() < NEXT_AT_ONCE) {
+                asked.add(new OID(IF_NAME).append(ends.remove()));
+            }
+            for (VariableBinding cell : ask(PDU.GETNEXT, asked)) {
+                if (!cell.isException() && cell.getOid().startsWith(new OID(IF_NAME)) && seen.add(cell.getOid().last())) {
+                    ends.add(cell.getOid().last());
+                    if (names.contains(nameIn(cell))) {
+                        named.add(cell.getOid().last());
+                    }
+                }
+            }
+        }
+        // A walk that has ended meanwhile may have passed a row before it came, so this stands until the next one ends.
+        index = new Index(walked.all, List.copyOf(named), walked.upMs, walked.beganNs);
     }
 
     /** The rows that the last walk found, by the names that they bear now. */
     Map<String, List<Row>> read() throws IOException {
-        List<VariableBinding> cells = get(indexes.stream()
-                .flatMap(index -> COLUMNS.stream().map(column -> new OID(column).append(index)))
+        List<VariableBinding> cells = ask(PDU.GET, index().named().stream()
+                .flatMap(row -> COLUMNS.stream().map(column -> new OID(column).append(row)))
                 .toList());
         Map<String, List<Row>> rows = new HashMap<>();
         for (List<VariableBinding> row : Lists.partition(cells, COLUMNS.size())) {
@@ -131,9 +190,11 @@ final class SnmpTable implements Closeable {
         return rows;
     }
 
-    private List<Integer> walk() throws IOException {
+    private Index walk() throws IOException {
         walkWaiting = false;
-        long interfaces = countInterfaces();
+        long beganNs = System.nanoTime();
+        long upMs = upMs();
+        Set<Integer> all = new HashSet<>();
         List<Integer> found = new ArrayList<>();
         for (TreeEvent part :
                 new TreeUtils(session.snmp(), new DefaultPDUFactory()).getSubtree(session.target(), new OID(IF_NAME))) {
@@ -142,34 +203,30 @@ final class SnmpTable implements Closeable {
             }
             for (VariableBinding name :
                     part.getVariableBindings() == null ? new VariableBinding[0] : part.getVariableBindings()) {
+                all.add(name.getOid().last());
                 if (names.contains(nameIn(name))) {
                     found.add(name.getOid().last());
                 }
             }
         }
-        indexes = found;
-        interfacesAtWalk = interfaces;
-        return found;
-    }
-
-    private long countInterfaces() throws IOException {
-        return number(get(List.of(new OID(IF_NUMBER))).get(0));
+        index = new Index(all, found, upMs, beganNs);
+        return index();
     }
 
     /** Asks in halves for what does not fit one answer. */
-    private List<VariableBinding> get(List<OID> oids) throws IOException {
+    private List<VariableBinding> ask(int type, List<OID> oids) throws IOException {
         if (oids.isEmpty()) {
             return List.of();
         }
-        PDU request = new DefaultPDUFactory(PDU.GET).createPDU(session.target());
+        PDU request = new DefaultPDUFactory(type).createPDU(session.target());
         oids.forEach(oid -> request.add(new VariableBinding(oid)));
         PDU answer = session.snmp().send(request, session.target()).getResponse();
         if (answer == null || answer.getType() == PDU.REPORT) {
             throw new IOException(SILENT);
         }
         if (answer.getErrorStatus() == PDU.tooBig && oids.size() > 1) {
-            List<VariableBinding> cells = new ArrayList<>(get(oids.subList(0, oids.size() / 2)));
-            cells.addAll(get(oids.subList(oids.size() / 2, oids.size())));
+            List<VariableBinding> cells = new ArrayList<>(ask(type, oids.subList(0, oids.size() / 2)));
+            cells.addAll(ask(type, oids.subList(oids.size() / 2, oids.size())));
             return cells;
         }
         if (answer.getErrorStatus() != PDU.noError || answer.size() != request.size()) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.cli.monitor.ShaperLayout.Range;
 import tv.tiercast.forwarder.linux.TrafficControl;
+import tv.tiercast.forwarder.linux.TrafficControl.Fate;
 import tv.tiercast.forwarder.linux.TrafficControl.Filter;
 import tv.tiercast.forwarder.linux.TrafficControl.HtbClass;
 import tv.tiercast.forwarder.linux.TrafficControl.Qdisc;
@@ -63,26 +64,49 @@ class ShaperLayoutTest {
 
     @Test
     void whatComesInPassesPolicersAndRedirects() {
-        ingress.add(new Filter(true, true, NO_RATE, 0));
-        ingress.add(new Filter(true, true, 200_000, IFB));
+        ingress.add(new Filter(true, NO_RATE, Fate.CONTINUES, 0));
+        ingress.add(new Filter(true, 200_000, Fate.REDIRECTED, IFB));
         assertThat(layout(0).incoming()).isEqualTo(Range.of(100_000));
 
-        ingress.add(0, new Filter(false, true, 1_000, 0));
+        ingress.add(0, new Filter(false, 1_000, Fate.PASSES, 0));
         assertThat(layout(0).incoming()).isEqualTo(new Range(1_000, 100_000));
     }
 
     @Test
     void aFilterWithoutAnActionLetsVideoPastTheShaper() {
-        ingress.add(new Filter(false, false, NO_RATE, 0));
-        ingress.add(new Filter(true, true, NO_RATE, IFB));
+        ingress.add(new Filter(false, NO_RATE, Fate.PASSES, 0));
+        ingress.add(new Filter(true, NO_RATE, Fate.REDIRECTED, IFB));
         assertThat(layout(0).incoming()).isEqualTo(new Range(100_000, NO_RATE));
 
-        ingress.set(0, new Filter(true, false, NO_RATE, 0));
+        ingress.set(0, new Filter(true, NO_RATE, Fate.PASSES, 0));
         assertThat(layout(0).incoming()).isEqualTo(Range.UNSHAPED);
+    }
+
+    @Test
+    void aFirewallAmongTheFiltersIsNoLimitUnlessItDropsEverything() {
+        ingress.add(new Filter(false, NO_RATE, Fate.DROPPED, 0));
+        ingress.add(new Filter(false, NO_RATE, Fate.REDIRECTED, IFB));
+        ingress.add(new Filter(true, NO_RATE, Fate.DROPPED, 0));
+        assertThat(layout(0).incoming()).isEqualTo(Range.of(100_000));
+
+        ingress.remove(1);
+        assertThat(layout(0).incoming()).isEqualTo(Range.of(0));
+    }
+
+    @Test
+    void aPolicerThatSaysContinueCountsWithTheShaperBehindIt() {
+        ingress.add(new Filter(true, 200_000, Fate.CONTINUES, 0));
+        ingress.add(new Filter(true, NO_RATE, Fate.REDIRECTED, IFB));
+        assertThat(layout(0).incoming()).isEqualTo(Range.of(100_000));
     }
 
     private ShaperLayout layout(int tvClass) {
         TrafficControl kernel = new TrafficControl() {
+            @Override
+            public boolean isUp(int index) {
+                return true;
+            }
+
             @Override
             public List<Qdisc> qdiscs(int index) {
                 return index == UPLINK ? qdiscs : List.of(new Qdisc("cake", 0x1_0000, ROOT, 100_000, 0));

@@ -13,6 +13,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.snmp4j.CommandResponder;
 import org.snmp4j.CommandResponderEvent;
 import org.snmp4j.MessageException;
@@ -24,6 +27,7 @@ import org.snmp4j.smi.Integer32;
 import org.snmp4j.smi.Null;
 import org.snmp4j.smi.OID;
 import org.snmp4j.smi.OctetString;
+import org.snmp4j.smi.TimeTicks;
 import org.snmp4j.smi.UdpAddress;
 import org.snmp4j.smi.Variable;
 import org.snmp4j.smi.VariableBinding;
@@ -33,6 +37,8 @@ import org.snmp4j.transport.DefaultUdpTransportMapping;
 class SnmpGaugeTest implements CommandResponder {
     private static final int UP = 1;
     private static final int DOWN = 2;
+    private static final OID UP_TIME = new OID("1.3.6.1.2.1.1.3.0");
+    private static final OID IF_NUMBER = new OID("1.3.6.1.2.1.2.1.0");
 
     private final NavigableMap<OID, Variable> values = new ConcurrentSkipListMap<>();
     private volatile boolean walksEnd = true;
@@ -79,6 +85,67 @@ class SnmpGaugeTest implements CommandResponder {
         assertThat(gauge.next().kbps()).isEqualTo(100_000);
     }
 
+    /** The device's count of interfaces stays as it was. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 10})
+    void aMemberThatMovesToANewRowIsNoCutBeforeAWalkHasEnded(int newIndex) throws Exception {
+        row(4, "a", UP);
+        row(5, "b", UP);
+        row(9, "c", UP);
+        SnmpGauge gauge = gauge("a, b");
+        assertThat(gauge.first().kbps()).isEqualTo(200_000);
+
+        walksEnd = false;
+        row(5, "b", DOWN);
+        row(newIndex, "b", UP);
+        values.put(IF_NUMBER, new Integer32(9));
+        assertThat(gauge.next().kbps()).isEqualTo(200_000);
+    }
+
+    @Test
+    void aCutCountsAtOnceWhereOtherInterfacesComeAndGo() throws Exception {
+        row(1, "a", UP);
+        row(2, "b", UP);
+        SnmpGauge gauge = gauge("a, b");
+        assertThat(gauge.first().kbps()).isEqualTo(200_000);
+
+        walksEnd = false;
+        row(3, "ppp3", UP);
+        row(2, "b", DOWN);
+        assertThat(gauge.next().kbps()).isEqualTo(100_000);
+    }
+
+    /** In the second case the device has restarted, and may have given any name to any row. */
+    @ParameterizedTest
+    @CsvSource({"90000, 100000", "20, 200000"})
+    void afterAFailedPollAMemberThatIsGoneCountsAtOnceUnlessTheDeviceRestarted(long upS, long kbps) throws Exception {
+        values.put(UP_TIME, new TimeTicks(8_640_000));
+        row(1, "a", UP);
+        row(2, "b", UP);
+        SnmpGauge gauge = gauge("a, b");
+        assertThat(gauge.first().kbps()).isEqualTo(200_000);
+        mostValues = 0;
+        assertThat(gauge.next().inDoubt()).isTrue();
+
+        mostValues = Integer.MAX_VALUE;
+        walksEnd = false;
+        values.put(UP_TIME, new TimeTicks(upS * 100));
+        row(2, "c", UP);
+        assertThat(gauge.next().kbps()).isEqualTo(kbps);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 100000", "86400, 0"})
+    void anOnlyInterfaceThatVanishesIsDownUnlessTheDeviceIsStarting(long upS, long kbps) throws Exception {
+        values.put(UP_TIME, new TimeTicks(upS * 100));
+        row(1, "ppp0", UP);
+        SnmpGauge gauge = gauge("ppp0");
+        assertThat(gauge.first().kbps()).isEqualTo(100_000);
+
+        row(1, "eth0", UP);
+        assertThat(gauge.next().kbps()).isEqualTo(kbps);
+    }
+
     @Test
     void noRowParksTheSiteBeforeAWalkHasEnded() throws Exception {
         row(1, "a", UP);
@@ -111,7 +178,7 @@ class SnmpGaugeTest implements CommandResponder {
         PDU answer = new PDU();
         answer.setType(PDU.RESPONSE);
         answer.setRequestID(request.getRequestID());
-        if (request.getType() != PDU.GET && !walksEnd) {
+        if (request.getType() == PDU.GETBULK && !walksEnd) {
             return;
         } else if (request.size() > mostValues) {
             answer.setErrorStatus(PDU.tooBig);
@@ -145,7 +212,7 @@ class SnmpGaugeTest implements CommandResponder {
     }
 
     private void row(int index, String name, int status) {
-        values.merge(new OID("1.3.6.1.2.1.2.1.0"), new Integer32(index), (was, now) -> was.toInt() > index ? was : now);
+        values.merge(IF_NUMBER, new Integer32(index), (was, now) -> was.toInt() > index ? was : now);
         values.put(new OID("1.3.6.1.2.1.31.1.1.1.1." + index), new OctetString(name.getBytes(UTF_8)));
         values.put(new OID("1.3.6.1.2.1.2.2.1.8." + index), new Integer32(status));
         values.put(new OID("1.3.6.1.2.1.31.1.1.1.15." + index), new Integer32(100));

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.cli.Distribution;
 import tv.tiercast.cli.Distribution.Command;
 
@@ -23,6 +25,9 @@ class MonitorIT {
 
     private static final String CISCO = V3.replace("poller", "cisco") + "auth: sha1\nprivacy: aes256_cisco\n";
     private static final int ABSENT = 0;
+    private static final String SHAPED_IFB = "ip link add ifb0 up type ifb;"
+            + " tc qdisc add dev ifb0 root tbf rate 100mbit burst 64k latency 20ms; tc qdisc add dev up0 ingress;"
+            + " tc filter add dev up0 ingress prio 9 u32 match u32 0 0 action mirred egress redirect dev ifb0";
 
     @TempDir
     static Path home;
@@ -143,6 +148,43 @@ class MonitorIT {
         Path sender = Files.writeString(home.resolve("send"), "head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004");
         beside(monitor, "bash " + sender);
         monitor.says("up0 runs at 10,000 Mbit/s");
+    }
+
+    @Test
+    void whatEntersABridgesUplinkCountsThoughMoreLeavesIt() throws Exception {
+        Command monitor = onOwnNetwork(SHAPED_IFB, "up0");
+        monitor.says("enters up0 is shaped to 100 Mbit/s");
+        beside(monitor, "ip addr add 192.0.2.2/24 dev up0");
+        beside(monitor, "ip route add 239.0.0.0/8 dev up0");
+        Path sender = Files.writeString(home.resolve("upload"), "head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004");
+        beside(monitor, "bash " + sender);
+        beside(monitor, "ip link add br0 up type bridge");
+        beside(monitor, "ip link set up0 master br0");
+        beside(monitor, "bridge link set dev up0 mcast_router 2");
+
+        beside(monitor, "tc qdisc replace dev ifb0 root tbf rate 60mbit burst 64k latency 20ms");
+        monitor.says("enters up0 is shaped to 60 Mbit/s");
+    }
+
+    @Test
+    void aMirrorEndsTheSearchUnlessItSaysContinue() throws Exception {
+        String mirror = SHAPED_IFB + "; tc filter add dev up0 ingress prio 1 u32 match u32 0 0"
+                + " action mirred egress mirror dev lo";
+
+        onOwnNetwork(mirror + " continue", "up0").says("enters up0 is shaped to 100 Mbit/s");
+        onOwnNetwork(mirror, "up0").says("up0 runs at 10,000 Mbit/s");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ip link set ifb0 down", "ip link del ifb0"})
+    void aRedirectToAnIfbThatIsDownOrGoneLetsNothingIn(String fault) throws Exception {
+        Command monitor = onOwnNetwork(SHAPED_IFB, "up0");
+        monitor.says("enters up0 is shaped to 100 Mbit/s");
+
+        beside(monitor, fault);
+        monitor.says("TV may use 0 Mbit/s");
+        beside(monitor, "tc qdisc del dev up0 ingress");
+        monitor.says("(?s)TV may use 0 Mbit/s.*up0 runs at 10,000 Mbit/s");
     }
 
     @Test

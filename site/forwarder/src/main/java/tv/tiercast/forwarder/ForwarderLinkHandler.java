@@ -73,7 +73,8 @@ final class ForwarderLinkHandler implements LinkHandler {
             if (link.peer().role() == Role.AGENT) {
                 revocations.keepInformed(link, () -> FromForwarder.newBuilder().setNowUs(clockUs.getAsLong()));
             } else {
-                send(link, FromForwarder.newBuilder()); // a monitor needs our clock for its first reading
+                // A monitor needs our clock for its first reading.
+                send(link, FromForwarder.newBuilder().setConfirmsWithdrawals(true));
             }
         } else {
             LOG.warn(

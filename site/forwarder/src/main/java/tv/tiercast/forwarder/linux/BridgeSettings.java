@@ -7,11 +7,11 @@ final class BridgeSettings {
     private static final int RTM_NEWLINK = 16;
     private static final int RTM_SETLINK = 19;
     private static final int BR_MCAST_QUERY_RESPONSE_INTERVAL = 34;
-    private static final int BRPORT_MULTICAST_ROUTER = 25;
+    static final int BRPORT_MULTICAST_ROUTER = 25;
     private static final int BRPORT_MCAST_FLOOD = 27;
     private static final byte NEVER_A_ROUTER = 0;
     private static final byte A_ROUTER_IF_HEARD = 1;
-    private static final byte ALWAYS_A_ROUTER = 2;
+    static final byte ALWAYS_A_ROUTER = 2;
     /** For this many hundredths of a second, a bridge whose querier has just started ignores its table. */
     private static final long RESPONSE_INTERVAL = 10;
 

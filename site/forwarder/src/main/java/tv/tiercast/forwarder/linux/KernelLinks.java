@@ -21,10 +21,12 @@ public final class KernelLinks implements AutoCloseable {
     private static final int SO_RCVTIMEO = 20;
     private static final int LINK_AND_TC_EVENTS = 1 | 8;
     private static final int ENOBUFS = 105;
-    private static final int RTM_GETLINK = 18;
+    static final int RTM_GETLINK = 18;
     private static final int IFLA_IFNAME = 3;
     private static final int IFLA_LINKINFO = 18;
     private static final int IFLA_INFO_KIND = 1;
+    private static final int IFLA_INFO_PORT_KIND = 4;
+    private static final int IFLA_INFO_PORT_DATA = 5;
     private static final int IFLA_STATS64 = 23;
     private static final int LINK_HEADER_BYTES = 16;
     private static final int UP_WITH_CARRIER = 0x1 | 0x10000;
@@ -38,8 +40,9 @@ public final class KernelLinks implements AutoCloseable {
      * An interface at one moment.
      *
      * @param speedKbps a bond's is that of the members that can send
+     * @param isBridgesUplink whether it is a bridge's port towards the multicast router, as a forwarder makes its uplink
      */
-    public record State(int index, boolean up, OptionalLong speedKbps, long receivedBytes, long sentBytes) {}
+    public record State(int index, boolean up, OptionalLong speedKbps, long receivedBytes, long sentBytes, boolean isBridgesUplink) {}
 
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
     private final KernelSocket ioctls = new KernelSocket(AF_INET, SOCK_DGRAM, 0);
@@ -72,16 +75,19 @@ public final class KernelLinks implements AutoCloseable {
         netlink.put(IFLA_IFNAME, name);
         netlink.send(link -> {
             NetlinkAttributes has = new NetlinkAttributes(link).after(LINK_HEADER_BYTES);
+            NetlinkAttributes info = has.get(IFLA_LINKINFO);
             ByteBuffer counters = has.get(IFLA_STATS64).bytes();
             OptionalLong speedKbps = speedKbps(name);
             boolean madeUp = speedKbps.equals(OptionalLong.of(MADE_UP_TUNNEL_KBPS))
-                    && has.get(IFLA_LINKINFO).get(IFLA_INFO_KIND).text().equals("tun");
+                    && info.get(IFLA_INFO_KIND).text().equals("tun");
             state.set(new State(
                     link.getInt(4),
-                    (link.getInt(8) & UP_WITH_CARRIER) == UP_WITH_CARRIER,
+                    isUp(link),
                     madeUp ? OptionalLong.empty() : speedKbps,
                     counters.getLong(16),
-                    counters.getLong(24)));
+                    counters.getLong(24),
+                    info.get(IFLA_INFO_PORT_KIND).text().equals("bridge")
+                            && info.get(IFLA_INFO_PORT_DATA).get(BridgeSettings.BRPORT_MULTICAST_ROUTER).number() == BridgeSettings.ALWAYS_A_ROUTER));
         });
         return state.get();
     }
@@ -96,6 +102,10 @@ public final class KernelLinks implements AutoCloseable {
         netlink.close();
         ioctls.close();
         events.close();
+    }
+
+    static boolean isUp(ByteBuffer link) {
+        return (link.getInt(8) & UP_WITH_CARRIER) == UP_WITH_CARRIER;
     }
 
     private OptionalLong speedKbps(String name) {

@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,6 @@ final class KernelTrafficControl implements TrafficControl {
     private static final int U32_TERMINAL = 1;
     private static final int U32_FIRST_ROOT_TABLE = 0x800;
     private static final int UDP = 17;
-    private static final int ACTION_PASS = 0;
-    private static final int MAX_ACTIONS = 32;
-    private static final int EGRESS_REDIRECT = 1;
     private static final int ETH_P_ALL = 0x0003;
     private static final int ETH_P_IP = 0x0800;
 
@@ -35,7 +33,18 @@ final class KernelTrafficControl implements TrafficControl {
     /** The attribute in which it keeps a policer that was given without the word "action". */
     private static final Map<String, Integer> POLICER = Map.of("u32", 6, "basic", 4, "fw", 2, "bpf", 2);
 
-    private record Entry(String kind, int handle, int parent, int info, int chain, NetlinkAttributes options) {}
+    record Entry(String kind, int handle, int parent, int info, int chain, NetlinkAttributes options) {
+        static Entry of(ByteBuffer message) {
+            NetlinkAttributes has = new NetlinkAttributes(message).after(HEADER_BYTES);
+            return new Entry(
+                    has.get(KIND).text(),
+                    message.getInt(8),
+                    message.getInt(12),
+                    message.getInt(16),
+                    has.get(CHAIN).number(),
+                    has.get(OPTIONS));
+        }
+    }
 
     private final Netlink netlink;
 
@@ -45,17 +54,15 @@ final class KernelTrafficControl implements TrafficControl {
 
     @Override
     public List<Qdisc> qdiscs(int index) {
-        return dump(RTM_GETQDISC, index, 0, entry -> {
-            NetlinkAttributes options = entry.options;
-            long kbps = switch (entry.kind) {
-                case "tbf" -> kbps(options, 1, 8, 4);
-                case "cake" -> kbps(options, 2, 0, 2);
-                case "netem" -> kbps(options.after(NETEM_FIXED_BYTES), 6, 0, 8);
-                default -> NO_RATE;
-            };
-            int minor = entry.kind.equals("htb") ? options.get(2).bytes().getInt(8) : 0;
-            return new Qdisc(entry.kind, entry.handle, entry.parent, kbps, entry.handle | minor);
-        });
+        return dump(RTM_GETQDISC, index, 0, KernelTrafficControl::qdisc);
+    }
+
+    @Override
+    public boolean isUp(int index) {
+        AtomicBoolean up = new AtomicBoolean();
+        BridgeSurvey.link(netlink, KernelLinks.RTM_GETLINK, 0, 0, index);
+        netlink.send(link -> up.set(KernelLinks.isUp(link)));
+        return up.get();
     }
 
     @Override
@@ -75,7 +82,19 @@ final class KernelTrafficControl implements TrafficControl {
         return dump(RTM_GETTFILTER, index, parent, KernelTrafficControl::filter);
     }
 
-    private static @Nullable Filter filter(Entry entry) {
+    static Qdisc qdisc(Entry entry) {
+        NetlinkAttributes options = entry.options;
+        long kbps = switch (entry.kind) {
+            case "tbf" -> kbps(options, 1, 8, 4);
+            case "cake" -> kbps(options, 2, 0, 2);
+            case "netem" -> kbps(options.after(NETEM_FIXED_BYTES), 6, 0, 8);
+            default -> NO_RATE;
+        };
+        int minor = entry.kind.equals("htb") ? options.get(2).bytes().getInt(8) : 0;
+        return new Qdisc(entry.kind, entry.handle, entry.parent, kbps, entry.handle | minor);
+    }
+
+    static @Nullable Filter filter(Entry entry) {
         int protocol = Short.toUnsignedInt(KernelSocket.struct(2)
                 .putShort(0, (short) entry.info)
                 .order(ByteOrder.BIG_ENDIAN)
@@ -83,23 +102,10 @@ final class KernelTrafficControl implements TrafficControl {
         if ((protocol != ETH_P_ALL && protocol != ETH_P_IP) || !mayTakeVideo(entry)) {
             return null;
         }
-        NetlinkAttributes actions = entry.options.get(ACTIONS.getOrDefault(entry.kind, -1));
-        long policeKbps = policeKbps(entry.options.get(POLICER.getOrDefault(entry.kind, -1)));
-        int redirectsTo = 0;
-        boolean passes = actions.bytes().limit() == 0;
-        for (int order = 0; order <= MAX_ACTIONS; order++) {
-            String kind = actions.get(order).get(KIND).text();
-            NetlinkAttributes options = actions.get(order).get(OPTIONS);
-            if (kind.equals("police")) {
-                policeKbps = Math.min(policeKbps, policeKbps(options));
-            } else if (kind.equals("mirred") && options.get(2).bytes().getInt(20) == EGRESS_REDIRECT) {
-                redirectsTo = options.get(2).bytes().getInt(24);
-            } else if (kind.equals("gact") && redirectsTo == 0) {
-                passes |= options.get(2).bytes().getInt(8) == ACTION_PASS;
-            }
-        }
-        boolean acts = !passes || redirectsTo != 0 || policeKbps != NO_RATE;
-        return new Filter(matchesAll(entry), acts, policeKbps, redirectsTo);
+        FilterActions actions = new FilterActions();
+        actions.police(entry.options.get(POLICER.getOrDefault(entry.kind, -1)));
+        actions.runAll(entry.options.get(ACTIONS.getOrDefault(entry.kind, -1)));
+        return actions.filter(matchesAll(entry));
     }
 
     /** False for the headings that the kernel lists among the filters, and for a u32 that links or excludes UDP multicast. */
@@ -143,12 +149,8 @@ final class KernelTrafficControl implements TrafficControl {
         return all;
     }
 
-    private static long policeKbps(NetlinkAttributes policer) {
-        return kbps(policer, 1, 28, 8);
-    }
-
     /** A rate is at an offset in one attribute or, if it overflows there, in another. Both are in bytes a second. */
-    private static long kbps(NetlinkAttributes options, int attribute, int at, int wideAttribute) {
+    static long kbps(NetlinkAttributes options, int attribute, int at, int wideAttribute) {
         ByteBuffer wide = options.get(wideAttribute).bytes();
         ByteBuffer narrow = options.get(attribute).bytes();
         long bytesPerS = wide.limit() > 0
@@ -166,16 +168,7 @@ final class KernelTrafficControl implements TrafficControl {
                 .putInt(parent)
                 .putInt(0);
         netlink.send(answer -> {
-            NetlinkAttributes has = new NetlinkAttributes(answer).after(HEADER_BYTES);
-            T read = answer.getInt(4) != index
-                    ? null
-                    : reader.apply(new Entry(
-                            has.get(KIND).text(),
-                            answer.getInt(8),
-                            answer.getInt(12),
-                            answer.getInt(16),
-                            has.get(CHAIN).number(),
-                            has.get(OPTIONS)));
+            T read = answer.getInt(4) == index ? reader.apply(Entry.of(answer)) : null;
             if (read != null) {
                 found.add(read);
             }

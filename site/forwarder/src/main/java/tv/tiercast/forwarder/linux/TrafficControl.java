@@ -20,12 +20,24 @@ public interface TrafficControl {
 
     record HtbClass(int handle, int parent, long rateKbps, long ceilKbps) {}
 
+    /** What becomes of a packet that a filter matches. Only the second has it tried by the next filter. */
+    enum Fate {
+        PASSES,
+        CONTINUES,
+        REDIRECTED,
+        DROPPED
+    }
+
     /**
-     * A filter that video may match. {@code redirectsTo} is an interface, or 0.
+     * A filter that video may match.
      *
-     * @param acts false if it only lets the packet pass, which ends the search
+     * @param takesAll whether all video is sure to meet this policer and this fate
+     * @param redirectsTo an interface, or 0 if that has been deleted
      */
-    record Filter(boolean matchesAll, boolean acts, long policeKbps, int redirectsTo) {}
+    record Filter(boolean takesAll, long policeKbps, Fate fate, int redirectsTo) {}
+
+    /** False for one that is down or gone. What is redirected to it is dropped. */
+    boolean isUp(int index);
 
     List<Qdisc> qdiscs(int index);
 
