@@ -23,6 +23,9 @@ final class Playout {
     private int streamId;
     private int programNumber;
     private long tablesMs;
+    private ServiceInformation information = new ServiceInformation(0, 0);
+    private boolean hasEntered;
+    private @Nullable H264Restart restart;
 
     /** The sound has led so far, and the picture has just begun. */
     private boolean awaitsKey;
@@ -59,7 +62,11 @@ final class Playout {
         } else if (piece instanceof Cue cue) {
             muxer.writeSection(pids.of(cue.pid()), cue.shifted(time.shift()));
         } else if (piece instanceof Opaque opaque && pids.of(opaque.pid()) >= 0) {
-            muxer.writePacket(pids.of(opaque.pid()), opaque.packet());
+            if (information.mustRename(opaque)) {
+                information.rename(opaque).forEach(section -> muxer.writeSection(pids.of(opaque.pid()), section));
+            } else {
+                muxer.writePacket(pids.of(opaque.pid()), opaque.packet());
+            }
         }
     }
 
@@ -70,6 +77,7 @@ final class Playout {
             streamId = next.streamId();
             programNumber = next.number();
         }
+        information = new ServiceInformation(streamId, programNumber);
         nextChange = Change.TABLES;
         awaitsKey = program != null
                 && (awaitsKey || !program.lead().isVideo())
@@ -88,7 +96,8 @@ final class Playout {
         }
         int pid = pids.of(frame.track.pid());
         if (!frame.hasPts() || time.place(frame, pid)) {
-            muxer.writeUnit(pid, frame.bytes, frame.key);
+            boolean renumbered = frame.isOfLead() && frame.track.syntax() == VideoSyntax.H264;
+            muxer.writeUnit(pid, restart != null && renumbered ? restart.rewrite(frame.bytes) : frame.bytes, frame.key);
         }
     }
 
@@ -98,5 +107,7 @@ final class Playout {
         if (syntax != null) {
             syntax.breakLink(first.bytes);
         }
+        restart = hasEntered && syntax == VideoSyntax.H264 ? new H264Restart() : null;
+        hasEntered = true;
     }
 }

@@ -72,11 +72,16 @@ class DecodedSpliceIT {
                 .endsWith(other.pictures.get(PICTURES - 1).split(" ", -1)[1]);
     }
 
-    /** One tier's encoder began a second later, so it has counted other pictures. In H.264, only another size resets the count; see journal/real-streams.md. */
+    /** One tier's encoder began a second later, so it has counted other pictures. */
     @ParameterizedTest
     @CsvSource({
         "160x96, -c:v libx265 -x265-params log-level=none:scenecut=0:keyint=25:min-keyint=25",
+        "160x96, -c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=2",
         "128x72, -c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=2",
+        "160x96, -c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=3:ref=5:slices=3:cqm=jvt",
+        "160x96, -c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=2:cabac=0:b-pyramid=none:no-deblock=1",
+        "160x96, -vf fade=in:0:150 -c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=3:b-pyramid=strict",
+        "160x96, -c:v libx264 -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=2:interlaced=1:weightp=0",
         "160x96, -c:v mpeg2video -bf 2 -sc_threshold 1000000000"
     })
     void openGroupsOfPicturesStayWholeAndInOrder(String lateSize, String codec) throws Exception {
@@ -122,13 +127,13 @@ class DecodedSpliceIT {
                 .toList();
     }
 
-    /** Any warning fails the test, but that an open group of H.264 frees a picture from before the entry. */
+    /** Any warning fails the test. */
     private static void ffmpeg(String arguments) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(("ffmpeg -nostdin -y -v repeat+warning " + arguments).split(" ", -1))
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .start();
-        assertThat(process.inputReader().lines()).allMatch(line -> line.endsWith("mmco: unref short failure"));
+        assertThat(process.inputReader().lines()).isEmpty();
         assertThat(process.waitFor()).isZero();
     }
 }

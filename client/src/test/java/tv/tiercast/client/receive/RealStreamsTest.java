@@ -147,6 +147,32 @@ class RealStreamsTest {
     }
 
     @Test
+    void anotherTiersProgrammeInformationNamesTheProgramThatThePlayerHas() {
+        LoopbackHeadEnd lower = new LoopbackHeadEnd();
+        Broadcast other = lower.send(0, i -> {
+            lower.programStep(i, 0, 0x2002, "B", VIDEO);
+            if (i == 150) {
+                lower.muxer.writeSection(0x11, services("2003 fc8001 00 2002 fc8000 0001 fc8000"));
+                lower.muxer.writeSection(INFORMATION_PID, events(0x4E, 0x2002));
+                lower.muxer.writeSection(INFORMATION_PID, events(0x4F, 0x2002));
+            }
+        });
+
+        Sections sections = new Sections();
+        assertThat(piecesOf(Broadcast.lettered('A', 0).splicedTo(other, 2500), Opaque.class).stream()
+                        .flatMap(each -> sections.onPacket(each.packet(), 0).stream()))
+                .containsExactly(services("2003 fc8001 00 0001 fc8000 2002 fc8000"), events(0x4E, 1), events(0x4F, 0x2002));
+    }
+
+    private static byte[] services(String list) {
+        return Sections.table(0x42, 77, 0, hex("0001 ff" + list).array());
+    }
+
+    private static byte[] events(int table, int service) {
+        return Sections.table(table, service, 0, hex("004d 0001 004e" + "00".repeat(300)).array());
+    }
+
+    @Test
     void aCueMovesWithItsPictures() {
         long start = 5_000_000;
         ProgramTrack cues = track(ProgramTrack.CUES, 0x140, "");

@@ -118,12 +118,13 @@ public enum VideoSyntax {
     /** Of the unit at {@code at}, which has at least three bytes. */
     abstract Role roleOf(byte[] data, int at, int until);
 
-    static int firstByteOfVideo(byte[] data, int from, int until) {
+    /** Of the PES packet that begins at {@code from}. */
+    public static int firstByteOfVideo(byte[] data, int from, int until) {
         return from + 9 > until ? until : from + 9 + (data[from + 8] & 0xFF);
     }
 
     /** The index behind the next start code; {@code until} if there is none with three bytes behind it. */
-    static int unitAfter(byte[] data, int from, int until) {
+    public static int unitAfter(byte[] data, int from, int until) {
         for (int at = from + 3; at + 3 <= until; at++) {
             if (data[at - 1] == 1 && data[at - 2] == 0 && data[at - 3] == 0) {
                 return at;
