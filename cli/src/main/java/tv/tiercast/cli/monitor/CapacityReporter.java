@@ -105,7 +105,9 @@ final class CapacityReporter implements LinkHandler {
         }
         if (++framesHeard == 1) {
             send();
-        } else if (framesHeard == FRAMES_TO_BE_SURE && !refusal.isDone() && !(newest.getWithdraws() && confirmsWithdrawals)) {
+        } else if (framesHeard == FRAMES_TO_BE_SURE
+                && !refusal.isDone()
+                && !(newest.getWithdraws() && confirmsWithdrawals)) {
             taken.complete(List.of());
         }
     }

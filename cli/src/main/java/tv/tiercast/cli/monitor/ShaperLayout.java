@@ -97,12 +97,15 @@ final class ShaperLayout {
             Range after = switch (filter.fate()) {
                 case PASSES -> Range.UNSHAPED;
                 case CONTINUES -> rest;
-                case REDIRECTED -> kernel.isUp(filter.redirectsTo())
-                        ? new ShaperLayout(kernel, filter.redirectsTo(), tvClass).below(ROOT)
-                        : Range.of(0);
+                case REDIRECTED ->
+                    kernel.isUp(filter.redirectsTo())
+                            ? new ShaperLayout(kernel, filter.redirectsTo(), tvClass).below(ROOT)
+                            : Range.of(0);
                 case DROPPED -> Range.NO_WAY; // a firewall is taken to spare video, if anything gets past it
             };
-            Range way = after.equals(Range.NO_WAY) ? after : Range.of(filter.policeKbps()).then(after);
+            Range way = after.equals(Range.NO_WAY)
+                    ? after
+                    : Range.of(filter.policeKbps()).then(after);
             rest = filter.takesAll() ? way : way.or(rest);
         }
         return rest.equals(Range.NO_WAY) ? Range.of(0) : rest;

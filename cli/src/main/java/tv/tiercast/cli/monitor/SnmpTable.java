@@ -154,7 +154,9 @@ final class SnmpTable implements Closeable {
         Set<Integer> named = new TreeSet<>(Integer::compareUnsigned);
         named.addAll(walked.named);
         Deque<Integer> ends = new ArrayDeque<>();
-        Stream.concat(Stream.of(0), walked.all.stream()).filter(row -> !walked.all.contains(row + 1)).forEach(ends::add);
+        Stream.concat(Stream.of(0), walked.all.stream())
+                .filter(row -> !walked.all.contains(row + 1))
+                .forEach(ends::add);
         Set<Integer> seen = new HashSet<>(walked.all);
         while (!ends.isEmpty()) {
             List<OID> asked = new ArrayList<>();
@@ -162,7 +164,9 @@ final class SnmpTable implements Closeable {
                 asked.add(new OID(IF_NAME).append(ends.remove()));
             }
             for (VariableBinding cell : ask(PDU.GETNEXT, asked)) {
-                if (!cell.isException() && cell.getOid().startsWith(new OID(IF_NAME)) && seen.add(cell.getOid().last())) {
+                if (!cell.isException()
+                        && cell.getOid().startsWith(new OID(IF_NAME))
+                        && seen.add(cell.getOid().last())) {
                     ends.add(cell.getOid().last());
                     if (names.contains(nameIn(cell))) {
                         named.add(cell.getOid().last());
@@ -176,9 +180,11 @@ final class SnmpTable implements Closeable {
 
     /** The rows that the last walk found, by the names that they bear now. */
     Map<String, List<Row>> read() throws IOException {
-        List<VariableBinding> cells = ask(PDU.GET, index().named().stream()
-                .flatMap(row -> COLUMNS.stream().map(column -> new OID(column).append(row)))
-                .toList());
+        List<VariableBinding> cells = ask(
+                PDU.GET,
+                index().named().stream()
+                        .flatMap(row -> COLUMNS.stream().map(column -> new OID(column).append(row)))
+                        .toList());
         Map<String, List<Row>> rows = new HashMap<>();
         for (List<VariableBinding> row : Lists.partition(cells, COLUMNS.size())) {
             String name = nameIn(row.get(0));

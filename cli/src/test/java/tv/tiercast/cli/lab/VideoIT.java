@@ -18,16 +18,32 @@ class VideoIT {
         try (Distribution tiercast = new Distribution(home)) {
             JsonNode summary = tiercast.run("demo", "--video", "--json").json();
 
-            assertThat(summary.get("violations")).hasSize(7).allMatch(count -> count.asLong() == 0);
-            JsonNode damage = summary.get("picture_damage_s");
-            assertThat(damage).hasSize(4).allMatch(kind -> kind.get("n").asInt() > 0);
-            assertThat(damage.at("/forced_move/n").asInt()
-                            + damage.at("/bystander/n").asInt())
-                    .isEqualTo(12);
-            // Without any picture each would be charged all of its 2.5 s, or more.
-            assertThat(damage).allMatch(kind -> kind.get("mean").asDouble() < 2.4);
-            assertThat(damage.at("/forced_move/max").asDouble()).isPositive();
-            assertThat(summary.at("/last_packet_ms/mean").asDouble()).isPositive();
+            assertPromisesAndPictures(summary);
+            assertThat(summary.get("picture_damage_s"))
+                    .hasSize(4)
+                    .allMatch(kind -> kind.get("n").asInt() > 0);
+        }
+    }
+
+    /** The cut is deeper than the demo's, and no priority spares a screen. */
+    @Test
+    void aCutToThirtyPercentKeepsThePromisesAndThePictures(@TempDir Path home) throws Exception {
+        Files.writeString(home.resolve("deep.yaml"), """
+                name: deep
+                data_plane: linux
+                seed: 3
+                duration_s: 40
+                sites: {count: 1, viewers: 12, spread: 0, uplink_mbps: 100}
+                channels: {count: 12}
+                links: {phone: fiber, tablet: fiber, tv: fiber}
+                zaps_per_hour: 0
+                turnover_per_hour: 0
+                events:
+                  - {at_s: 5, do: budget, by: link, to_share_of_need: 0.3, for_s: 4}
+                  - {at_s: 33, do: kill, node: forwarder-of-site-0, for_s: 1}
+                """);
+        try (Distribution tiercast = new Distribution(home)) {
+            assertPromisesAndPictures(tiercast.run("run", "deep.yaml", "--json").json());
         }
     }
 
@@ -37,5 +53,19 @@ class VideoIT {
         try (Distribution tiercast = new Distribution(home)) {
             assertThat(tiercast.start("run", "large.yaml").ends(2).all()).contains("at most 8 sites");
         }
+    }
+
+    private static void assertPromisesAndPictures(JsonNode summary) {
+        assertThat(summary.get("violations")).hasSize(7).allMatch(count -> count.asLong() == 0);
+        JsonNode damage = summary.get("picture_damage_s");
+        assertThat(damage.at("/planned_move/n").asInt()).isPositive();
+        assertThat(damage.at("/restart/n").asInt()).isPositive();
+        assertThat(damage.at("/forced_move/n").asInt()
+                        + damage.at("/bystander/n").asInt())
+                .isEqualTo(12);
+        // Without any picture each would be charged all of its 2.5 s, or more.
+        assertThat(damage).allMatch(kind -> kind.get("mean").asDouble() < 2.4);
+        assertThat(damage.at("/forced_move/max").asDouble()).isPositive();
+        assertThat(summary.at("/last_packet_ms/mean").asDouble()).isPositive();
     }
 }

@@ -68,7 +68,12 @@ class CapacityReporterTest {
     }
 
     private CapacityReporter withdraw() {
-        Platform platform = world.machine("monitor", new Identity(Role.MONITOR, "monitor", SITES)).boot();
-        return new CapacityReporter(platform, ADDRESS, 0, LinkCapacity.newBuilder().setWithdraws(true).build());
+        Platform platform = world.machine("monitor", new Identity(Role.MONITOR, "monitor", SITES))
+                .boot();
+        return new CapacityReporter(
+                platform,
+                ADDRESS,
+                0,
+                LinkCapacity.newBuilder().setWithdraws(true).build());
     }
 }

@@ -73,7 +73,16 @@ final class H264Parameters {
             boolean deblocking = unit.flag();
             unit.flag();
             return new Picture(
-                    id, sequenceId, cabac, ordersBottomField, forward, backward, weighsP, weighsB, deblocking, unit.flag());
+                    id,
+                    sequenceId,
+                    cabac,
+                    ordersBottomField,
+                    forward,
+                    backward,
+                    weighsP,
+                    weighsB,
+                    deblocking,
+                    unit.flag());
         }
     }
 }

@@ -44,7 +44,9 @@ final class ServiceInformation {
         if (section[0] == SERVICES) {
             fields.putShort(SUBJECT_AT, (short) streamId);
             int end = Sections.bodyOf(section).limit();
-            for (int at = FIRST_SERVICE_AT; at + SERVICE_BYTES <= end; at += SERVICE_BYTES + (fields.getShort(at + 3) & 0xFFF)) {
+            for (int at = FIRST_SERVICE_AT;
+                    at + SERVICE_BYTES <= end;
+                    at += SERVICE_BYTES + (fields.getShort(at + 3) & 0xFFF)) {
                 exchange(fields, at, sent);
             }
         } else if (section[0] == PRESENT_EVENTS || (section[0] & 0xF0) == SCHEDULES) {

@@ -161,7 +161,8 @@ class RealStreamsTest {
         Sections sections = new Sections();
         assertThat(piecesOf(Broadcast.lettered('A', 0).splicedTo(other, 2500), Opaque.class).stream()
                         .flatMap(each -> sections.onPacket(each.packet(), 0).stream()))
-                .containsExactly(services("2003 fc8001 00 0001 fc8000 2002 fc8000"), events(0x4E, 1), events(0x4F, 0x2002));
+                .containsExactly(
+                        services("2003 fc8001 00 0001 fc8000 2002 fc8000"), events(0x4E, 1), events(0x4F, 0x2002));
     }
 
     private static byte[] services(String list) {
@@ -169,7 +170,8 @@ class RealStreamsTest {
     }
 
     private static byte[] events(int table, int service) {
-        return Sections.table(table, service, 0, hex("004d 0001 004e" + "00".repeat(300)).array());
+        return Sections.table(
+                table, service, 0, hex("004d 0001 004e" + "00".repeat(300)).array());
     }
 
     @Test

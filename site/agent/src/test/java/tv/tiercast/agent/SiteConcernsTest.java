@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.SharedLoss;
+import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
@@ -16,6 +18,7 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
+import tv.tiercast.testing.KnownBug;
 
 class SiteConcernsTest {
     private AgentRig rig = new AgentRig();
@@ -90,6 +93,30 @@ class SiteConcernsTest {
                 .extracting(Concern::getDetail)
                 .asString()
                 .contains("ch120 at 400 kbit/s");
+    }
+
+    @Test
+    @KnownBug("one tier without an address costs a site that steers video the whole channel")
+    void aChannelIsServedOnTheTiersThatHaveAddresses() {
+        rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
+
+        assertThat(rig.watching(1, 119).tune(120).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+    }
+
+    @Test
+    @KnownBug("viewers stay on a channel with invented addresses when their forwarder begins to steer video")
+    void aViewerOfARefusedChannelIsToldWhenVideoBecomesReal() {
+        AtomicBoolean real = new AtomicBoolean();
+        rig = new AgentRig(
+                1,
+                (site, loop, clockUs) -> real.get() ? new RealVideo() : ByteCounters.FACTORY.open(site, loop, clockUs));
+        rig.watching(1, 120);
+        real.set(true);
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.run(10_000);
+
+        assertThat(rig.holdings.get(1L)).matches(place -> place == null || place.getKbps() == 0);
     }
 
     private List<Player> gather(int... channels) {

@@ -52,7 +52,9 @@ final class BridgeKeeper implements AutoCloseable {
 
     /** Call it every second. Returns the faults, each with its remedy. */
     List<String> tend(BridgeSurvey now) {
-        rules.keep(now);
+        if (!rules.keep(now)) {
+            cure.onUnguarded();
+        }
         new BridgeSettings(links, now).steer();
         Set<Entry> entries = table.read(now);
         table.change(now, missingPasses(now, entries), List.of());

@@ -54,7 +54,8 @@ final class FilterActions {
             if (kind.equals("police")) {
                 police(options);
             } else if (VERDICT_FIRST.contains(kind) || VERDICT_SECOND.contains(kind)) {
-                ByteBuffer settings = options.get(VERDICT_FIRST.contains(kind) ? 1 : 2).bytes();
+                ByteBuffer settings =
+                        options.get(VERDICT_FIRST.contains(kind) ? 1 : 2).bytes();
                 verdict = settings.getInt(8);
                 redirected = kind.equals("mirred") && settings.getInt(20) == EGRESS_REDIRECT;
                 redirectsTo = redirected ? settings.getInt(24) : 0;

@@ -42,7 +42,13 @@ public final class KernelLinks implements AutoCloseable {
      * @param speedKbps a bond's is that of the members that can send
      * @param isBridgesUplink whether it is a bridge's port towards the multicast router, as a forwarder makes its uplink
      */
-    public record State(int index, boolean up, OptionalLong speedKbps, long receivedBytes, long sentBytes, boolean isBridgesUplink) {}
+    public record State(
+            int index,
+            boolean up,
+            OptionalLong speedKbps,
+            long receivedBytes,
+            long sentBytes,
+            boolean isBridgesUplink) {}
 
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
     private final KernelSocket ioctls = new KernelSocket(AF_INET, SOCK_DGRAM, 0);
@@ -87,7 +93,10 @@ public final class KernelLinks implements AutoCloseable {
                     counters.getLong(16),
                     counters.getLong(24),
                     info.get(IFLA_INFO_PORT_KIND).text().equals("bridge")
-                            && info.get(IFLA_INFO_PORT_DATA).get(BridgeSettings.BRPORT_MULTICAST_ROUTER).number() == BridgeSettings.ALWAYS_A_ROUTER));
+                            && info.get(IFLA_INFO_PORT_DATA)
+                                            .get(BridgeSettings.BRPORT_MULTICAST_ROUTER)
+                                            .number()
+                                    == BridgeSettings.ALWAYS_A_ROUTER));
         });
         return state.get();
     }

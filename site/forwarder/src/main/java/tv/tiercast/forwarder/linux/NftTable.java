@@ -131,19 +131,23 @@ final class NftTable {
         install(bridge, carriedOver(HandoffSets.ENDING) + carriedOver(HandoffSets.ENTERING));
     }
 
-    /** Compares the kernel's table with what it should be, since anyone may flush it or load an old copy, and mends it. */
-    void keep(BridgeSurvey bridge) {
+    /**
+     * Compares the kernel's table with what it should be, since anyone may flush it or load an old copy, and mends it.
+     * Returns whether its rules were intact.
+     */
+    boolean keep(BridgeSurvey bridge) {
         if (installed.isEmpty()
                 || !kernel.definition().equals(installed)
                 || !kernel.passed().equals(passed)) {
             install(bridge, "");
-            return;
+            return false;
         }
         heard = kernel.upstreamVersion();
         lines = linesOf(bridge);
         if (!kernel.lines().equals(lines)) {
             run("flush set bridge " + name + " lines\n" + elements("lines", quoted(lines)));
         }
+        return true;
     }
 
     void remove() {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +17,7 @@ import tv.tiercast.forwarder.plane.Flow;
 final class RouterPortCure {
     private static final Logger LOG = LoggerFactory.getLogger(RouterPortCure.class);
     private static final long REMEMBERED_S = 260;
+    private static final long ASKED_AGAIN_WITHIN_S = 30;
     /** In a second: more than service discovery brings, and less than any television. */
     private static final long VIDEO_BYTES = 16_000;
 
@@ -26,9 +26,10 @@ final class RouterPortCure {
             "trap '' HUP INT TERM; ip link set dev \"$0\" down; sleep 0.5; ip link set dev \"$0\" up";
 
     private final String uplink;
-    private final long startNanos = System.nanoTime();
-    private final Set<Integer> askedFor = ConcurrentHashMap.newKeySet();
-    private volatile boolean suspect;
+    private final Map<Integer, Long> askedNanos = new ConcurrentHashMap<>();
+    private long suspectSinceNanos = System.nanoTime();
+    private boolean suspect;
+    private boolean flooded;
 
     RouterPortCure(String uplink, boolean queriedUnguarded) {
         this.uplink = uplink;
@@ -37,23 +38,32 @@ final class RouterPortCure {
 
     /** Any thread may call it. */
     void onAskedFor(Collection<Flow> flows) {
-        if (suspect) {
-            flows.forEach(flow -> askedFor.add(flow.group()));
-        }
+        long nowNanos = System.nanoTime();
+        flows.forEach(flow -> askedNanos.put(flow.group(), nowNanos));
+    }
+
+    /** The rules have been missing for a moment. A flood that came before that has another cause. */
+    void onUnguarded() {
+        suspect |= !flooded;
+        suspectSinceNanos = System.nanoTime();
     }
 
     /** @param arrived the bytes of each flow in the last second */
     void check(Map<Flow, Long> arrived) {
-        long unaskedBytes = arrived.entrySet().stream()
-                .filter(each -> !askedFor.contains(each.getKey().group()))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
-        if (System.nanoTime() - startNanos > SECONDS.toNanos(REMEMBERED_S)) {
-            suspect = false;
-        } else if (suspect && unaskedBytes >= VIDEO_BYTES) {
+        long nowNanos = System.nanoTime();
+        suspect &= nowNanos - suspectSinceNanos <= SECONDS.toNanos(REMEMBERED_S);
+        if (!suspect) {
+            askedNanos.values().removeIf(atNanos -> nowNanos - atNanos > SECONDS.toNanos(ASKED_AGAIN_WITHIN_S));
+        }
+        flooded = arrived.entrySet().stream()
+                        .filter(each -> !askedNanos.containsKey(each.getKey().group()))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum()
+                >= VIDEO_BYTES;
+        if (suspect && flooded) {
             suspect = false;
             LOG.warn(
-                    "the upstream switch sends every group, since the bridge was a querier before the forwarder started;"
+                    "the upstream switch sends every group, since the bridge sent a query while the forwarder's rules were missing;"
                             + " dropping {} for half a second so that it stops. Leave mcast_querier out of the set-up",
                     uplink);
             NetworkTools.run("iproute2", "", "sh", "-c", BOUNCE, uplink);

@@ -50,7 +50,11 @@ final class BurstGaps {
         }
         watching = false;
         gapsUs = watchedUs;
-        usualUs = gapsUs.values().stream().sorted().skip(gapsUs.size() / 2).findFirst().orElse(usualUs);
+        usualUs = gapsUs.values().stream()
+                .sorted()
+                .skip(gapsUs.size() / 2)
+                .findFirst()
+                .orElse(usualUs);
         watchedUs = new HashMap<>();
         return false;
     }

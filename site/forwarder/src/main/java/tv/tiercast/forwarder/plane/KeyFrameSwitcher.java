@@ -257,9 +257,11 @@ final class KeyFrameSwitcher {
                 && nowUs >= tuner.showsUs
                 && clocks.hasKeyFrameSince(from.flow(), tuner.swappedUs)
                 && from.channel() == to.channel();
-        // A scene cut may come at any time. It is not hoped for if the viewer might or might not catch a sure key frame.
+        // A scene cut may come at any time. It is not hoped for if the viewer might or might not catch a sure key
+        // frame.
         boolean mayCome = likelyUs + TAIL_US < nowUs + HANDOFF_US
-                || (clocks.isUneven(from.flow()) && likelyUs == keyFrameUs(from, to, nowUs, skews.measuredUs(from, to)));
+                || (clocks.isUneven(from.flow())
+                        && likelyUs == keyFrameUs(from, to, nowUs, skews.measuredUs(from, to)));
         // A handoff pays for the group of its last place, which one that was still waiting has never had.
         if (hasOld && seat.handoff() && from.equals(tuner.feed) && mayCome) {
             tuner.dueUs = nowUs + CONFIRMING_US;

@@ -61,7 +61,8 @@ final class UpstreamMemberships {
     /** How long a flow must be silent before it counts as stopped: two of its datagrams, or the gap between two bursts. */
     long silenceUs(Flow flow, int kbps) {
         return Math.max(
-                bursts.gapUs(flow), 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US);
+                bursts.gapUs(flow),
+                2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US);
     }
 
     void want(Feed feed, int rank) {

@@ -18,7 +18,10 @@ class KernelTrafficControlTest {
     void readsWhatTcWrites(String command, String meaning, String message) {
         Entry entry = Entry.of(ByteBuffer.wrap(HexFormat.of().parseHex(message)).order(ByteOrder.LITTLE_ENDIAN));
 
-        assertThat(command.startsWith("qdisc") ? describe(KernelTrafficControl.qdisc(entry).kbps()) : describe(KernelTrafficControl.filter(entry)))
+        assertThat(
+                        command.startsWith("qdisc")
+                                ? describe(KernelTrafficControl.qdisc(entry).kbps())
+                                : describe(KernelTrafficControl.filter(entry)))
                 .isEqualTo(meaning);
     }
 

@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.testing.KnownBug;
 
 /** The driver behind a real upstream switch. Each story runs in a second JVM, which has a network of its own. */
 @Tag("linux")
@@ -31,6 +33,7 @@ class RealNetworkIT {
             strings = {
                 "theSiteNeverPassesForARouter",
                 "aBridgeThatQueriedTooEarlyIsCured",
+                "aQueryThatLeftWhileTheRulesWereFlushedIsCured",
                 "anOldSwitchIsUnderstoodAtOnceAndKeepsSharedGroups",
                 "leavingOneFlowSparesTheOthersOfItsGroup",
                 "otherMulticastPasses",
@@ -41,6 +44,12 @@ class RealNetworkIT {
             })
     void holds(String story) throws Exception {
         assertThat(TestBridge.runInside(Stories.class, story)).contains("all checked");
+    }
+
+    @Test
+    @KnownBug("a port with a new name is guarded only from the next survey")
+    void aNewPortIsGuardedAtOnce() throws Exception {
+        holds("aNewPortIsGuardedAtOnce");
     }
 
     static final class Stories {
@@ -80,6 +89,32 @@ class RealNetworkIT {
                 await("its end", () -> !sh("bridge -d mdb show dev core").contains("router"));
                 watch(bridge);
                 assertThat(gets("up0", OTHER)).isFalse();
+            }
+        }
+
+        static void aQueryThatLeftWhileTheRulesWereFlushedIsCured(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                synchronized (bridge) { // no survey comes meanwhile
+                    sh("nft flush ruleset; ip link set br0 type bridge mcast_querier 0");
+                    sh("ip link set br0 type bridge mcast_querier 1");
+                    await("the flood", () -> gets("up0", OTHER));
+                }
+                await("its end", () -> !sh("bridge -d mdb show dev core").contains("router"));
+                watch(bridge);
+                assertThat(gets("up0", OTHER)).isFalse();
+            }
+        }
+
+        static void aNewPortIsGuardedAtOnce(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                synchronized (bridge) {
+                    site.plugLine(2);
+                    await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
+                    sh("ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
+                    assertThat(gets("v2", OTHER)).isFalse();
+                }
             }
         }
 
