@@ -1,7 +1,13 @@
-# Mirrored TV is counted as shaped
+# Mirrored TV was counted as shaped, and a dead redirect as no limit
 
-**Found by** the `wire-fixes` tester, a model. It is open, and no fix has been tried.
+**Found by** the model testers `wire-fixes` and `network`.
 
-`ShaperLayout.filtered` takes a match-all mirror to leave the packet to the next filter. The kernel ends the search at every verdict but `continue`. The tester proposes reading the last action's verdict. 0.4.0 has it too.
+**How it showed.** TV that a match-all mirror took past the shaper was held to its rate, and five of eight viewers were parked. When the `ifb` was deleted, the kernel dropped all TV and the reading rose to the port's speed.
 
-**Test.** `monitor-mirrored-tv-counted-as-shaped.py` in `tools/known-bugs`, which is expected to fail.
+**Cause.** The monitor guessed from a filter's kind of action whether the search went on. It took a redirect to interface 0 for no redirect.
+
+**Fix.** `FilterActions` reads each action's verdict, as the kernel does, and gives each filter one fate. `ShaperLayout` folds them from the last to the first. A redirect to an interface that is down or gone gives 0. A jump, another chain, an unknown last action or a policer that lets its excess on makes the filter one that may or may not apply, so the monitor refuses where that matters.
+
+**Cost.** Deleting an `ifb` before its filter parks the site for 2 s or more, where it used to drop the pictures unseen.
+
+**Tests.** `MonitorIT.aMirrorEndsTheSearchUnlessItSaysContinue` and `aRedirectToAnIfbThatIsDownOrGoneLetsNothingIn`. The kernel here lacks `cake`, `netem`, policers and all actions but `mirred`. `KernelTrafficControlTest` therefore reads the messages that `tc` sends for them, which shows the layouts but not the kernel's behaviour.

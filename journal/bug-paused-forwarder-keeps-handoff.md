@@ -16,7 +16,7 @@ Two more things had to follow. A forwarder that wakes after the deadline used to
 
 **What is left.** The old group stays on the uplink until the forwarder is back, within the room that was counted for it. Of two screens on one port that are both in handoffs, one's new group counts for the other too.
 
-A crash between the bridge's change and the confirmation leaves a viewer that holds its committed group and has not been told of it. Its picture then stands still after 1.9 s, until the forwarder is back. Before, it kept its picture, and two groups. No order of the two steps avoids both: with the confirmation first, a crash between them leaves a viewer that listens for a group that never comes. A swap and a channel change have had the same window all along, which is one turn of the loop. Only the viewer's own IGMP could tell the kernel which way to end. I did not build that, since a rule cannot walk the records of an IGMPv3 report, and a missed report would take the picture in the whole 1.9 s, in place of one turn.
+A crash between the bridge's change and the confirmation leaves a viewer that holds its committed group and has not been told of it. Its picture then stands still after 1.9 s, until the forwarder is back. Before, it kept its picture, and two groups. No order of the two steps avoids both: with the confirmation first, a crash between them leaves a viewer that listens for a group that never comes. A swap and a channel change have had the same window all along, which is one turn of the loop. Only the viewer's own IGMP could tell the kernel which way to end. I did not build that, since a rule cannot walk the records of an IGMPv3 report, and a missed report would take the picture in the whole 1.9 s, in place of one turn. [A later fix](bug-unconfirmed-handoff-stops-the-picture.md) put the confirmation first, and changed the receiver.
 
 ## With byte counters
 

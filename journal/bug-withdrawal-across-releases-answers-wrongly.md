@@ -6,6 +6,6 @@
 
 **Cause.** It withdraws by giving no figure, which now meant only that this monitor knows no limit.
 
-**Fix.** A monitor that names no run keeps the documented meaning. The other way round stays: a forwarder of 0.4.0 withdraws without confirming, so the new command fails there, and the changelog says so.
+**Fix.** A monitor that names no run keeps the documented meaning. The other way round, a forwarder of 0.4.0 withdraws without confirming, and the new command reported a failure. A forwarder now says in its first frame that it confirms. With one that does not, the command succeeds once there has been time for a refusal, as in 0.4.0.
 
-**Test.** `LinkReadingsTest.theWithdrawalOfAnEarlierReleaseEndsAnyStoppedMonitorsReading`.
+**Test.** `LinkReadingsTest.theWithdrawalOfAnEarlierReleaseEndsAnyStoppedMonitorsReading` and `CapacityReporterTest`.

@@ -1,0 +1,17 @@
+# A group that came in bursts looked drained
+
+**Found by** the project's own records (K34).
+
+**How it showed.** Behind a switch without fast leave, a channel change put 7,000 kbit/s on a link of 5,000 for 2 s.
+
+**Cause.** A left group counted as stopped after the silence of two datagrams. An encoder that sends a picture at a time is silent for 40 ms.
+
+**Fix.** `BurstGaps` reads the counters every 3 ms for a quarter of a second in every five, and notes each flow's longest silence. A left flow must be silent for longer than that, and a swap that needs its room begins that much sooner. A flow that has not been watched gets the site's median. The site's worst would let one radio service slow every swap.
+
+Two other ways were weighed and not built. A fixed 100 ms would cost every swap and every cut that time. Learning whether the switch has fast leave says nothing before the first leave.
+
+**Cost.** About 17 more readings of the counters a second, at each site with a bridge. A swap of a bursty tier without room loses about one more picture, and a join after a cut waits one gap.
+
+**What is left.** Gaps of over 250 ms, and a leave in the forwarder's first two seconds of video. A stream above its declared rate still only raises an alarm. The site cannot mend that by dropping, as the packets have crossed the uplink by then, and planning by measured rates would be a new feature.
+
+**Tests.** `MulticastPlaneTest.aGroupThatDrainsInBurstsCountsAgainstTheLink`, `aSitesFirstLeaveAllowsForBurstsToo` and `aSwapOfATierThatComesInBurstsStillMeetsItsKeyFrame`.

@@ -1,0 +1,13 @@
+# A site that uploaded more than it watched had the wrong shaper counted
+
+**Found by** the project's own records (K58), and by the model tester `network` for the unknown speed.
+
+**Cause.** TV's direction was guessed from the byte counters alone.
+
+**Fix.** A forwarder marks its uplink as the bridge's port towards the multicast router, which anyone may read. On such a port TV comes in, whatever the counters say. On other interfaces the counters still decide: a router that feeds a site and a site that uploads give the same counts, and refusing to guess would stop every released monitor that has a shaper.
+
+An interface whose speed became unknown while it was up also lost its reading, which could raise the budget. Its last speed now stands, in doubt.
+
+**Not changed.** A dead monitor's reading stands until it is withdrawn, and raises `monitor_silent`. Nothing at the site tells a link that has recovered from one that has not, so ending the reading would overfill the second. A class that is named and does not exist is read as if none were named, which is refused if the classes differ.
+
+**Tests.** `MonitorIT.whatEntersABridgesUplinkCountsThoughMoreLeavesIt` and `InterfaceGaugeTest`.
