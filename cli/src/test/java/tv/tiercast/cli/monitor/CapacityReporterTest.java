@@ -1,5 +1,6 @@
 package tv.tiercast.cli.monitor;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,7 +65,7 @@ class CapacityReporterTest {
         CapacityReporter reporter = withdraw();
         world.runFor(ofSeconds(1));
         assertThat(reporter.taken).isNotDone();
-        world.runUntil("an answer", ofSeconds(300), () -> reporter.taken.isDone() || reporter.refusal.isDone());
+        world.runUntil("an answer", ofMinutes(5), () -> reporter.taken.isDone() || reporter.refusal.isDone());
     }
 
     private CapacityReporter withdraw() {
