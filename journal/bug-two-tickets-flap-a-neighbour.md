@@ -6,7 +6,7 @@
 
 **Cause.** The ticket shown last gave the priority, and each report showed the other one.
 
-**Fix.** `TicketRivalry` notices two tickets that take turns, and lets the later one count until it has not been shown for 10 s. Replies are still sealed with the ticket shown last.
+**Fix.** `TicketRivalry` notices two tickets that take turns, and lets [the better one](bug-takeover-crowns-the-old-ticket.md) count until it has not been shown for 10 s. Replies are still sealed with the ticket shown last.
 
 The tester proposed never to go back to a ticket that was just replaced. But a ticket without an expiry is the same text each time, so undoing an upgrade would have waited 10 s. The first return therefore counts at once.
 

@@ -11,7 +11,7 @@ class TwoTicketsTest {
     private final AgentRig rig = new AgentRig();
 
     @Test
-    void theLaterOfTwoTicketsCountsForAsLongAsItIsInUse() {
+    void theBetterOfTwoTicketsCountsForAsLongAsItIsInUse() {
         rig.watching(1, 5);
         rig.run(500);
         Player upgraded = new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, 0));
@@ -25,6 +25,33 @@ class TwoTicketsTest {
 
         upgraded.reporting = false;
         rig.run(15_000);
+        assertThat(priority()).isEqualTo(Priority.STANDARD);
+    }
+
+    @Test
+    void aLullInTheOldTicketsUseDoesNotMakeItTheOneThatCounts() {
+        Player old = rig.watching(1, 5);
+        rig.run(500);
+        new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, 0)).tune(5);
+        rig.run(5_000);
+        old.reporting = false;
+        rig.run(12_000);
+        old.reporting = true;
+        rig.run(25_000);
+
+        assertThat(priority()).isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    void aTicketThatHasExpiredYieldsToItsRival() {
+        rig.watching(1, 5);
+        rig.run(500);
+        long expiresS = rig.home.wallMs() / 1_000 + 20;
+        new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, expiresS)).tune(5);
+        rig.run(10_000);
+        assertThat(priority()).isEqualTo(Priority.PREMIUM);
+
+        rig.run(20_000);
         assertThat(priority()).isEqualTo(Priority.STANDARD);
     }
 

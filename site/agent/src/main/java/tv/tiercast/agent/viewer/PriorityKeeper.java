@@ -70,7 +70,7 @@ final class PriorityKeeper {
         Priority noted = keyring.members.ticketPriorityOf(session.viewer);
         // An inherited ticket counts only if neither the note nor the ledger says what the viewer's own priority is.
         Credential shown = noted == null && held == override ? session.credential() : session.provenTicket();
-        Credential prevailing = session.prevailingTicket();
+        Credential prevailing = session.prevailingTicket(keyring);
         Credential ticket = prevailing != null ? prevailing : shown;
         Priority own = ticket != null && !keyring.expired(ticket) ? ticket.priority() : requireNonNullElse(noted, held);
         Priority wanted = requireNonNullElse(override, own);

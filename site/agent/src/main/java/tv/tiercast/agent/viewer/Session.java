@@ -99,8 +99,8 @@ public final class Session extends SessionRow {
 
     /** The ticket that counts while two of its players show different ones; else null. */
     @Nullable
-    Credential prevailingTicket() {
-        return rivalry == null || !proven() ? null : rivalry.winner(heardAtRunningMs());
+    Credential prevailingTicket(Keyring keyring) {
+        return rivalry == null || !proven() ? null : rivalry.winner(keyring, heardAtRunningMs());
     }
 
     /** Whether a slot keeps it, for the budget's sake, in the group that it has. */

@@ -3,8 +3,8 @@ package tv.tiercast.agent.viewer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A viewer's last two tickets. If two players keep showing one each, the one that came later counts, or the viewer's
- * priority would change at every report. Times are the site's running time.
+ * A viewer's last two tickets. If two players keep showing one each, the one that gives more counts, or the viewer's
+ * priority would change at every report. Which of them came later, no agent can know. Times are the site's running time.
  */
 final class TicketRivalry {
     /** A ticket that has not been shown for this long is out of use. */
@@ -38,7 +38,12 @@ final class TicketRivalry {
 
     /** The ticket that counts whichever was shown last; null unless both are in use. */
     @Nullable
-    Credential winner(long nowMs) {
-        return returns == RIVAL_RETURNS && nowMs - changedMs < IN_USE_MS ? later : null;
+    Credential winner(Keyring keyring, long nowMs) {
+        if (returns < RIVAL_RETURNS || nowMs - changedMs >= IN_USE_MS) {
+            return null;
+        }
+        boolean earlierIsHigher =
+                earlier.priority().getNumber() < later.priority().getNumber();
+        return keyring.expired(later) || (earlierIsHigher && !keyring.expired(earlier)) ? earlier : later;
     }
 }
