@@ -3,6 +3,7 @@ package tv.tiercast.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +25,23 @@ class PeerLinksTest {
         victim.restart();
         cluster.run(700);
         assertThat(cluster.node(2).cluster.status().reachable()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void anElectionOutlastsALongRoundTrip() {
+        cluster.loaded = false;
+        for (int id = 0; id < 3; id++) {
+            cluster.world
+                    .network()
+                    .setRoundTrip(cluster.machine(id), cluster.machine((id + 1) % 3), Duration.ofMillis(400));
+        }
+        cluster.run(5_000);
+        cluster.machine(0).kill();
+        cluster.run(5_000);
+        long term = cluster.node(1).chains.get(0).replica.term();
+        cluster.run(5_000);
+        assertThat(cluster.node(1).chains.get(0).replica.term()).isEqualTo(term);
+        assertThat(cluster.node(1).cluster.status().serves(1, 0)).isTrue();
     }
 
     @Test

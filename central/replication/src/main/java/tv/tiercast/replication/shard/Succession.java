@@ -95,7 +95,7 @@ final class Succession {
         winnableSinceMs = NEVER;
         log.afterSync(shard.loop, () -> {
             if (quietTerm == term) {
-                quietUntilMs = shard.nowMs() + ELECTION_MS + voteSyncMs();
+                quietUntilMs = shard.nowMs() + ELECTION_MS + voteSyncMs() + roundTripMs();
             }
         });
     }
@@ -124,6 +124,18 @@ final class Succession {
     /** A vote may wait for the sync that is under way, and then for its own. */
     private long voteSyncMs() {
         return 2 * log.lastSyncNanos() / 1_000_000;
+    }
+
+    /** A voter hears of the winner only after its vote has gone there, and the answer has come back. */
+    private long roundTripMs() {
+        return shard.otherMembers().stream()
+                        .mapToLong(other -> shard.host
+                                .measurements()
+                                .roundTripUs(shard.self(), other)
+                                .orElse(0))
+                        .max()
+                        .orElse(0)
+                / 1_000;
     }
 
     private void report() {
