@@ -20,7 +20,6 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.PeerFormats;
-import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.rehearsal.Drills;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.shard.ShardStateMachine;
@@ -67,7 +66,8 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
                 new Counters(),
                 new PeerFormats());
         this.guard = platform.network().guard();
-        this.lostSettings = new LostSettings(platform, operator, operator::isRecovering, platform.newLoop("hand-back"));
+        this.lostSettings = new LostSettings(
+                platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));
         this.port = new SitePort(platform, node, lostSettings, shards, cluster::hasCheckedDirectory);
     }
 
@@ -106,11 +106,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
             cluster.loop().every(ClusterClock.EXCHANGE_MS, MILLISECONDS, this::shareClockAndVitals);
         }
-        if (next.settings().getGenerationDue()
-                || SiteOrigins.isUndated(next.settings())
-                || operator.isRecovering(next.settings())) {
-            lostSettings.wake();
-        }
+        lostSettings.onSettings(next.settings());
         port.announce();
     }
 

@@ -81,8 +81,11 @@ public final class ControllerCommand implements Runnable {
         Credentials credentials = Credentials.load(keys);
         int id = ClusterInit.controllerId(keys, credentials);
         Address listen = bind == null ? null : new Address(bind, 0);
-        ControllerSettings settings =
-                new ControllerSettings(new ClusterSettings(id, data, listen, peers, routes), listen, new Queries());
+        ControllerSettings settings = new ControllerSettings(
+                new ClusterSettings(id, data, listen, peers, routes),
+                listen,
+                new Queries(),
+                ClusterInit.foundingKey(keys));
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             ControllerNode node = new ControllerNode(main.adapt(platform), settings);
             node.startDrills();

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.ControllerAddresses;
@@ -19,6 +20,7 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.BadInputException;
@@ -79,6 +81,15 @@ public final class ClusterInit {
         }
         create(controllerKeys, data, kept, backup.getShards(), restored.build());
         return restored.build();
+    }
+
+    /** Null if the folder has none that can be read. A running cluster does not need it. */
+    public static @Nullable TicketKey foundingKey(Path controllerKeys) {
+        try {
+            return MasterKeys.newest(MasterKeys.read(controllerKeys.resolve(MasterKeys.FILE_NAME)));
+        } catch (BadInputException e) {
+            return null;
+        }
     }
 
     /** The number in the name on a controller's certificate. */

@@ -67,7 +67,7 @@ final class HandBack {
                             .build());
         }
         takeOverrides(origin.build(), kept, new PriorityOverrides(keptOverrides));
-        keys.add(kept);
+        keys.add(kept, before);
     }
 
     /** The site has nothing more to hand back. */

@@ -21,9 +21,15 @@ final class KeptTicketKeys {
     private final Set<Integer> made = new TreeSet<>();
     private final Set<Integer> retired = new TreeSet<>();
 
-    void add(SiteSettings kept) {
+    void add(SiteSettings kept, Settings settings) {
         made.addAll(kept.getTicketKeysList());
         retired.addAll(kept.getRetiredTicketKeysList());
+        // Release 0.4.0 notes no retirement. But a site that has a later key once had the earlier ones too.
+        settings.getTicketKeysList().stream()
+                .map(TicketKey::getId)
+                .filter(id -> !kept.getTicketKeysList().contains(id)
+                        && kept.getTicketKeysList().stream().anyMatch(other -> other > id))
+                .forEach(retired::add);
     }
 
     Settings addTo(Settings settings, LongSupplier random) {

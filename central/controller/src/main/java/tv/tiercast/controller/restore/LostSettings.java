@@ -21,6 +21,8 @@ import tv.tiercast.controller.operator.LostChannels;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -47,6 +49,7 @@ public final class LostSettings {
     private final Platform platform;
     private final Operator operator;
     private final Predicate<Settings> recovering;
+    private final @Nullable TicketKey foundingKey;
     private final Loop loop;
     private final List<SealedCatalog> catalogs = new ArrayList<>();
     private final Map<Integer, SiteKeys> sites = new TreeMap<>();
@@ -60,15 +63,31 @@ public final class LostSettings {
     private long waitGeneration;
 
     /** Checking seals and editing large settings take a while, so no shard or link may run on the loop. */
-    public LostSettings(Platform platform, Operator operator, Predicate<Settings> recovering, Loop loop) {
+    public LostSettings(
+            Platform platform,
+            Operator operator,
+            Predicate<Settings> recovering,
+            @Nullable TicketKey foundingKey,
+            Loop loop) {
+        this.foundingKey = foundingKey;
         this.recovering = recovering;
         this.platform = platform;
         this.operator = operator;
         this.loop = loop;
     }
 
+    /** Has these settings looked at if they need an edit that no site will ask for. */
+    public void onSettings(Settings settings) {
+        if (settings.getGenerationDue()
+                || SiteOrigins.isUndated(settings)
+                || recovering.test(settings)
+                || !Seals.withFoundingKey(settings, foundingKey).equals(settings)) {
+            wake();
+        }
+    }
+
     public void onCatalog(SealedCatalog offer, String agent) {
-        Settings settings = operator.settings();
+        Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
         long version = offer.getConfig().getVersion();
         if (version < SettingsEdits.catalogVersion(settings) && !LostChannels.mayBeIn(version, settings)) {
             return;
@@ -157,8 +176,9 @@ public final class LostSettings {
     private void work() {
         Settings before = operator.settings();
         Offers offers = gather(before);
-        Settings after =
-                before.getRevision() == 0 ? before : offers.addTo(before, platform.wallMs(), platform::randomLong);
+        Settings after = before.getRevision() == 0
+                ? before
+                : offers.addTo(Seals.withFoundingKey(before, foundingKey), platform.wallMs(), platform::randomLong);
         if (after.equals(before)) {
             onSettled(offers);
         } else {

@@ -39,6 +39,20 @@ public final class Seals {
                 .build();
     }
 
+    /** Release 0.4.0 keeps no retired key, so the first one may be all that a backup and the sites' seals can have in common. */
+    static Settings withFoundingKey(Settings settings, @Nullable TicketKey first) {
+        if (first == null
+                || settings.getRevision() == 0
+                || settings.hasFoundingKey()
+                || keys(settings, true).contains(first)) {
+            return settings;
+        }
+        return settings.toBuilder()
+                .setFoundingKey(first)
+                .setTicketKeysVersion(settings.getTicketKeysVersion() + 1)
+                .build();
+    }
+
     /** A retired key may have leaked, so it counts only while the cluster is taking back what it has lost. */
     static boolean isGenuine(SealedCatalog offer, Settings settings) {
         return anyFits(offer.getSealsList(), keys(settings, settings.hasRestoredFrom()), statement(offer.getConfig()));
@@ -73,7 +87,9 @@ public final class Seals {
     private static List<TicketKey> keys(Settings settings, boolean withRetired) {
         return Stream.concat(
                         settings.getTicketKeysList().stream(),
-                        settings.getRetiredTicketKeysList().stream()
+                        Stream.concat(
+                                        settings.getRetiredTicketKeysList().stream(),
+                                        Stream.of(settings.getFoundingKey()))
                                 .filter(key -> withRetired && !key.getSecret().isEmpty()))
                 .toList();
     }

@@ -177,6 +177,19 @@ class OffersTest {
     }
 
     @Test
+    void sitesAreBelievedThoughAnEarlierReleaseRetiredTheBackupsKey() {
+        Settings upgraded =
+                rotated(backedUp).toBuilder().clearRetiredTicketKeys().build();
+        Settings lost = SettingsEdits.withConfig(Seals.withFoundingKey(upgraded, FIRST_KEY), network(3, 9_000));
+        Settings taken = withSiteOf(lost, 0, withCatalogOf(lost, restored));
+        assertThat(taken.getConfig().getChannelsCount()).isEqualTo(3);
+        assertThat(SettingsEdits.ticketKeyIds(taken)).contains(2).doesNotContain(1);
+        assertThat(Seals.isGenuine(catalogOf(backedUp), lost))
+                .as("by a cluster that has lost nothing")
+                .isFalse();
+    }
+
+    @Test
     void aSitesOverridesComeBackUnderThoseOfAnOperatorSince() {
         Settings lost = ruled(ruled(backedUp, 1, PriorityOverrides.REVOKED), 2, Priority.BASIC);
         Settings taken = withSiteOf(lost, 0, ruled(restored, 2, Priority.CRITICAL));
