@@ -10,6 +10,8 @@
 
 Two other ways were weighed and not built. A fixed 100 ms would cost every swap and every cut that time. Learning whether the switch has fast leave says nothing before the first leave.
 
+The test that showed the bug shared a limit of 15 ms without packets with the test of a smooth stream. The fix first met it, by luck: the group happened to end just before a burst. A millisecond later it took 52 ms, and no fix can know sooner that a burst was the last. The limit is now one gap, an eighth for jitter and 14 ms, which is still 15 ms for the smooth stream.
+
 **Cost.** About 17 more readings of the counters a second, at each site with a bridge. A swap of a bursty tier without room loses about one more picture, and a join after a cut waits one gap.
 
 **What is left.** Gaps of over 250 ms, and a leave in the forwarder's first two seconds of video. A stream above its declared rate still only raises an alarm. The site cannot mend that by dropping, as the packets have crossed the uplink by then, and planning by measured rates would be a new feature.

@@ -42,7 +42,7 @@ class GroupReceiverTest {
             for (int step = 0; step < 6; step++) {
                 if (step == 3) {
                     receiver.onAssignment(tier(2, port));
-                    nowMs += 60_000;
+                    nowMs = 60_000;
                     awaitTurns();
                 }
                 int sent = headEnd.bytes().length;

@@ -383,7 +383,10 @@ class MulticastPlaneTest {
         rig.world.runFor(ofSeconds(3));
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
-        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(15);
+        // Nothing shows that a burst was the last until the next is overdue.
+        assertThat(moments)
+                .filteredOn(moment -> moment.kbps().isEmpty())
+                .hasSizeLessThan(14 + (int) device.burstMs * 9 / 8);
         assertThat(device.gets("p1")).containsExactly(2_500);
     }
 
