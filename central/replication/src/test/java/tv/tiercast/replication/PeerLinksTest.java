@@ -1,5 +1,7 @@
 package tv.tiercast.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,16 +29,19 @@ class PeerLinksTest {
         assertThat(cluster.node(2).cluster.status().reachable()).containsExactly(0, 1, 2);
     }
 
-    @Test
-    void anElectionOutlastsALongRoundTrip() {
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 300, 600, 1_000, 2_000})
+    void anElectionOutlastsALongRoundTrip(int pausedMs) {
         cluster.loaded = false;
         for (int id = 0; id < 3; id++) {
             cluster.world
                     .network()
-                    .setRoundTrip(cluster.machine(id), cluster.machine((id + 1) % 3), Duration.ofMillis(400));
+                    .setRoundTrip(cluster.machine(id), cluster.machine((id + 1) % 3), Duration.ofMillis(380));
         }
         cluster.run(5_000);
-        cluster.machine(0).kill();
+        cluster.machine(0).pause();
+        cluster.run(pausedMs);
+        cluster.machine(0).resume();
         cluster.run(5_000);
         long term = cluster.node(1).chains.get(0).replica.term();
         cluster.run(5_000);
