@@ -65,7 +65,7 @@ final class WebCertificate {
             if (!e.toString().equals(lastFailure)) {
                 lastFailure = e.toString();
                 LOG.warn(
-                        "Keeping the earlier web certificate, as {} and {} cannot be used: {}",
+                        "Keeping the earlier web certificate, as {} and {} are unreadable or do not belong together: {}",
                         chain,
                         key,
                         lastFailure);
