@@ -165,7 +165,7 @@ final class SimLink implements Link, SimProcess.Resource {
 
     private void arrive() {
         if (route.isBlocked()) {
-            route.stall(arrive);
+            route.stall(arrive, this::backoffNanos);
             return;
         }
         while (!underWay.isEmpty() && underWay.element().arrivesNanos <= timeline.nowNanos()) {
@@ -177,6 +177,14 @@ final class SimLink implements Link, SimProcess.Resource {
         if (arriving) {
             timeline.at(underWay.element().arrivesNanos, arrive);
         }
+    }
+
+    /** A kernel goes on sending a closed link's last bytes, ever more seldom, so a newer link can overtake them. */
+    private long backoffNanos() {
+        Segment oldest = underWay.peek();
+        return closed && oldest != null && oldest.frame != null
+                ? Math.max(0, timeline.nowNanos() - oldest.arrivesNanos)
+                : 0;
     }
 
     private void receive(byte @Nullable [] frame) {

@@ -3,15 +3,21 @@ package tv.tiercast.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 
 /** One direction between two machines. */
 final class SimRoute {
     private static final long LONGEST_RETRANSMIT_NANOS = 50_000_000;
 
+    private static final long LONGEST_BACKOFF_NANOS = 10_000_000_000L;
+
+    /** @param backoffNanos for how long its sender has tried in vain, if that counts */
+    private record Stalled(Runnable retry, LongSupplier backoffNanos) {}
+
     private final SimEventQueue timeline;
     private final SplittableRandom random;
     private final Machine from;
-    private final List<Runnable> stalled = new ArrayList<>();
+    private final List<Stalled> stalled = new ArrayList<>();
     private final List<SimLink> links = new ArrayList<>();
     private long delayNanos;
     private int blocks;
@@ -40,15 +46,18 @@ final class SimRoute {
 
     void unblock() {
         if (--blocks == 0) {
-            stalled.forEach(
-                    retry -> timeline.at(timeline.nowNanos() + random.nextLong(LONGEST_RETRANSMIT_NANOS), retry));
+            for (Stalled link : stalled) {
+                long longestNanos =
+                        LONGEST_RETRANSMIT_NANOS + Math.min(LONGEST_BACKOFF_NANOS, link.backoffNanos.getAsLong());
+                timeline.at(timeline.nowNanos() + random.nextLong(longestNanos), link.retry);
+            }
             stalled.clear();
         }
     }
 
-    /** Runs {@code retry} soon after the route is healed. */
-    void stall(Runnable retry) {
-        stalled.add(retry);
+    /** Runs {@code retry} soon after the route is healed, or as much later as the backoff is by then. */
+    void stall(Runnable retry, LongSupplier backoffNanos) {
+        stalled.add(new Stalled(retry, backoffNanos));
     }
 
     void add(SimLink link) {

@@ -45,6 +45,25 @@ class WorldTest {
     }
 
     @Test
+    void aNewLinkOvertakesTheLastBytesOfOneThatWasClosedInAPartition() {
+        connect();
+        SimNetwork.Partition cut = world.network().partition(a, b);
+        caller.link.send(new byte[] {1});
+        caller.link.close();
+        world.runFor(ofSeconds(10));
+        cut.heal();
+        world.runFor(ofMillis(60));
+
+        Peer again = new Peer();
+        Platform platform = a.program(Platform.class);
+        platform.network().dial(ADDRESS, platform.newLoop("again"), again);
+        world.runUntil("connected", ofSeconds(1), () -> again.link != null);
+        again.link.send(new byte[] {2});
+        world.runFor(ofSeconds(11));
+        assertThat(called.events).containsExactly("open a", "open a", "2", "1", "close");
+    }
+
+    @Test
     void aKillClosesLinks() {
         connect();
         b.kill();
