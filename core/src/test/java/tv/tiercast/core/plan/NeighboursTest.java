@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -66,21 +65,6 @@ class NeighboursTest {
         site.run(20_000);
 
         assertThat(rates(site, 4)).containsExactly(1800, 4000, 4000, 4000);
-    }
-
-    /** Three viewers would gain more on 6,000 than the one on 1,800 would lose on 600. */
-    @ParameterizedTest
-    @CsvSource({"100000, STANDARD, 1800, 1800", "7000, STANDARD, 1800, 1800", "100000, PREMIUM, 600, 6000"})
-    void inAChannelWithNoGroupToSpareOnlyAHigherPriorityLowersAnother(
-            long budgetKbps, Priority newcomers, int secondKbps, int newcomersKbps) {
-        TestSite site = new TestSite(lineup(2, new int[] {600, 1800, 6000}), budgetKbps);
-        site.join(1, 1, STANDARD, 600);
-        site.join(2, 1, STANDARD, 1800);
-
-        LongStream.rangeClosed(3, 5).forEach(viewer -> site.tune(viewer, 1, "tv", newcomers));
-        site.run(11_000);
-
-        assertThat(rates(site, 5)).containsExactly(600, secondKbps, newcomersKbps, newcomersKbps, newcomersKbps);
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -205,7 +204,6 @@ final class PriorityOracle {
         if (!record.hasBudget() && record.getMendId() == 0) {
             judgeTakenRoom(held, after, bestChanged, anyFell, admitted);
             judgeRises(held, after, admitted);
-            judgeEquals(held, after, admitted);
         }
         if (record.getMendId() == 0 && held.loadKbps() <= after.budgetKbps()) {
             judgeParking(held, after);
@@ -221,26 +219,6 @@ final class PriorityOracle {
         }
         record.getRefusalsList()
                 .forEach(refusal -> judgeRefusal(after.withStuckLinks(), asker(after, refusal, requests), refusal));
-    }
-
-    /** Nobody is lowered just to raise an equal: someone else must need a picture, or a higher priority must gain. */
-    private static void judgeEquals(SiteState held, SiteState after, Set<Long> admitted) {
-        int bestGained = Priorities.COUNT;
-        List<Watcher> lowered = new ArrayList<>();
-        for (Watcher now : after.viewers()) {
-            Watcher was = held.find(now.id());
-            if (admitted.contains(now.id()) || was == null || (was.kbps() == 0 && now.kbps() > 0) || held.isAboveItsLink(was)) {
-                return;
-            }
-            double change = held.shortfall(was, now.kbps()) - held.shortfall(was, was.kbps());
-            bestGained = change < 0 ? Math.min(bestGained, now.rank()) : bestGained;
-            if (change > 1e-4) {
-                lowered.add(now);
-            }
-        }
-        for (Watcher viewer : lowered) {
-            require(bestGained < viewer.rank(), "lowered for no higher priority", viewer);
-        }
     }
 
     /** Without a cut, only a higher priority's resumption parks anyone. */

@@ -85,7 +85,7 @@ public final class AmplePlan {
         }
     }
 
-    /** Keeps a channel within max_groups. False if that would cost anyone some of what it is entitled to. */
+    /** Keeps a channel within max_groups. False if that would park someone, or leave it above its link. */
     private static boolean regroup(Draft draft, int channel) {
         Ladder ladder = draft.lineup.ladder(channel);
         if (ladder == null || Integer.bitCount(draft.openTiers(ladder)) <= draft.lineup.maxGroups()) {
@@ -94,11 +94,6 @@ public final class AmplePlan {
         ChannelAudience audience = new ChannelAudience(draft, ladder);
         Menu menu = draft.cache.menu(ladder, audience.census, new MenuSearch());
         int tiers = menu.tiers(menu.last());
-        return !audience.arrange(tiers, tiers) && audience.seats.stream().allMatch(seat -> isServed(audience, seat));
-    }
-
-    private static boolean isServed(ChannelAudience audience, Seat seat) {
-        Preference preference = seat.preference();
-        return preference.penalty(audience.tierOf(seat)) == preference.penalty(seat.bestOf(preference.options()));
+        return menu.givesAllAnOption(menu.last()) && !audience.arrange(tiers, tiers);
     }
 }

@@ -174,11 +174,12 @@ final class UplinkOffer {
         ChannelAudience audience = site.audience(channels.get(c).ladder);
         Census census = new Census(audience.seats.size());
         long[] vector = new long[Levels.COUNT];
+        // Nobody is lowered to pay for an equal's raise. A channel that may have no more groups must share them out.
+        boolean keepsEquals = Integer.bitCount(channels.get(c).openTiers) < site.draft.lineup.maxGroups();
         for (Seat seat : audience.seats) {
             Preference preference = eligible.test(seat) ? seat.wish() : ofOthers.apply(seat);
             anyCouldRide |= !eligible.test(seat) && !preference.equals(seat.ridingPreference());
-            // Nobody is lowered to pay for an equal's raise.
-            if (Levels.shortfall(seat.rank) == level && preference.accepts(audience.tierOf(seat))) {
+            if (keepsEquals && Levels.shortfall(seat.rank) == level && preference.accepts(audience.tierOf(seat))) {
                 preference = preference.noWorseThan(audience.tierOf(seat));
             }
             census.add(preference);
