@@ -9,6 +9,10 @@ The tester proposed skipping the menu's items that lower someone. But a menu kee
 
 **Test.** `NeighboursTest.nobodyIsLoweredToRaiseAnEqual`, which has that middle tier.
 
-**Left.** A channel that already has `max_groups` groups may still lower an equal. Otherwise its first viewers would fix its tiers for good, and one viewer on 800 kbit/s could keep a hundred from their goal. The manual now says so.
+**Left.** A channel that already has `max_groups` groups may still lower an equal. Otherwise its first viewers would fix its tiers for good, and one viewer on 800 kbit/s could keep a hundred from their goal.
+
+**A fix for that failed.** We kept equals where they are at any number of groups, and sent every crowded channel of the usual case to the full solve. The fuzzer then found nothing in 2,500 seeds, under a new rule that only a higher priority's gain lowers anyone.
+But sites with budget to spare no longer came back to the optimum after a cut: up to 0.9% fewer viewers were at their goal, for good, and 13 cases of `UplinkDampingTest` and `LivePromisesTest` failed.
+The requirements ask for the least summed shortfall, and only the manual for this promise, so we reverted it. The attempt is in the history as "Try lowering no equal in a channel that has no group to spare". `NeighboursTest.norIsAnyoneInAChannelWithNoGroupToSpare` is expected to fail.
 
 **Cost.** A priority's summed shortfall can stay above the optimum until the next cut.

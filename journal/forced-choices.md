@@ -16,3 +16,12 @@ A viewer may be *left* above its link, since that parks nobody under an unchange
 The control found [a real bug](bug-parked-beside-a-recovered-link.md).
 
 **A lower priority joins an open group that a higher one needs closed** (K12). The requirements say that "a request may join an open group meanwhile, since that spends nothing". The test shows that the higher priority is raised on time all the same, and that the joiner falls with the group.
+
+## Three more that are within the promises
+
+**A join is answered `ADMITTED` with the slate.** The join was committed to a tier, and a cut parked it before the site installed either. A committed admission cannot be refused, and installing it alone would overspend the link.
+A retry after a lost answer sees the same, so no order of installing could hide it. `JoinBeforeACutTest` shows that the viewer hears of the parking as a later move with the reason `BUDGET`.
+
+**A restless site's raises wait 7 or 10 s** (K16). That is its stated hold, and the fuzzer and the checker hold restless sites to the same 8 and 11 s as all others.
+
+**A viewer that a fallback lowered waits for the hold before it rides up** (K21). A fallback knows no links and may only lower, and a raise is due within the hold plus 2 s. The fuzzer's seeds below zero judge both.

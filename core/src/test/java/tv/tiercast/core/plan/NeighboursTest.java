@@ -18,6 +18,7 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.testing.KnownBug;
 
 /** What one viewer's link, raise or claim may cost the others. */
 class NeighboursTest {
@@ -65,6 +66,20 @@ class NeighboursTest {
         site.run(20_000);
 
         assertThat(rates(site, 4)).containsExactly(1800, 4000, 4000, 4000);
+    }
+
+    /** Three viewers would gain more on 6,000 than the one on 1,800 would lose on 600. */
+    @Test
+    @KnownBug("In a channel that has max_groups groups, a viewer can be lowered so that its equals gain")
+    void norIsAnyoneInAChannelWithNoGroupToSpare() {
+        TestSite site = new TestSite(lineup(2, new int[] {600, 1800, 6000}), 100_000);
+        site.join(1, 1, STANDARD, 600);
+        site.join(2, 1, STANDARD, 1800);
+
+        LongStream.rangeClosed(3, 5).forEach(viewer -> site.tune(viewer, 1, "tv", STANDARD));
+        site.run(11_000);
+
+        assertThat(site.kbps(2)).isEqualTo(1800);
     }
 
     @ParameterizedTest

@@ -33,6 +33,9 @@ import tv.tiercast.protocol.site.SiteRequest;
 public final class Rationing {
     private static final int MAX_ROUNDS = 8;
 
+    /** At a restless site, newcomers leave so much more for the next, which then need not lower anyone. Reviews give it out. */
+    private static final int RESTLESS_SLACK_PERCENT = 2;
+
     private final SurveyedDraft site;
     private final Draft draft;
     private final SiteHolds holds;
@@ -363,7 +366,8 @@ public final class Rationing {
         }
         long capKbps = holds.placingCapKbps(rank);
         UplinkOffer offer = offer(rank, channels, eligible, claims.above(rank).or(earlier), Long.MAX_VALUE);
-        long shortRoomKbps = shortRoomKbps(rank, channels, capKbps);
+        long slackKbps = holds.isRestless() ? capKbps * RESTLESS_SLACK_PERCENT / 100 : 0;
+        long shortRoomKbps = shortRoomKbps(rank, channels, capKbps) - slackKbps;
         boolean rankIsShort = holds.isRestless() || holds.price(rank) > 0;
         offer.choose(rankIsShort ? shortRoomKbps : roomKbps(rank, capKbps), shortRoomKbps, holds.price(rank), false);
         long reservedKbps = claims.reservedKbps(rank, asker);

@@ -66,8 +66,10 @@ class ComparisonTest {
     @Test
     void surfingAtAFifthOfNeedCostsAtMostOneReversalForTenChannelChanges() {
         JsonNode rules = rules(Scenario.parse("""
+                seed: 101
                 duration_s: 120
-                sites: {count: 2, viewers: 667}
+                sites: {count: 8, viewers: 667}
+                round_trip_ms: 10
                 zaps_per_hour: 360
                 events: [{at_s: 2, do: budget, sites: all, to_share_of_need: 0.2}]
                 """), Contender.TIERCAST);
