@@ -86,7 +86,7 @@ public final class Preference {
         key = key << 7 | (device + 1);
         key = key << 5 | (Integer.SIZE - Integer.numberOfLeadingZeros(options)); // the highest implies the others
         key = key << 20 | lossPpm;
-        long highestResort = 31 - Integer.numberOfLeadingZeros(resorts | 1); // the lowest tier is never one
+        long highestResort = 31L - Integer.numberOfLeadingZeros(resorts | 1); // the lowest tier is never one
         return (key << 2 | rank) << CONTENT_BITS | highestResort << RESORT_SHIFT;
     }
 
