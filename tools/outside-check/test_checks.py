@@ -83,6 +83,12 @@ DOCTORED = [
         change("counted", t=75),
     ),
     (handoff.two_groups_for_two_seconds, change("high raised", rows=[row(HIGH, 7, 5000, RECOVERY, [400, 1000])])),
+    (
+        handoff.nothing_shows_a_handoff_past_its_deadline,
+        add(fault("pause", "forwarder-a", 32.5, 34.4)),
+        add(delivery(34.5, 7, 20_000, row(HIGH, 7, 5000, RECOVERY, [400]))),
+        change("handoff ends", t=34.6, at=34.6),
+    ),
     (handoff.groups_carry_their_top_priority, change("counted", groups=[(1, 5000, 4), (2, 400, 4)])),
     (never_dropped.changes_follow_requests, change("low lowered", rows=[row(LOW, 4, 0, BUDGET, channel=0)])),
     (never_dropped.changes_follow_requests, add(delivery(13.5, 4, 5400, row(LATECOMER, 4, 400)))),

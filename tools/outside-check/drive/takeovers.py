@@ -16,6 +16,7 @@ from drive.monitor import Monitor
 
 READY_S = 4.5  # docs/standby.md: a new standby is ready after about 3 s
 AWAY_S = 3
+PATIENCES_S = (0.1, 0.5)  # until a standby fits cuts, and until it takes over
 
 
 class Takeovers:
@@ -41,7 +42,8 @@ class Takeovers:
             lambda owner: faults.blocked("part from forwarder", node, both_ways(owner, [self._forwarder])),
         ]
         deck: list[Callable[[str], None]] = [partial(self._outlast, fault) for fault in lasting]
-        deck += [self._stumble, self._stand_in, self._kill_with_old_forwarder, self._old_forwarder]
+        deck += [partial(self._stumble, patience_s) for patience_s in PATIENCES_S]
+        deck += [self._stand_in, self._kill_with_old_forwarder, self._old_forwarder]
         random.Random(f"{self._seed} takeovers").shuffle(deck)
         self._deal(deck[(list(network.SITES_OF).index(self._half) + round_number) % 2 :: 2])
 
@@ -83,10 +85,10 @@ class Takeovers:
         former = self._cluster.addresses(self._half)[owner]
         return all(self._api.agent_of(site) not in (None, former) for site in network.SITES_OF[self._half])
 
-    def _stumble(self, owner: str) -> None:
-        """About as long as the standby's patience, so that the owner wakes in the middle of the takeover."""
+    def _stumble(self, patience_s: float, owner: str) -> None:
+        """About as long as the standby's patience, so that the owner wakes just as the standby acts."""
         with self._faults.paused(owner, "brief pause", self._node):
-            time.sleep(self._draw.uniform(0.5, 0.6))
+            time.sleep(self._draw.uniform(patience_s, patience_s + 0.1))
 
     def _stand_in(self, owner: str) -> None:
         with self._faults.cut_off(self._half):

@@ -1,5 +1,7 @@
 """handoff: at most two groups, for at most 2 s. That both count against the budget is budget.deliveries_fit."""
 
+import bisect
+
 from judge.evidence import unless
 
 LIMIT_S = 2
@@ -27,6 +29,24 @@ def two_groups_for_two_seconds(e):
                 )
 
 
+def nothing_shows_a_handoff_past_its_deadline(e):
+    """A paused forwarder cannot tell of a handoff's end, but whatever it says afterwards must."""
+    for site, states in e.states.items():
+        counted = sorted(c["at"] + e.offsets[c["link"]] for c in e.all("counters") if c["site"] == site)
+        began = {}
+        for last, state, following in zip(states[:1] + states, states, states[1:] + [None]):
+            going_on = began if state.link == last.link else {}
+            began = {viewer: going_on.get(viewer, state.t) for viewer, h in state.table.items() if h.leaving}
+            if began:
+                before = bisect.bisect(counted, following.t - 1e-6) if following else len(counted)
+                shown = max([state.t, *counted[max(0, before - 1) : before]])
+                viewer, start = min(began.items(), key=lambda item: item[1])
+                yield unless(
+                    e.within(site, LIMIT_S, start, shown, roles=("forwarder",)),
+                    lambda: f"{state}: viewer {viewer} was shown in two groups after {shown - start:.2f} s",
+                )
+
+
 def groups_carry_their_top_priority(e):
     for counters in e.all("counters"):
         moment = counters["at"] + e.offsets[counters["link"]]
@@ -40,4 +60,4 @@ def groups_carry_their_top_priority(e):
         )
 
 
-CHECKS = {two_groups_for_two_seconds: 50, groups_carry_their_top_priority: 100}
+CHECKS = {two_groups_for_two_seconds: 50, nothing_shows_a_handoff_past_its_deadline: 1, groups_carry_their_top_priority: 100}
