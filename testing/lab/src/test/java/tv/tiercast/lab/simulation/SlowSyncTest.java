@@ -16,6 +16,8 @@ import tv.tiercast.protocol.viewer.Answer;
 
 /** Times are simulated. A simulated sync takes from a half to one and a half times its stated length. */
 class SlowSyncTest {
+    private static final int RETRY_PAUSE_MS = 1_000;
+
     private static final String BUSY_SITES = """
             name: slow-sync
             duration_s: 16
@@ -55,16 +57,20 @@ class SlowSyncTest {
         List<Wait> waits = waits(run.history(), site -> true);
         // A lost refusal waits for the viewer's retry, however fast the disks are.
         SimulatedRun lossless = SimulatedRun.of(seed, "messages_lost: 0\n" + BUSY_SITES.formatted(node, syncMs));
-        // The answer to a fallback may just miss the sync of a request that is on its way, which then waits for a
-        // third.
-        assertThat(waits(lossless.history(), site -> true))
-                .allSatisfy(wait ->
-                        assertThat(wait.ms(wait.sentUs)).isLessThan((wait.isOvertaken() ? 1.5 : 1) * twoSyncsMs + 50));
+        assertEachIsSettled(waits(lossless.history(), site -> true), twoSyncsMs, 50);
+        assertEachIsSettled(waits, twoSyncsMs, RETRY_PAUSE_MS + 50);
         assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.dueUs))))
                 .isLessThan(twoSyncsMs + 50);
         assertThat(p99(waits.stream().map(wait -> wait.ms(Math.max(wait.dueUs, wait.overtakenUs)))))
                 .as("the fallback is answered within two syncs")
                 .isLessThan(twoSyncsMs + 50);
+    }
+
+    /** The answer to a fallback may just miss the sync of a request that is on its way, which then waits for a third. */
+    private static void assertEachIsSettled(List<Wait> waits, double twoSyncsMs, int extraMs) {
+        assertThat(waits)
+                .allSatisfy(wait -> assertThat(wait.ms(wait.sentUs))
+                        .isLessThan((wait.isOvertaken() ? 1.5 : 1) * twoSyncsMs + extraMs));
     }
 
     private static double p99(Stream<Double> values) {
