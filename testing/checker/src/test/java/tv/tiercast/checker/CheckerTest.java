@@ -27,6 +27,16 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 /** Most tests tell two stories that differ in one thing: the first is allowed, and the second is not. */
 class CheckerTest {
     @Test
+    void aNewAgentMustTellEveryViewerWhoseReportsReachIt() {
+        for (boolean silent : new boolean[] {true, false}) {
+            Story story = twoViewers().fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
+            (silent ? story.fallsSilent(4) : story.measures(4, 50_000)).at(4).skips(1).budget(5_000);
+            story.shows(story.delivery(), holds(4, 2, 400, BUDGET).setNumber(3));
+            assertThat(story.waitsUntil(12).broken()).isEqualTo(silent ? List.of() : List.of("durable"));
+        }
+    }
+
+    @Test
     void aRunMustHaveItsFaultsAndSomeTraffic() {
         assertThat(twoViewers().verdict().passed()).isTrue();
         assertThat(new Story().verdict().doubts()).contains("no viewer was admitted");

@@ -17,6 +17,7 @@ import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.viewer.Answer;
 
 /** Stories at the edges of {@code cut_off}. In each test the first is allowed, and the others are not. */
 class CutOffTest {
@@ -32,6 +33,21 @@ class CutOffTest {
         assertThat(unanswered(KILL, 3)).isEmpty();
         assertThat(unanswered(KILL, 20)).containsExactly("cut_off");
         assertThat(unanswered(PAUSE, 3)).containsExactly("cut_off");
+    }
+
+    @Test
+    void afterAnAgentsFaultOnlyARequestThatWasMadeUnderItMayWait() {
+        for (Reason reason : List.of(Reason.AGENT_CHANGED, Reason.CUT_OFF)) {
+            Story story = cutOff().at(3).fault(KILL, AGENT, "", 1).waitsUntil(10).asks(2, 1);
+            assertThat(story.waitsUntil(13).hears(2, Answer.Outcome.REFUSED, reason).broken())
+                    .isEqualTo(reason == Reason.AGENT_CHANGED ? List.of() : List.of("cut_off"));
+        }
+    }
+
+    @Test
+    void theTableMayChangeOnlyJustAfterAFaultOfTheSite() {
+        assertThat(cutOff().fault(PAUSE, FORWARDER, "", 4).at(7).delivers().broken()).isEmpty();
+        assertThat(cutOff().fault(PAUSE, FORWARDER, "", 4).at(12).delivers().broken()).containsExactly("cut_off");
     }
 
     @Test

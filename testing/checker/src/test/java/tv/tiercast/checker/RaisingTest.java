@@ -12,6 +12,7 @@ import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.ReportBounds;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.UnreadReports;
 import tv.tiercast.protocol.ledger.Reason;
@@ -29,6 +30,34 @@ class RaisingTest {
         assertThat(recovered(AMPLE).fallsSilent(1).waitsUntil(610).broken()).isEmpty();
         assertThat(recovered(AMPLE).waitsUntil(18).broken()).containsExactly("priority");
         assertThat(recovered(AMPLE).waitsUntil(610).broken()).containsOnly("priority");
+    }
+
+    @Test
+    void aWobbleOfTheBudgetRestartsNoHold() {
+        assertThat(wobblesUntil(cutAgain(), 50).broken()).isEmpty();
+        assertThat(wobblesUntil(cutAgain(), 60).broken()).containsExactly("priority");
+    }
+
+    private static Story wobblesUntil(Story story, int endS) {
+        for (int atS = 20; atS <= endS; atS += 5) {
+            story.waitsUntil(atS).budget(10_000 - 10 * (atS % 2)).delivers();
+        }
+        return story;
+    }
+
+    @Test
+    void noClaimOfAHigherPriorityExcusesAWaitBeyondTheLongestHold() {
+        assertThat(behindASilentViewer().waitsUntil(135).broken()).isEmpty();
+        assertThat(behindASilentViewer().waitsUntil(145).verdict().toText()).contains("nothing had changed");
+    }
+
+    /** From 9 s there is room for one of the two to have its next tier. */
+    private static Story behindASilentViewer() {
+        Story story = new Story().budget(800).at(1).joins(1, 1, 400).joins(4, 2, 400);
+        story.site(SiteEvent.newBuilder()
+                .setViewer(1)
+                .setBounds(ReportBounds.newBuilder().setLeastKbps(AMPLE).setMissed(3)));
+        return story.measures(4, AMPLE).at(9).budget(2_000).delivers();
     }
 
     @Test

@@ -10,6 +10,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.config.NetworkConfig;
 
 /** When a request may be refused for budget, and what follows. In each test the last story is not allowed. */
@@ -102,6 +103,35 @@ class RefusalTest {
                     new Story().budget(budgetKbps).at(1).joins(1, 1, 4_500).at(40);
             story.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(1);
             assertThat(story.refuses(4, 1).broken()).isEqualTo(budgetKbps == 5_000 ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
+    void aSnapshotHidesOnlyTheRefusalsOfThoseWhoAsked() {
+        for (boolean asked : new boolean[] {true, false}) {
+            Story story = twoViewers().budget(800).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
+            story.measures(1, 600).at(40).site(SiteEvent.newBuilder().setForwarderUp(false));
+            if (asked) {
+                story.asks(2, 4).hears(2, REFUSED, BUDGET);
+            }
+            story.at(41).skips(2).budget(1_200).shows(story.delivery().setWhole(true),
+                    holds(1, 1, 400, BUDGET).setNumber(3), holds(4, 2, 400, BUDGET).setNumber(3));
+            assertThat(story.waitsUntil(44).refuses(14, 3).broken()).isEqualTo(asked ? List.of() : List.of("priority"));
+        }
+    }
+
+    @Test
+    void aRequestThatNeedsAGroupTooManyLosesNoRoomToOthers() {
+        for (int budgetKbps : new int[] {10_000, 1_900}) {
+            Story story = new Story().budget(800).at(1).joins(3, 1, 400).at(10);
+            story.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(1);
+            story.header.getNetworkBuilder().addDevicesBuilder().setName("box").addCodecs("h264");
+            story.header.getNetworkBuilder().getChannelsBuilder(0).getTiersBuilder(1).setCodec("h264");
+            story.header.getNetworkBuilder().getChannelsBuilder(0).getTiersBuilderList().forEach(tier -> tier.setHeight(720));
+            story.device = "box";
+            story.refuses(2, 1).device = "tv";
+            assertThat(story.at(11).budget(budgetKbps).delivers().joins(4, 2, 400).broken())
+                    .isEqualTo(budgetKbps == 10_000 ? List.of() : List.of("priority"));
         }
     }
 

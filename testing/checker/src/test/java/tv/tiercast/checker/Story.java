@@ -61,6 +61,8 @@ final class Story {
     /** What the tickets of those who ask from now on name. */
     String port = "";
 
+    String device = "tv";
+
     /** How long the history goes on after the window. */
     int settlingS;
 
@@ -178,7 +180,7 @@ final class Story {
                         .setMadeUnder(7)
                         .setId(++requestId)
                         .setChannel(channel)
-                        .setDevice("tv")
+                        .setDevice(device)
                         .setPort(port)
                         .setPriority(Priority.forNumber((int) viewer % 10))));
     }

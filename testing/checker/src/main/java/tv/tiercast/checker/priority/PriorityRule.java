@@ -30,6 +30,7 @@ public final class PriorityRule implements PromiseRule {
     private final Ceilings ceilings = new Ceilings();
     private final Refusals refusals;
     private final Raising raising;
+    private final Progress progress;
     private final ArrayDeque<HeardRefusal> heard = new ArrayDeque<>();
 
     /** Null while the catalog is not known. */
@@ -53,6 +54,7 @@ public final class PriorityRule implements PromiseRule {
         this.site = site;
         this.refusals = new Refusals(site);
         this.raising = new Raising(site, ceilings);
+        this.progress = new Progress(site, ceilings);
     }
 
     @Override
@@ -89,12 +91,13 @@ public final class PriorityRule implements PromiseRule {
         boolean sameCatalog = before != null && before.occupancy().catalog().equals(catalog);
         PassedOver after = before != null && sameCatalog ? apply(commit, before) : rebuild(commit, catalog);
         state = after;
+        progress.onCommit(commit, sameCatalog);
         if (commit.kind() == Commit.Kind.FALLBACK) {
             return;
         }
         refusals.forgetBefore(commit.decidedAfterUs());
         if (commit.kind() == Commit.Kind.JUMP) {
-            refusals.onJump(commit.acceptedUs());
+            refusals.onJump(commit);
             raising.forgetWaits();
             return;
         }
@@ -235,6 +238,7 @@ public final class PriorityRule implements PromiseRule {
         if (now != null) {
             refusals.forgetBefore(site.outages().decidedAfterUs(atUs, atUs));
             raising.checkWaits(now.holdingBackIfSpent(), committedUs, atUs);
+            progress.check(now.occupancy(), atUs);
         }
     }
 

@@ -32,7 +32,7 @@ final class Raising {
 
     void onBudget(long oldKbps, long newKbps, long loadKbps, long atUs) {
         hold.onBudget(oldKbps, newKbps, loadKbps, atUs);
-        if (hold.isFlapping() && newKbps != oldKbps) {
+        if (hold.isFlapping() && newKbps < (1 - Progress.WOBBLE) * oldKbps) {
             waiting.clear();
         }
     }
@@ -130,7 +130,7 @@ final class Raising {
             Optional<Takings.Loss> loss = takings.isEmpty() ? Optional.empty() : takings.from(claims(priority, commit));
             if (loss.isPresent()) {
                 report(loss.get().viewer(), commit.acceptedUs(), describe(loss.get(), commit), state);
-            } else if (orders.canBeTried() && orders.hasRequestBelow(priority)) {
+            } else if (orders.canBeTried(shortfalls.size()) && orders.hasRequestBelow(priority)) {
                 site.judge(Promise.PRIORITY);
                 claims(priority, commit).entrySet().stream()
                         .filter(claim -> !orders.canSpare(claim.getKey(), claim.getValue()))

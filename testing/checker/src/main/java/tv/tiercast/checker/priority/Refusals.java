@@ -3,6 +3,7 @@ package tv.tiercast.checker.priority;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
@@ -17,11 +18,13 @@ final class Refusals {
     /** {@code lackedKbps} is how much more room the request needed. */
     private record Claim(Refused request, long lackedKbps, int requestsSent, long decidedAfterUs, long acceptedUs) {}
 
+    /** A request that may have been refused in a record that went by unseen, before {@code byUs}. */
+    private record Hidden(Refused request, long byUs) {}
+
     private final ReplayedSite site;
     private final ArrayDeque<Claim> claims = new ArrayDeque<>();
 
-    private long jumpedUs = Long.MIN_VALUE / 2;
-    private boolean someHidden;
+    private final ArrayDeque<Hidden> hidden = new ArrayDeque<>();
 
     Refusals(ReplayedSite site) {
         this.site = site;
@@ -37,14 +40,20 @@ final class Refusals {
                 commit.acceptedUs()));
     }
 
-    /** Records have gone by unseen, and any room may be kept for the refusals in them. */
-    void onJump(long atUs) {
-        jumpedUs = atUs;
-        someHidden = true;
+    /** Records have gone by unseen, and room may be kept for any request of that time that was not admitted. */
+    void onJump(Commit jump) {
+        for (ReplayedViewer viewer : site.table().viewers()) {
+            viewer.requests().stream()
+                    .filter(request -> !request.isAdmitted() && request.settledUs() >= jump.decidedAfterUs() - KEPT_US)
+                    .forEach(request ->
+                            hidden.add(new Hidden(new Refused(viewer, request.channel()), jump.acceptedUs())));
+        }
     }
 
     void forgetBefore(long decidedAfterUs) {
-        someHidden &= decidedAfterUs <= jumpedUs + KEPT_US;
+        while (!hidden.isEmpty() && hidden.element().byUs + KEPT_US < decidedAfterUs) {
+            hidden.remove();
+        }
         while (!claims.isEmpty() && claims.element().acceptedUs + KEPT_US + ReplayedSite.SLACK_US < decidedAfterUs) {
             claims.remove();
         }
@@ -52,13 +61,11 @@ final class Refusals {
 
     /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
     private long keptKbps(int priority, PassedOver state) {
-        long budgetKbps = state.budgetKbps();
-        long keptKbps = someHidden && priority > 1 ? budgetKbps + 1 : 0;
-        for (Claim claim : claims) {
-            int lowestKbps = lowestKbps(claim.request, state);
-            keptKbps += claim.request.viewer().priority() < priority && lowestKbps <= budgetKbps ? lowestKbps : 0;
-        }
-        return keptKbps;
+        return Stream.concat(claims.stream().map(Claim::request), hidden.stream().map(Hidden::request))
+                .filter(request -> request.viewer().priority() < priority)
+                .mapToLong(request -> lowestKbps(request, state))
+                .filter(kbps -> kbps <= state.budgetKbps())
+                .sum();
     }
 
     /**
@@ -156,9 +163,10 @@ final class Refusals {
                 <= state.budgetKbps();
     }
 
+    /** Uplink alone. A group too many would make every other request look like a taking of its room. */
     private static long floorWithKbps(Refused request, PassedOver state) {
         return state.occupancy()
-                .costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps(request, state));
+                .costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps(request, state), Integer.MAX_VALUE);
     }
 
     /** In the present catalog, which may be newer than the refusal. */

@@ -13,8 +13,11 @@ import tv.tiercast.checker.replay.ReplayedViewer;
  * each request fits, and none of a lower priority puts a waiting viewer's tier out of reach.
  */
 final class RequestOrders {
-    /** There are two to this power sets of requests to try. A larger record is judged only by its net effect. */
-    private static final int MOST_REQUESTS = 8;
+    /** There are two to this power sets of requests to try for each viewer that waits. */
+    private static final int ALWAYS_TRIED = 8;
+
+    /** A larger record that takes more tries than this is judged only by its net effect. */
+    private static final int MOST_TRIES = 1 << 17;
 
     private final PassedOver state;
     private final List<Placement> requests;
@@ -26,8 +29,9 @@ final class RequestOrders {
                 .toList();
     }
 
-    boolean canBeTried() {
-        return requests.size() > 1 && requests.size() <= MOST_REQUESTS;
+    boolean canBeTried(int waiting) {
+        return requests.size() > 1
+                && (requests.size() <= ALWAYS_TRIED || waiting * Math.pow(2, requests.size()) <= MOST_TRIES);
     }
 
     boolean hasRequestBelow(int priority) {

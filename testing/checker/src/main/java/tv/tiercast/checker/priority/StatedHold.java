@@ -11,6 +11,9 @@ final class StatedHold {
     private static final long GRACE_US = 2_000_000;
     private static final long FORGIVEN_US = 181_000_000;
 
+    /** The longest of all holds, plus 2 s. */
+    static final long LONGEST_WAIT_US = HOLD_US[HOLD_US.length - 1] + SITE_SPREAD_US + SECOND_WAVE_US + GRACE_US;
+
     private int relapses;
     private boolean wasCut;
     private boolean recovered;

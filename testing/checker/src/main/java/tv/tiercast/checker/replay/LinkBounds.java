@@ -28,6 +28,11 @@ public record LinkBounds(int leastKbps, int mostKbps, int lossPpm, int missed, b
         return mostKbps > 0;
     }
 
+    /** Whether three reports in a row may have been lost or late. */
+    public boolean missedAll() {
+        return missed >= 3;
+    }
+
     /** What a filter must find room for, with the most headroom that it may ask of so many reports. */
     public int sureKbps() {
         return (int) (leastKbps / (missed == 0 ? HEADROOM : THIN_HEADROOM));

@@ -13,6 +13,7 @@ import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.checker.replay.Request;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 
 /**
@@ -21,7 +22,7 @@ import tv.tiercast.protocol.viewer.Answer;
  */
 final class CutOffRule implements PromiseRule {
     private static final long NOTICE_US = 2_000_000;
-    private static final long ANSWER_US = 3_000_000;
+    private static final long ANSWER_US = 2_000_000 + SLACK_US;
     private static final long HELD_UP_US = 1_000_000;
 
     private final ReplayedSite site;
@@ -63,11 +64,10 @@ final class CutOffRule implements PromiseRule {
 
     @Override
     public void onStep(DeliveryStep step) {
-        long sinceUs = cutOffSinceUs(site, step.atUs());
-        // What was committed just before the cut may reach a troubled forwarder late.
+        // What was committed before the cut reaches a troubled forwarder only once that trouble is over.
         if (hasNoticed(step.atUs())
                 && site.table().version() != step.versionBefore()
-                && site.outages().locallyCalm(sinceUs - SETTLE_US, step.atUs())) {
+                && site.outages().locallyCalm(step.atUs() - SETTLE_US, step.atUs())) {
             site.report(
                     CUT_OFF,
                     step.moves().isEmpty() ? null : step.moves().get(0).viewer(),
@@ -113,12 +113,15 @@ final class CutOffRule implements PromiseRule {
         }
     }
 
-    /** A request made under an earlier agent is rightly pending, so the agent must not have changed lately. */
+    /** A request made under an earlier agent is rightly pending, since that agent may have passed it on. */
     private boolean mustBeRefused(Request request, long dueUs) {
         long sinceUs = cutOffSinceUs(site, dueUs);
+        boolean madeUnderEarlierAgent = request.reason() == Reason.AGENT_CHANGED
+                && site.outages().any(request.sentUs() - 3 * SETTLE_US, dueUs, span -> span.hits(Fault.Target.AGENT));
         return request.channel() != 0
+                && !madeUnderEarlierAgent
                 && sinceUs + NOTICE_US + SLACK_US <= request.sentUs()
-                && site.agentCouldAnswer(request.sentUs() - 3 * SETTLE_US, dueUs);
+                && site.agentCouldAnswer(request.sentUs() - SLACK_US, dueUs);
     }
 
     private boolean hasNoticed(long atUs) {

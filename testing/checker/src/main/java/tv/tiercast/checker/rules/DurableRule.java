@@ -113,7 +113,6 @@ final class DurableRule implements PromiseRule {
         Place place = viewer.place();
         if (!place.isMember()
                 || place.sinceUs() > endUs - SETTLE_US
-                || viewer.requests().stream().anyMatch(request -> request.channel() == 0)
                 || !site.outages().locallyCalm(endUs - SETTLE_US, endUs)
                 || !isKnownToAgent(viewer, endUs)) {
             return;
@@ -131,11 +130,12 @@ final class DurableRule implements PromiseRule {
                         DURABLE, viewer, endUs, "it still follows " + heard + ", though it holds " + place));
     }
 
-    /** A new agent cannot reach a viewer before one of its reports gets through, which lost and late ones can delay. */
+    /** A new agent cannot reach a viewer that has sent it nothing: one that is leaving, or whose reports are lost or late. */
     private boolean isKnownToAgent(ReplayedViewer viewer, long endUs) {
         long lastHeardUs =
                 viewer.heard().stream().mapToLong(Place::sinceUs).max().orElse(Long.MIN_VALUE);
-        return !site.outages()
-                .any(Math.max(lastHeardUs, endUs - 4 * SETTLE_US), endUs, span -> span.hits(Fault.Target.AGENT));
+        boolean silent = viewer.hasAskedToLeave() || viewer.link().between(endUs - SETTLE_US, endUs).missedAll();
+        long fromUs = viewer.hasAskedToLeave() ? lastHeardUs : Math.max(lastHeardUs, endUs - 4 * SETTLE_US);
+        return !silent || !site.outages().any(fromUs, endUs, span -> span.hits(Fault.Target.AGENT));
     }
 }

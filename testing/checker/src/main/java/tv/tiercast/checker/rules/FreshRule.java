@@ -30,7 +30,8 @@ final class FreshRule implements PromiseRule {
     private static final int AMPLE_HEADROOM = 2;
 
     private final ReplayedSite site;
-    private long mendedUs = Long.MIN_VALUE;
+    private long mendedUs = Long.MIN_VALUE / 2;
+    private long mendedBeforeUs = Long.MIN_VALUE / 2;
 
     FreshRule(ReplayedSite site) {
         this.site = site;
@@ -39,7 +40,10 @@ final class FreshRule implements PromiseRule {
     /** Judges each record against the last committed assignment, however it reached the forwarder. */
     @Override
     public void onCommit(Commit commit) {
-        mendedUs = commit.kind() == Commit.Kind.MEND ? commit.acceptedUs() : mendedUs;
+        if (commit.kind() == Commit.Kind.MEND && commit.acceptedUs() != mendedUs) {
+            mendedBeforeUs = mendedUs;
+            mendedUs = commit.acceptedUs();
+        }
         for (Placement move : commit.placements()) {
             String flaw = move.isMove() ? flaw(commit, move) : null;
             if (flaw != null) {
@@ -147,8 +151,9 @@ final class FreshRule implements PromiseRule {
         Place to = move.to();
         if (move.isDown()) {
             // A mend keeps an expired lowering only if a fault has left the site unsure whether it installed it.
+            long sureUs = Math.max(mendedUs - UNSURE_US, mendedBeforeUs - ReplayedSite.SETTLE_US);
             return to.isForLink()
-                    && (step.acceptedUs() != mendedUs || site.outages().locallyCalm(mendedUs - UNSURE_US, mendedUs));
+                    && (step.acceptedUs() != mendedUs || site.outages().locallyCalm(sureUs, mendedUs));
         }
         return move.isUp()
                 && to.reason() != Reason.REQUESTED

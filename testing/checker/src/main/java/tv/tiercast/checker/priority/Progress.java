@@ -1,0 +1,75 @@
+package tv.tiercast.checker.priority;
+
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
+
+/**
+ * Once a site's inputs have been steady for the longest hold, nobody is passed over, and at most 1% is unspent while
+ * someone could use it. None of the excuses of {@link Raising} applies: no hold, no claim and no kept room lasts so long.
+ */
+final class Progress {
+    private static final long LOOK_US = 5_000_000;
+
+    /** A budget that stays within this share of itself is steady. */
+    static final double WOBBLE = 0.01;
+
+    private final ReplayedSite site;
+    private final Ceilings ceilings;
+    private long steadySinceUs;
+    private long leastKbps;
+    private long mostKbps;
+    private long lookedUs = Long.MIN_VALUE / 2;
+
+    Progress(ReplayedSite site, Ceilings ceilings) {
+        this.site = site;
+        this.ceilings = ceilings;
+    }
+
+    void onCommit(Commit commit, boolean sameCatalog) {
+        leastKbps = Math.min(leastKbps, commit.budgetKbps());
+        mostKbps = Math.max(mostKbps, commit.budgetKbps());
+        if (!sameCatalog
+                || leastKbps < (1 - WOBBLE) * mostKbps
+                || !commit.refusals().isEmpty()
+                || commit.placements().stream().anyMatch(Progress::followsAnInput)) {
+            steadySinceUs = commit.acceptedUs();
+            leastKbps = commit.budgetKbps();
+            mostKbps = commit.budgetKbps();
+        }
+    }
+
+    private static boolean followsAnInput(Placement placement) {
+        return !placement.isMove()
+                || (placement.to().isForLink()
+                        && placement.to().kbps() < placement.from().kbps());
+    }
+
+    void check(Occupancy occupancy, long atUs) {
+        long fromUs = atUs - StatedHold.LONGEST_WAIT_US;
+        if (fromUs < steadySinceUs || atUs < lookedUs + LOOK_US) {
+            return;
+        }
+        lookedUs = atUs;
+        if (!site.outages().calm(fromUs, atUs) || !site.watched(fromUs, atUs - ReplayedSite.SETTLE_US)) {
+            return;
+        }
+        site.judge(Promise.PRIORITY);
+        PassedOver state = new PassedOver(occupancy, leastKbps).holdingBackIfSpent();
+        for (ReplayedViewer viewer : site.table().viewers()) {
+            int kbps = state.isShort(viewer) ? state.tierKbps(viewer, ceilings.toRise(viewer, fromUs, atUs)) : 0;
+            if (kbps != 0) {
+                site.report(
+                        Promise.PRIORITY,
+                        viewer,
+                        atUs,
+                        "at priority " + viewer.priority() + " it was left at " + viewer.committed()
+                                + ", though it could have had " + kbps + " and nothing had changed for "
+                                + (atUs - steadySinceUs) / 1_000_000 + " s, " + state.describeLoad());
+                return;
+            }
+        }
+    }
+}
