@@ -30,7 +30,10 @@ class CheckerTest {
     void aNewAgentMustTellEveryViewerWhoseReportsReachIt() {
         for (boolean silent : new boolean[] {true, false}) {
             Story story = twoViewers().fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
-            (silent ? story.fallsSilent(4) : story.measures(4, 50_000)).at(4).skips(1).budget(5_000);
+            (silent ? story.fallsSilent(4) : story.measures(4, 50_000))
+                    .at(4)
+                    .skips(1)
+                    .budget(5_000);
             story.shows(story.delivery(), holds(4, 2, 400, BUDGET).setNumber(3));
             assertThat(story.waitsUntil(12).broken()).isEqualTo(silent ? List.of() : List.of("durable"));
         }

@@ -38,16 +38,21 @@ class CutOffTest {
     @Test
     void afterAnAgentsFaultOnlyARequestThatWasMadeUnderItMayWait() {
         for (Reason reason : List.of(Reason.AGENT_CHANGED, Reason.CUT_OFF)) {
-            Story story = cutOff().at(3).fault(KILL, AGENT, "", 1).waitsUntil(10).asks(2, 1);
-            assertThat(story.waitsUntil(13).hears(2, Answer.Outcome.REFUSED, reason).broken())
+            Story story =
+                    cutOff().at(3).fault(KILL, AGENT, "", 1).waitsUntil(10).asks(2, 1);
+            assertThat(story.waitsUntil(13)
+                            .hears(2, Answer.Outcome.REFUSED, reason)
+                            .broken())
                     .isEqualTo(reason == Reason.AGENT_CHANGED ? List.of() : List.of("cut_off"));
         }
     }
 
     @Test
     void theTableMayChangeOnlyJustAfterAFaultOfTheSite() {
-        assertThat(cutOff().fault(PAUSE, FORWARDER, "", 4).at(7).delivers().broken()).isEmpty();
-        assertThat(cutOff().fault(PAUSE, FORWARDER, "", 4).at(12).delivers().broken()).containsExactly("cut_off");
+        assertThat(cutOff().fault(PAUSE, FORWARDER, "", 4).at(7).delivers().broken())
+                .isEmpty();
+        assertThat(cutOff().fault(PAUSE, FORWARDER, "", 4).at(12).delivers().broken())
+                .containsExactly("cut_off");
     }
 
     @Test

@@ -114,8 +114,13 @@ class RefusalTest {
             if (asked) {
                 story.asks(2, 4).hears(2, REFUSED, BUDGET);
             }
-            story.at(41).skips(2).budget(1_200).shows(story.delivery().setWhole(true),
-                    holds(1, 1, 400, BUDGET).setNumber(3), holds(4, 2, 400, BUDGET).setNumber(3));
+            story.at(41)
+                    .skips(2)
+                    .budget(1_200)
+                    .shows(
+                            story.delivery().setWhole(true),
+                            holds(1, 1, 400, BUDGET).setNumber(3),
+                            holds(4, 2, 400, BUDGET).setNumber(3));
             assertThat(story.waitsUntil(44).refuses(14, 3).broken()).isEqualTo(asked ? List.of() : List.of("priority"));
         }
     }
@@ -126,11 +131,23 @@ class RefusalTest {
             Story story = new Story().budget(800).at(1).joins(3, 1, 400).at(10);
             story.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(1);
             story.header.getNetworkBuilder().addDevicesBuilder().setName("box").addCodecs("h264");
-            story.header.getNetworkBuilder().getChannelsBuilder(0).getTiersBuilder(1).setCodec("h264");
-            story.header.getNetworkBuilder().getChannelsBuilder(0).getTiersBuilderList().forEach(tier -> tier.setHeight(720));
+            story.header
+                    .getNetworkBuilder()
+                    .getChannelsBuilder(0)
+                    .getTiersBuilder(1)
+                    .setCodec("h264");
+            story.header
+                    .getNetworkBuilder()
+                    .getChannelsBuilder(0)
+                    .getTiersBuilderList()
+                    .forEach(tier -> tier.setHeight(720));
             story.device = "box";
             story.refuses(2, 1).device = "tv";
-            assertThat(story.at(11).budget(budgetKbps).delivers().joins(4, 2, 400).broken())
+            assertThat(story.at(11)
+                            .budget(budgetKbps)
+                            .delivers()
+                            .joins(4, 2, 400)
+                            .broken())
                     .isEqualTo(budgetKbps == 10_000 ? List.of() : List.of("priority"));
         }
     }

@@ -61,7 +61,8 @@ final class Refusals {
 
     /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
     private long keptKbps(int priority, PassedOver state) {
-        return Stream.concat(claims.stream().map(Claim::request), hidden.stream().map(Hidden::request))
+        return Stream.concat(
+                        claims.stream().map(Claim::request), hidden.stream().map(Hidden::request))
                 .filter(request -> request.viewer().priority() < priority)
                 .mapToLong(request -> lowestKbps(request, state))
                 .filter(kbps -> kbps <= state.budgetKbps())
@@ -166,7 +167,12 @@ final class Refusals {
     /** Uplink alone. A group too many would make every other request look like a taking of its room. */
     private static long floorWithKbps(Refused request, PassedOver state) {
         return state.occupancy()
-                .costWithKbps(Squeeze.EVERYONE, request.viewer(), request.channel(), lowestKbps(request, state), Integer.MAX_VALUE);
+                .costWithKbps(
+                        Squeeze.EVERYONE,
+                        request.viewer(),
+                        request.channel(),
+                        lowestKbps(request, state),
+                        Integer.MAX_VALUE);
     }
 
     /** In the present catalog, which may be newer than the refusal. */

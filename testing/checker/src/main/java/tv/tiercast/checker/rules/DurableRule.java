@@ -134,7 +134,8 @@ final class DurableRule implements PromiseRule {
     private boolean isKnownToAgent(ReplayedViewer viewer, long endUs) {
         long lastHeardUs =
                 viewer.heard().stream().mapToLong(Place::sinceUs).max().orElse(Long.MIN_VALUE);
-        boolean silent = viewer.hasAskedToLeave() || viewer.link().between(endUs - SETTLE_US, endUs).missedAll();
+        boolean silent = viewer.hasAskedToLeave()
+                || viewer.link().between(endUs - SETTLE_US, endUs).missedAll();
         long fromUs = viewer.hasAskedToLeave() ? lastHeardUs : Math.max(lastHeardUs, endUs - 4 * SETTLE_US);
         return !silent || !site.outages().any(fromUs, endUs, span -> span.hits(Fault.Target.AGENT));
     }

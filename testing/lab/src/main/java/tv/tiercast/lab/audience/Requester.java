@@ -27,10 +27,9 @@ final class Requester implements SessionHost, Runnable {
     private static final long LINGER_US = 5_000_000;
     private static final int LEAVE = 0;
 
-    final ViewerSession session;
-
     private final SimViewer viewer;
     private final String device;
+    private ViewerSession session;
     private @Nullable Wish open;
     private @Nullable Deque<Wish> waiting;
     private boolean sent;
@@ -52,6 +51,14 @@ final class Requester implements SessionHost, Runnable {
         this.device = profile.device();
         this.wantedChannel = profile.channel();
         this.session = new ViewerSession(ticket, device, this);
+    }
+
+    ViewerSession session() {
+        return session;
+    }
+
+    void useTicket(Ticket ticket) {
+        session = new ViewerSession(ticket, device, this);
     }
 
     int channel() {

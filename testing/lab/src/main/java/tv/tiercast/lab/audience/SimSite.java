@@ -1,5 +1,6 @@
 package tv.tiercast.lab.audience;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +15,10 @@ import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.summary.DeliveryTable;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
 
 /** One site as the lab plays it: its viewers, what its forwarder delivers to them, and its true uplink. */
 final class SimSite {
@@ -37,6 +40,7 @@ final class SimSite {
     private final List<@Nullable SimViewer> viewers;
 
     private final DeliveryTable.Observer observer = this::onHolding;
+    private long lastExpiryS = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
     SimSite(AudienceLane lane, int number, SiteKey key, AgentPort port, ForwarderWatch watch) {
         this.lane = lane;
@@ -116,9 +120,17 @@ final class SimSite {
         lane.record(event);
     }
 
+    /** Each outlasts the one before it, and the run. */
+    Ticket renewedTicket(long id, Priority priority) {
+        return ticket(id, priority, ++lastExpiryS);
+    }
+
+    private Ticket ticket(long id, Priority priority, long expiresS) {
+        return key.issue(id, priority, expiresS, lane.population.port(id));
+    }
+
     private SimViewer add(ViewerProfile profile) {
-        SimViewer viewer = new SimViewer(
-                this, profile, key.issue(profile.id(), profile.priority(), 0, lane.population.port(profile.id())));
+        SimViewer viewer = new SimViewer(this, profile, ticket(profile.id(), profile.priority(), 0));
         viewers.add(viewer);
         return viewer;
     }

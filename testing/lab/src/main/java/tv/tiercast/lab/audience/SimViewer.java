@@ -45,7 +45,7 @@ final class SimViewer {
     private final boolean sharesLine;
     private final ViewerLink link;
     private final Requester requester;
-    private final ViewerSession session;
+    private ViewerSession session;
     private final long[] trail = ReportTrail.create();
     private KnownAgents agents;
     // It sits behind a NAT, which lets in only its agent, and for a while the others that it last wrote to.
@@ -76,7 +76,7 @@ final class SimViewer {
         this.link = profile.link();
         this.agents = site.agents;
         this.requester = new Requester(this, ticket, profile);
-        this.session = requester.session;
+        this.session = requester.session();
     }
 
     /** Whether it still wants a picture. */
@@ -99,6 +99,16 @@ final class SimViewer {
     void tune(int channel, long dueUs) {
         if (present && !isAsleep() && channel != channel()) {
             requester.tune(channel, dueUs);
+        }
+    }
+
+    /** As a Java player does it, with a new session. One that sleeps, or waits for an answer, keeps its ticket. */
+    void renewTicket() {
+        long dueUs = site.lane.pacer.dueUs();
+        if (!isAsleep() && !session.busy() && site.lane.mayAsk(dueUs)) {
+            requester.useTicket(site.renewedTicket(id, Priorities.ofRank(rank)));
+            session = requester.session();
+            requester.tune(channel(), dueUs);
         }
     }
 

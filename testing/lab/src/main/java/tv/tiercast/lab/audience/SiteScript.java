@@ -35,6 +35,8 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
             audience.schedule(event);
             if (action instanceof Action.Sleep sleep) {
                 at(event.atS(), () -> putToSleep(sleep.share(), event.untilS()));
+            } else if (action instanceof Action.Renew renew) {
+                at(event.atS(), () -> renewTickets(renew.share()));
             } else if (action instanceof Action.LastMile || action instanceof Action.DelayReports) {
                 at(event.atS(), () -> setConditions(event.atS()));
                 at(event.untilS(), () -> setConditions(event.untilS()));
@@ -85,6 +87,10 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
                 .filter(viewer -> lane.random.nextDouble() < share && viewer.fallAsleep())
                 .toList();
         at(untilS, () -> sleepers.forEach(SimViewer::wakeToZap));
+    }
+
+    private void renewTickets(double share) {
+        viewers().filter(viewer -> lane.random.nextDouble() < share).toList().forEach(SimViewer::renewTicket);
     }
 
     private void setConditions(double nowS) {

@@ -100,6 +100,14 @@ public sealed interface Action {
         }
     }
 
+    /** That share of the viewers gets a new ticket, and asks with it for the channel that it is on. */
+    record Renew(SiteSet sites, double share) implements OnSites {
+        @Override
+        public Renew at(SiteSet others) {
+            return new Renew(others, share);
+        }
+    }
+
     record CutOff(SiteSet sites) implements OnSites {
         @Override
         public CutOff at(SiteSet others) {

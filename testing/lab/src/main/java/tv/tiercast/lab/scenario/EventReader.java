@@ -49,6 +49,7 @@ final class EventReader {
         kind("depart", event -> flow(event, Way.DEPART, 1), "sites", "share", "over_s", "priority", "channel");
         kind("delay_reports", this::delayReports, "sites", "devices", "by_s");
         kind("sleep", event -> new Action.Sleep(sites(event), event.number("share", 1, 0, 1)), "sites", "share");
+        kind("renew", event -> new Action.Renew(sites(event), event.number("share", 1, 0, 1)), "sites", "share");
         kind("kill", this::kill, "node", "disk", "silent");
         kind("pause", event -> new Action.Pause(node(event), event.bool("clock_stops", false)), "node", "clock_stops");
         kind("isolate", this::isolate, "node", "from", "one_way", "deaf");

@@ -19,5 +19,11 @@ public enum Mix {
     /** Budgets are ample, and what agents and controllers send each other stalls again and again. */
     STALLS,
     /** Reports and the way to the controllers are steadily slow, and links' readings wobble. Nothing fails. */
-    SLOW
+    SLOW,
+    /** After the faults and a flapping link, nothing changes for the longest hold, but for a wobble of the readings. */
+    STEADY,
+    /** Tiers come in two codecs, and devices differ in what they play. */
+    CODECS,
+    /** Viewers renew their tickets, often just before or after a fault. */
+    RENEWALS
 }

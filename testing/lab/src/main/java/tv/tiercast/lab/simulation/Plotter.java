@@ -30,6 +30,9 @@ public final class Plotter {
     /** Of the slow mix. It leaves time for delays to tell, and for a hold of 30 s. */
     private static final int SLOW_RUN_S = 100;
 
+    /** Of the steady mix. It leaves time for the longest hold after the last fault. */
+    private static final int STEADY_RUN_S = 165;
+
     private final Mix mix;
     private final Script script;
     private final SplittableRandom random;
@@ -131,6 +134,8 @@ public final class Plotter {
             }
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
             case FALLBACK -> FallbackTraps.addSome(script);
+            case RENEWALS -> Traps.addRenewals(script);
+            case STEADY -> Traps.addFlapsAndWobbles(script, STEADY_RUN_S);
             default -> {}
         }
         if (twists.stream().anyMatch(Twist::losesHistory)) {
@@ -150,19 +155,23 @@ public final class Plotter {
 
     private LadderShape ladders() {
         if (mix == Mix.STALLS) {
-            return new LadderShape(0, script.one(4, 3, 3, 2));
+            return new LadderShape(0, script.one(4, 3, 3, 2), 0);
         }
-        return new LadderShape(script.one(0, 0, 0b1110, random.nextInt(32)), script.one(4, 4, 3, 2, 2, 1));
+        return new LadderShape(
+                script.one(0, 0, 0b1110, random.nextInt(32)),
+                script.one(4, 4, 3, 2, 2, 1),
+                mix == Mix.CODECS ? script.one(0b10, 0b101, 0b1010, 0b10110) : 0);
     }
 
     private String fleet(long seed) {
-        boolean lengthy = longOutage || mix == Mix.LONG || mix == Mix.SLOW;
+        boolean steady = mix == Mix.STEADY;
+        boolean lengthy = longOutage || mix == Mix.LONG || mix == Mix.SLOW || steady;
         boolean stalls = mix == Mix.STALLS;
         boolean large = !lengthy && !stalls && random.nextInt(40) == 0;
         int viewers = large ? random.nextInt(200, 700) : stalls ? random.nextInt(20, 60) : random.nextInt(6, 30);
         int channels = large ? script.one(60, 400) : stalls ? script.one(2, 5) : script.one(2, 5, 12, 60);
         int zapsPerHour = lengthy || large
-                ? 20
+                ? (steady ? 0 : 20)
                 : switch (mix) {
                     case TIGHT -> script.one(400, 1_500, 3_000, 6_000);
                     case STALLS -> script.one(50, 100, 200);
@@ -206,13 +215,13 @@ public final class Plotter {
                 uplinkMbps,
                 mix == Mix.LINES ? ", screens_per_line: 3" : "",
                 channels,
-                stalls ? "cellular" : script.one("wifi", "fiber"),
-                stalls ? "cellular" : script.one("cellular", "fiber"),
+                stalls ? "cellular" : steady ? "fiber" : script.one("wifi", "fiber"),
+                stalls ? "cellular" : steady ? "fiber" : script.one("cellular", "fiber"),
                 mix == Mix.LINES ? script.one("wifi", "cellular") : "fiber",
                 zapsPerHour,
-                script.one(0, 30, 200),
-                script.one(0.0, 0.01, 0.2),
-                script.one(0.0, 0.02, 0.3),
+                steady ? 0 : script.one(0, 30, 200),
+                steady ? 0.0 : script.one(0.0, 0.01, 0.2),
+                steady ? 0.0 : script.one(0.0, 0.02, 0.3),
                 script.one(0.0, 0.0, 0.3),
                 script.one(0.0, 0.002, 0.05));
     }
@@ -226,6 +235,7 @@ public final class Plotter {
             case LONG -> LONG_RUN_S;
             case STALLS -> STALLS_RUN_S;
             case SLOW -> SLOW_RUN_S;
+            case STEADY -> STEADY_RUN_S;
             default -> DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0);
         };
     }

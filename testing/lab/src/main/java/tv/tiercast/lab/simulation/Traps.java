@@ -5,6 +5,8 @@ package tv.tiercast.lab.simulation;
  * draws almost never make them, and so would not notice if the safeguard were missing.
  */
 final class Traps {
+    private static final String LINK_CUT = "budget, by: link, to_share_of_need: ";
+
     private final Script script;
 
     private Traps(Script script) {
@@ -101,13 +103,32 @@ final class Traps {
                 script.moment(),
                 "delay_reports, devices: " + script.one("all", "tv", "phone") + ", by_s: "
                         + script.one(0.01, 1.2, 2.0, 3.0));
-        String cut = "budget, by: link, to_share_of_need: ";
-        script.add(20, cut + script.one(0.3, 0.6) + ", for_s: 4, every_s: 16, times: " + script.one(1, 2));
-        double share = script.one(0.5, 0.8, 1.1, 2.0);
-        for (int atS = 41; atS < durationS; atS += script.random.nextInt(1, 10)) {
-            script.add(atS, cut + Script.round(share * script.random.nextDouble(0.997, 1.003)));
-        }
+        script.add(20, LINK_CUT + script.one(0.3, 0.6) + ", for_s: 4, every_s: 16, times: " + script.one(1, 2));
+        addWobbles(script, 41, durationS);
         script.add(script.random.nextInt(45, 80), "last_mile, devices: tv, scale: " + script.one(0.003, 0.02, 1.0));
+    }
+
+    static void addRenewals(Script script) {
+        for (int left = script.random.nextInt(1, 5); left > 0; left--) {
+            double atS = script.moment();
+            script.add(atS, "renew, sites: " + script.someSites() + ", share: " + script.one(0.2, 1.0));
+            if (script.random.nextBoolean()) {
+                script.add(atS + script.spread(0.001, 3), script.length(), "kill, node: " + script.agent());
+            }
+        }
+    }
+
+    /** Up to three dips, which earn up to the longest hold. */
+    static void addFlapsAndWobbles(Script script, int durationS) {
+        script.add(1, LINK_CUT + script.one(0.1, 0.3) + ", for_s: 2, every_s: 8, times: " + script.one(1, 2, 3));
+        addWobbles(script, Script.DURATION_S, durationS);
+    }
+
+    private static void addWobbles(Script script, int fromS, int untilS) {
+        double share = script.one(0.5, 0.8, 1.1, 2.0);
+        for (int atS = fromS; atS < untilS; atS += script.random.nextInt(1, 10)) {
+            script.add(atS, LINK_CUT + Script.round(share * script.random.nextDouble(0.997, 1.003)));
+        }
     }
 
     /** Viewers have been lowered for their links, and then both of a site's nodes forget it. */

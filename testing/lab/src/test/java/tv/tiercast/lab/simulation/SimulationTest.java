@@ -27,7 +27,16 @@ class SimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FALLBACK, 20", "UNHEARD, 10", "STALLS, 4", "RESTORE, 20"})
+    @CsvSource({
+        "FALLBACK, 20",
+        "UNHEARD, 10",
+        "STALLS, 4",
+        "RESTORE, 20",
+        "SLOW, 3",
+        "STEADY, 3",
+        "CODECS, 10",
+        "RENEWALS, 10"
+    })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         assertThat(Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {}).failures())
                 .isEmpty();
