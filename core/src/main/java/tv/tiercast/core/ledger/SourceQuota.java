@@ -47,7 +47,7 @@ public final class SourceQuota {
             if (!added.getWithdrawn() && !isLive(budget, added) && live >= quota.mostLive) {
                 return "the site already has " + quota.mostLive + " live " + quota.kind;
             }
-            if (isNew && quota.count(others) >= REMEMBERED_PER_LIVE * quota.mostLive) {
+            if (isNew && quota.count(others) >= (long) REMEMBERED_PER_LIVE * quota.mostLive) {
                 return "within a day, the site has had " + quota.kind + " from " + REMEMBERED_PER_LIVE * quota.mostLive
                         + " sources; use the name of one of those";
             }
