@@ -58,8 +58,6 @@ public final class LinkFilter extends ReportWindow {
     /** The second before a report, and what its date may be off by. */
     private static final long REPORT_COVERS_MS = 1_200;
 
-    private static final long LONE_LOSS_AGE_MS = MAX_AGE_MS - 500;
-
     private static final int OVERFLOW_LOSS_PPM = 20_000;
     private static final int HEAVY_LOSS_PPM = 4_000;
     private static final int MAX_SPARE_TWENTIETHS = 16;
@@ -284,14 +282,6 @@ public final class LinkFilter extends ReportWindow {
         return false;
     }
 
-    /**
-     * Whether the neighbours may not have had their turn to report the same loss. Two reports span such a turn. A slow
-     * viewer's lone one counts at the last survey for which it is fresh.
-     */
-    private boolean isLossNew(int count, long nowMs) {
-        return count == 1 && showsLoss(1) && !(isSlow() && nowMs - measuredMs(0) >= LONE_LOSS_AGE_MS);
-    }
-
     boolean showsOverflow(int reports) {
         return anyHas(reports, OVERFLOW);
     }
@@ -322,7 +312,7 @@ public final class LinkFilter extends ReportWindow {
             double offerKbps = corroborated(ladderKbps, offerKbps(count), count);
             return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), 0, count) | (count == 1 ? LinkState.THIN : 0);
         }
-        if (isStarved(count, ladderKbps[0], nowMs) && (has(0, CAPACITY) || !isLossNew(count, nowMs))) {
+        if (isStarved(count, ladderKbps[0], nowMs)) {
             // This channel's lowest tier is no ground for a tier of the viewer's next channel.
             return LinkState.of(
                     snap(ladderKbps, mostKbps(count)), 0, mostKbps(count) < ladderKbps[0] ? LinkState.UNPROVEN : 0);
@@ -331,7 +321,7 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
         }
         boolean onFormerTier = measuredMs(0) < cell(DROPPED_MS) + 1000;
-        int lossPpm = upstream || onFormerTier || isLossNew(count, nowMs) ? 0 : leastLossPpm(count);
+        int lossPpm = upstream || onFormerTier ? 0 : leastLossPpm(count);
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
             return LinkState.of(snap(ladderKbps, tierKbps() - 1), 0, LinkState.LOSSY);
         }

@@ -1,5 +1,7 @@
 package tv.tiercast.core.link;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
 /**
  * Turns the {@link LinkFilter}s of one site into {@link LinkState}s. For each digest, call {@link #begin}, then
  * {@link #count} for every admitted viewer, then {@link #survey} for each, then {@link #oldestMeasurementMs}.
@@ -8,7 +10,13 @@ package tv.tiercast.core.link;
  * that most of a channel or a site shares.
  */
 public final class LinkSurvey {
+    private static final int WHOLE_SITE = 0;
+
     private final LossCensus census = new LossCensus();
+    private final LossWitnesses witnesses = new LossWitnesses();
+    /** By channel, when its loss was last shared. A slow viewer's report of that outlives its neighbours'. */
+    private final Int2LongOpenHashMap sharedUntilMs = new Int2LongOpenHashMap(0);
+
     private long nowMs = Long.MIN_VALUE / 2;
     private long aheadMs;
     private long oldestMs;
@@ -37,7 +45,12 @@ public final class LinkSurvey {
         this.aheadMs = aheadMs;
         countedMs = servedMs;
         servedMs = 0;
+        if (census.isSharedBySite()) {
+            sharedUntilMs.put(WHOLE_SITE, nowMs);
+        }
+        census.forEachSharing(channel -> sharedUntilMs.put(channel, nowMs));
         census.clear();
+        witnesses.clear();
         this.nowMs = nowMs;
         oldestMs = nowMs;
     }
@@ -46,7 +59,12 @@ public final class LinkSurvey {
     public void count(LinkFilter viewer, int channel, int presentKbps) {
         int fresh = viewer.count(nowMs);
         if (fresh > 0 && presentKbps > 0) {
-            census.count(channel, viewer.showsLoss(fresh));
+            boolean lossy = viewer.showsLoss(fresh);
+            census.count(channel, lossy);
+            if (!lossy) {
+                witnesses.add(channel, nowMs - viewer.measuredMs(0));
+                witnesses.add(WHOLE_SITE, nowMs - viewer.measuredMs(0));
+            }
         }
     }
 
@@ -59,13 +77,27 @@ public final class LinkSurvey {
     public int survey(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps) {
         int fresh = viewer.countForSurvey(nowMs, aheadMs);
         boolean lossy = viewer.showsLoss(fresh);
-        boolean shared = lossy && census.isShared(channel);
+        boolean shared = lossy && mayBeShared(viewer, channel, fresh);
         boolean doubted = nowMs - doubtedUntilMs <= LinkFilter.WINDOW_MS
                 && (lossy || viewer.showsOverflow(fresh))
                 && viewer.liesWithin(doubtedFromMs, doubtedUntilMs, fresh);
         oldestMs = Math.min(oldestMs, shared ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
         return viewer.timeSilence(
                 viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs), fresh, countedMs);
+    }
+
+    private boolean mayBeShared(LinkFilter viewer, int channel, int fresh) {
+        long untilMs = Math.max(
+                sharedUntilMs.getOrDefault(channel, Long.MIN_VALUE),
+                sharedUntilMs.getOrDefault(WHOLE_SITE, Long.MIN_VALUE));
+        if (census.isShared(channel) || (fresh < 3 && viewer.isEnough(fresh) && viewer.measuredMs(0) < untilMs)) {
+            return true;
+        }
+        // Two reports span a turn of all the neighbours. A lone one may be the first to tell of what they all suffer.
+        long ageMs = nowMs - viewer.measuredMs(0);
+        return fresh == 1
+                && viewer.isEnough(fresh)
+                && census.mayBeShared(channel, witnesses.since(channel, ageMs), witnesses.since(WHOLE_SITE, ageMs));
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

@@ -31,6 +31,17 @@ public final class LossCensus {
         return isShared(site) || isShared(byChannel.get(channel));
     }
 
+    /** Whether it would be, if all but so many viewers of the channel, and of the site, lost packets. */
+    boolean mayBeShared(int channel, int cleanOfChannel, int cleanOfSite) {
+        return isShared(allLossyBut(site, cleanOfSite))
+                || isShared(allLossyBut(byChannel.get(channel), cleanOfChannel));
+    }
+
+    private static long allLossyBut(long count, int clean) {
+        long viewers = count % LOSSY;
+        return viewers + (viewers - clean) * LOSSY;
+    }
+
     boolean isSharedBySite() {
         return isShared(site);
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Reason;
 
-/** Eight viewers report each at its own moment. From the twentieth second, some of them lose 2% of their packets. */
+/** Eight viewers report each at its own moment. From the twentieth second, some of them lose 2% of their packets for 20 s. */
 class LinkSurveyTest {
     private static final int[] LADDER = {600, 6000};
     private static final long LOSS_FROM_MS = 20_000;
@@ -27,7 +27,7 @@ class LinkSurveyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 0", "1000, 1600", "2000, 0", "3000, 0", "4000, 0"})
+    @CsvSource({"1000, 0", "1000, 1600", "1000, 2600", "1000, 3000", "2000, 0", "3000, 0", "4000, 0"})
     void aViewersOwnLossStillCounts(long everyMs, long lateMs) {
         assertThat(firstBlameMs(1, everyMs, lateMs, nowMs -> true) - LOSS_FROM_MS)
                 .isBetween(0L, 6_500L);
@@ -43,11 +43,11 @@ class LinkSurveyTest {
     /** When a state first had loss in it; -1 if none had. */
     private long firstBlameMs(int lossy, long everyMs, long lateMs, LongPredicate surveys) {
         viewers.forEach(viewer -> viewer.moved(0, 6000, Reason.REQUESTED, 0));
-        for (long nowMs = 5_000; nowMs < 40_000; nowMs += 25) {
+        for (long nowMs = 5_000; nowMs < 55_000; nowMs += 25) {
             long measuredMs = nowMs - lateMs;
             for (int i = 0; i < viewers.size(); i++) {
                 if (measuredMs % everyMs == i * everyMs / viewers.size()) {
-                    int lossPpm = i < lossy && measuredMs >= LOSS_FROM_MS ? 20_000 : 0;
+                    int lossPpm = i < lossy && measuredMs >= LOSS_FROM_MS && measuredMs < 2 * LOSS_FROM_MS ? 20_000 : 0;
                     viewers.get(i).report(measuredMs, nowMs, 50_000, ABSENT, lossPpm, 0);
                 }
             }
