@@ -313,6 +313,20 @@ class DeclarationTest {
     }
 
     @Test
+    void oneThatLeavesTheFigureAloneMakesNoBudgetPendingAtACutOffSite() {
+        cluster.declare(0, 0, declaration(1, CUT_KBPS));
+        cluster.run(1000);
+        cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+
+        cluster.declare(0, 0, declaration(2, CUT_KBPS));
+        assertThat(cluster.<Boolean>read(0, 0, site -> site.contact().budgetPending()))
+                .isFalse();
+        cluster.declare(0, 0, declaration(3, CUT_KBPS - 1));
+        assertThat(cluster.<Boolean>read(0, 0, site -> site.contact().budgetPending()))
+                .isTrue();
+    }
+
+    @Test
     void badOnesAreRefusedWithTheCause() {
         assertThat(cluster.declare(0, 99, declaration(1, 1)).getError()).contains("site 99");
         assertThat(cluster.declare(0, 0, declaration(1, 1).setSource("")).getState())

@@ -246,7 +246,7 @@ public final class ReplicatedSite implements SiteView {
                 isConnected(),
                 contact.silentMs(host.nowMs()),
                 contact.installedVersion(),
-                log.isOwned() && contact.savedVersion() < log.budgetVersion(),
+                log.isOwned() && contact.savedVersion() < log.figureVersion(),
                 contact.forwarderDown(),
                 contact.sentBytes(),
                 contact.sentKbps());

@@ -26,6 +26,7 @@ public final class SiteLog {
     private Ledger ledger;
     private long logIndex;
     private long budgetVersion;
+    private long figureVersion;
     private long mendId;
     private long generation;
 
@@ -37,6 +38,7 @@ public final class SiteLog {
         ledger = Ledger.fromSnapshot(image.getLedger());
         logIndex = image.getLogIndex();
         budgetVersion = image.getBudgetVersion();
+        figureVersion = image.getFigureVersion() == 0 ? budgetVersion : image.getFigureVersion();
         mendId = image.getMendId();
         generation = image.getGeneration();
         lineage.load(image);
@@ -78,6 +80,9 @@ public final class SiteLog {
         }
         if (record.hasBudget() || step.hasAdopted()) {
             budgetVersion = record.getVersion();
+            if (step.hasAdopted() || ledger.budgetKbps() != Budgets.effectiveKbps(budgetBefore)) {
+                figureVersion = budgetVersion;
+            }
             declared.add(budgetBefore, ledger.budget(), record.getWallMs());
         }
         mendId = Math.max(mendId, record.getMendId());
@@ -96,6 +101,7 @@ public final class SiteLog {
                 .setLogIndex(logIndex)
                 .setLedger(ledger.snapshot())
                 .setBudgetVersion(budgetVersion)
+                .setFigureVersion(figureVersion)
                 .setMendId(mendId)
                 .setGeneration(generation)
                 .addAllDeclared(declared.all())
@@ -114,6 +120,11 @@ public final class SiteLog {
     /** The version from which the ledger has had its present budget. */
     long budgetVersion() {
         return budgetVersion;
+    }
+
+    /** The last record that changed the budget's figure, which a renewal or a refusal does not. */
+    long figureVersion() {
+        return figureVersion;
     }
 
     /** The link monitor's reading, as committed. */
