@@ -15,3 +15,5 @@ The tester proposed a warning for any later line with many separators. That woul
 **A first rule was wrong both ways.** It only counted separators. The `decision-fixes` tester, a model, showed that it refused a two-line postal address (`two-line-cell-refused`), and missed ditto marks in rows that leave out an empty last cell (`ditto-marks-drop-rows`). `TableTest.dittoMarksAreToldFromAnAddressOfTwoLines` has both.
 
 **A second rule was too narrow.** It asked for both marks in one column. The model tester `tester-edges` lost rows to marks in two columns, and to three marks in a row (`ditto-marks-in-two-columns-drop-sites`). The columns no longer matter, and two marks in one row are refused too if that leaves the row short. `TableTest.dittoMarksInAnyColumnsSwallowNothing` shows it, and `aNoteThatBeginsOrEndsOddlyIsNoDittoMark` has the honest cases.
+
+**Judging by the marks was not enough.** The model tester `tester-lead-fixes` closed a ditto mark with an inch mark, and put a space beside one. A cell is now also refused if one of its later lines has numbers in two of the table's required columns. The postal address, which defeated the first count of separators, has no such numbers.

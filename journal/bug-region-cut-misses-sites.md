@@ -12,6 +12,6 @@
 
 **Cost.** Regions that differ only in spaces or punctuation are now one, in a running configuration too.
 
-The `decision-fixes` tester, a model, found that the first fix kept only ASCII digits apart (`region-cut-hits-other-region`). It now keeps those of any script. It also merged `Ward I/II` with `Ward III`, so a gap between two Roman numerals stays too. I did not keep every gap between letters, since `North East` and `Northeast` are the same slip that this fix is for.
+The `decision-fixes` tester, a model, found that the first fix kept only ASCII digits apart (`region-cut-hits-other-region`). It now keeps those of any script. It also merged `Ward I/II` with `Ward III`, so a gap between two Roman numerals stays too. That parted `U.S.V.I.` from `USVI`, as the model tester `tester-lead-fixes` found, so initials are joined first. I did not keep every gap between letters, since `North East` and `Northeast` are the same slip that this fix is for.
 
 The model tester `tester-edges` saw that a ditto mark passed as a region, so that the cut of the region above it missed that site. It is now refused with its line (`NetworkFileTest.aDittoMarkIsNoRegion`).

@@ -1,5 +1,6 @@
 package tv.tiercast.config.table;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.TextFile;
@@ -24,16 +26,20 @@ public final class Table {
     private static final int MAX_COLUMNS = 1000;
     private static final int MAX_TITLE_ROWS = 20;
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
+    private static final CharMatcher BLANKS = CharMatcher.anyOf(" \u00A0");
+    private static final Pattern NUMBER = Pattern.compile("\\d[\\d.,-]*");
 
     private record Header(char separator, long line, List<String> columns, List<String> missing) {}
 
     private final Path file;
     private final String text;
+    private final List<String> required;
     private final Header header;
 
     private Table(Path file, String text, Headings headings) {
         this.file = file;
         this.text = text;
+        this.required = headings.required();
         this.header = findHeader(headings);
     }
 
@@ -90,15 +96,15 @@ public final class Table {
         String separator = String.valueOf(header.separator());
         for (int column = 0; column < record.getFieldCount(); column++) {
             List<String> lines = Splitter.onPattern("\\R").splitToList(record.getField(column));
-            String first = lines.get(0);
-            String last = lines.get(lines.size() - 1);
+            String first = BLANKS.trimFrom(lines.get(0));
+            String last = BLANKS.trimFrom(lines.get(lines.size() - 1));
             boolean standAlone =
                     (first.isEmpty() || first.startsWith(separator)) && (last.isEmpty() || last.endsWith(separator));
             boolean swallows = lines.size() > 1
                     ? lines.stream().anyMatch(line -> line.contains(separator))
                             && (column == 0 || !(first + last).isEmpty())
                     : !first.isEmpty() && record.getFieldCount() < columns().size();
-            if (standAlone && swallows) {
+            if ((standAlone && swallows) || lines.stream().skip(1).anyMatch(this::looksLikeARow)) {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
@@ -109,8 +115,18 @@ public final class Table {
         }
     }
 
+    /** Every kind of table has at least two required columns of numbers, which no note has in just those places. */
+    private boolean looksLikeARow(String line) {
+        List<String> cells = Splitter.on(header.separator()).trimResults().splitToList(line);
+        return required.stream()
+                        .mapToInt(columns()::indexOf)
+                        .filter(column -> column < cells.size()
+                                && NUMBER.matcher(cells.get(column)).matches())
+                        .count()
+                >= 2;
+    }
+
     private Header findHeader(Headings headings) {
-        List<String> required = headings.required();
         Header best = new Header(',', 1, List.of(), required);
         for (char separator : SEPARATORS) {
             for (CsvRecord record : firstRecords(separator)) {

@@ -221,6 +221,8 @@ class NetworkFileTest extends NetworkFolder {
                 .isEqualTo(Regions.key("ward i - ii"))
                 .isNotEqualTo(Regions.key("Ward III"));
         assertThat(Regions.key("Ward I, II, V")).isNotEqualTo(Regions.key("Ward I/IIV"));
+        assertThat(Stream.of("U.S.V.I.", "U. S. V. I", "USVI").map(Regions::key))
+                .containsOnly("usvi");
         assertThat(Regions.key("Ward III")).isEqualTo(Regions.key("WardIII"));
         assertThat(Regions.key("\u0661-\u0662")).isNotEqualTo(Regions.key("\u0661\u0662"));
     }

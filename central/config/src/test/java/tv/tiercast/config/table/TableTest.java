@@ -99,14 +99,28 @@ class TableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0,1,',Bo\n1,1,Cora,Bob\n2,1,Dune,'\n", "0,1,',','\n1,1,',','\n", "0,1,','\n"})
+    @ValueSource(
+            strings = {
+                "0,1,',Bo\n1,1,Cora,Bob\n2,1,Dune,'\n",
+                "0,1,',','\n1,1,',','\n",
+                "0,1,','\n",
+                "0,1,Acme,' \n1,1,Dune, '\n",
+                "0,1,'old,A\n1,1,Dune,19'\n"
+            })
     void dittoMarksInAnyColumnsSwallowNothing(String rows) throws IOException {
         Table table = withNotes(rows);
         assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0,1,'\nHotel, Leeds\n',Bo\n", "0,1,',4,7,',Bo\n", "0,1,'Leeds,\nUK,'\n", "0,1,''\n"})
+    @ValueSource(
+            strings = {
+                "0,1,'\nHotel, Leeds\n',Bo\n",
+                "0,1,',4,7,',Bo\n",
+                "0,1,'Leeds,\nUK,'\n",
+                "0,1,''\n",
+                "0,1,'Hotel\n12, High Street, Leeds, UK\nLS1'\n"
+            })
     void aNoteThatBeginsOrEndsOddlyIsNoDittoMark(String rows) throws IOException {
         List<Long> lines = new ArrayList<>();
         withNotes(rows).forEach(row -> lines.add(row.line()));
