@@ -144,20 +144,24 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 - [a-call-is-a-hello](a-call-is-a-hello.md): The web port, rule by rule.
 - [a-disk-that-hangs](a-disk-that-hangs.md): A disk that hangs.
 - [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
+- [forced-choices](forced-choices.md): Three known issues that the requirements ask for.
 - [generations](generations.md): One design for restore and recovery.
+- [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
 - [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Two stricter checks that are not in use.
 - [testing-the-fixes](testing-the-fixes.md): What testing the fixes found.
-- [two-seeds-left-open](two-seeds-left-open.md): Two seeds that are left open.
+- [two-seeds-left-open](two-seeds-left-open.md): Three seeds that were left open.
 - [what-a-successor-knows](what-a-successor-knows.md): What a successor knows of a viewer.
 
 The bugs, by name:
 
 - [bug-address-text-ignored](bug-address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
+- [bug-arguments-garbled-without-locale](bug-arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
 - [bug-audit-forgets-budgets-of-removed-site](bug-audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [bug-backup-lacks-confirmed-budgets](bug-backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
-- [bug-bridge-handoff-takes-the-new-tier-back](bug-bridge-handoff-takes-the-new-tier-back.md): A handoff takes the new tier back.
+- [bug-bad-last-batch-passes-for-torn](bug-bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
+- [bug-bridge-handoff-takes-the-new-tier-back](bug-bridge-handoff-takes-the-new-tier-back.md): A handoff took the new tier back.
 - [bug-bridge-hidden-entry-after-adding-source](bug-bridge-hidden-entry-after-adding-source.md): A line kept two groups after a group was given a source.
 - [bug-bridge-join-starved-by-zapping](bug-bridge-join-starved-by-zapping.md): An admitted viewer waited for its group as long as others changed channel.
 - [bug-bridge-keeps-temporary-entry](bug-bridge-keeps-temporary-entry.md): A viewer's own temporary entry was taken for the forwarder's.
@@ -170,10 +174,14 @@ The bugs, by name:
 - [bug-browser-redirect-loop-on-443](bug-browser-redirect-loop-on-443.md): The browser example looped after a takeover on port 443.
 - [bug-browser-two-requests-one-id](bug-browser-two-requests-one-id.md): Two requests had one id, and the second was called admitted.
 - [bug-budget-reported-failed-but-applied](bug-budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
+- [bug-bursty-group-looks-drained](bug-bursty-group-looks-drained.md): A group that came in bursts looked drained.
 - [bug-checker-misdates-slow-records](bug-checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
+- [bug-claim-in-the-margin-blocks](bug-claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
 - [bug-cleared-override-stays](bug-cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
 - [bug-client-keeps-dead-address-of-name](bug-client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
+- [bug-clock-decides-cut-after-restore](bug-clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
 - [bug-clock-set-back-stays-pending](bug-clock-set-back-stays-pending.md): A request from a clock that was set back stayed pending.
+- [bug-cmcd-player-on-its-own-track-is-lowered](bug-cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
 - [bug-cmcd-raises-viewer-past-its-link](bug-cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
 - [bug-cmcd-set-ups-flood-during-outage](bug-cmcd-set-ups-flood-during-outage.md): The CMCD set-ups made ever more calls while the agent was away.
 - [bug-collector-pause-costs-the-site](bug-collector-pause-costs-the-site.md): Needless takeovers.
@@ -184,6 +192,7 @@ The bugs, by name:
 - [bug-cut-off-controller-confirms-rollback](bug-cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
 - [bug-cut-off-controller-says-in-force](bug-cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.
 - [bug-cut-parks-for-a-weak-link](bug-cut-parks-for-a-weak-link.md): A cut parks neighbours for one viewer's weak link.
+- [bug-damaged-log-darkens-sites](bug-damaged-log-darkens-sites.md): One bad byte in a forwarder's log darkened all its sites.
 - [bug-dark-boxes-block-the-agent](bug-dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
 - [bug-data-folders-are-world-readable](bug-data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [bug-departed-viewers-fill-the-site](bug-departed-viewers-fill-the-site.md): Viewers that had left filled the site.
@@ -197,6 +206,10 @@ The bugs, by name:
 - [bug-export-to-full-disk-succeeds](bug-export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [bug-failed-sync-read-as-saved](bug-failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
 - [bug-fenced-standbys-ledger-adopted](bug-fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
+- [bug-first-swap-guesses-the-skew](bug-first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
+- [bug-flood-locks-out-api-callers](bug-flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
+- [bug-flushed-rules-let-a-query-out](bug-flushed-rules-let-a-query-out.md): A query could leave while the firewall was reloaded.
+- [bug-forgotten-source-takes-late-cut](bug-forgotten-source-takes-late-cut.md): A late cut took effect once 64 other sources had come and gone.
 - [bug-founders-old-disk-splits-cluster](bug-founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
 - [bug-full-site-calls-new-joins-too-old](bug-full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
 - [bug-full-site-keeps-reading](bug-full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
@@ -205,10 +218,13 @@ The bugs, by name:
 - [bug-grouped-number-read-as-fraction](bug-grouped-number-read-as-fraction.md): `25.000` in a viewer table was read as 25 kbit/s.
 - [bug-half-emoji-kills-every-controller](bug-half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
 - [bug-hls-example-leaves-its-tier](bug-hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
+- [bug-hls-example-measures-the-pace](bug-hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
+- [bug-holds-stand-still](bug-holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
 - [bug-hung-disk-stops-moving-shard](bug-hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
 - [bug-hung-forwarder-disk-looks-healthy](bug-hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
 - [bug-interrupted-add-cannot-be-repeated](bug-interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
 - [bug-interrupted-renewal-wedges-keys](bug-interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
+- [bug-invented-addresses-at-a-bridge](bug-invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
 - [bug-jitter-never-raises](bug-jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [bug-join-after-a-pause-ignores-report](bug-join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [bug-k1-fallback-lost](bug-k1-fallback-lost.md): A fallback that viewers have heard can be lost.
@@ -217,23 +233,34 @@ The bugs, by name:
 - [bug-k27-unheard-site-does-not-refuse](bug-k27-unheard-site-does-not-refuse.md): A site that hears its controllers, but is not heard, did not refuse.
 - [bug-k28-nobody-stands-in](bug-k28-nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
 - [bug-k4-recover-loses-settings](bug-k4-recover-loses-settings.md): A recovery lost settings that the sites knew.
+- [bug-k40-leader-dies-during-move](bug-k40-leader-dies-during-move.md): A shard that loses its leader while it is moved.
+- [bug-k45-retry-changes-reason](bug-k45-retry-changes-reason.md): A retry got another reason from the next agent.
 - [bug-k47-remade-token-inherits-sequence](bug-k47-remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
 - [bug-k48-sampled-preview-parks-viewer](bug-k48-sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
 - [bug-k5-restore-after-agents-restart](bug-k5-restore-after-agents-restart.md): A restore lost newer channels and sites.
+- [bug-k50-retired-key-and-restart](bug-k50-retired-key-and-restart.md): A restart ended the sessions of members on a retired key.
 - [bug-k6-restore-revives-keys-and-viewers](bug-k6-restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
+- [bug-k61-raced-copy](bug-k61-raced-copy.md): A raced copy of a datagram drew a viewer's assignments away.
+- [bug-k9-roll-back-skips-fallback](bug-k9-roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
 - [bug-large-backup-cannot-be-restored](bug-large-backup-cannot-be-restored.md): A large backup could not be restored.
+- [bug-large-lane-unmeasured-after-takeover](bug-large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
 - [bug-late-reporter-never-lowered](bug-late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [bug-late-web-report-raises](bug-late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [bug-later-restore-revokes-kept-token](bug-later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
+- [bug-left-above-its-link](bug-left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
 - [bug-listed-controller-stops-expiries](bug-listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [bug-listener-throw-hangs-every-viewer](bug-listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
-- [bug-lone-restored-controller-never-serves](bug-lone-restored-controller-never-serves.md): A controller restored without all others waits for them.
+- [bug-lone-restored-controller-never-serves](bug-lone-restored-controller-never-serves.md): A controller restored without all others waited for them.
+- [bug-lost-answer-sends-change-twice](bug-lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
+- [bug-lost-disk-drops-stopped-monitors-reading](bug-lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
+- [bug-lost-fallback-number-reused](bug-lost-fallback-number-reused.md): A record reused the number of a lost fallback.
 - [bug-lowered-for-an-equal](bug-lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [bug-lowered-share-commits-for-ever](bug-lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [bug-m3u-entry-dropped-unnamed](bug-m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [bug-many-shards-lose-quorum-to-reads](bug-many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
+- [bug-monitor-counts-the-upload-shaper](bug-monitor-counts-the-upload-shaper.md): A site that uploaded more than it watched had the wrong shaper counted.
 - [bug-monitor-exempt-tv-counted-as-shaped](bug-monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
-- [bug-monitor-mirrored-tv-counted-as-shaped](bug-monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV is counted as shaped.
+- [bug-monitor-mirrored-tv-counted-as-shaped](bug-monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV was counted as shaped, and a dead redirect as no limit.
 - [bug-monitor-two-overwrite-each-other](bug-monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
 - [bug-move-to-another-forwarder-never-settles](bug-move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
@@ -243,9 +270,14 @@ The bugs, by name:
 - [bug-old-disk-ended-reading](bug-old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [bug-old-disk-never-catches-up](bug-old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
 - [bug-old-disk-revives-replaced-monitor](bug-old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
+- [bug-old-forwarder-disk-overspends](bug-old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
+- [bug-old-rotation-voids-hand-back](bug-old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
+- [bug-one-fast-controller-expires-tickets](bug-one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
+- [bug-open-gop-h264-splice](bug-open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
 - [bug-open-quote-drops-table-rows](bug-open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
 - [bug-overload-refuses-critical-for-basic](bug-overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [bug-owner-cut-from-viewers-drops-them](bug-owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
+- [bug-parked-beside-a-recovered-link](bug-parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
 - [bug-parked-for-a-weak-link](bug-parked-for-a-weak-link.md): One viewer's weak link parked others.
 - [bug-parked-to-resume-an-equal](bug-parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.
 - [bug-pause-ends-cut-early](bug-pause-ends-cut-early.md): After a pause, a timed cut ended early.
@@ -256,12 +288,14 @@ The bugs, by name:
 - [bug-planner-not-fixed](bug-planner-not-fixed.md): Known faults of the planner that were weighed and left.
 - [bug-priority-change-ends-loss-hold](bug-priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [bug-priority-flood-empties-audit](bug-priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
+- [bug-proxy-keeps-aborted-waits](bug-proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
 - [bug-python-example-dies-offline](bug-python-example-dies-offline.md): The Python example died when its box had no address.
 - [bug-python-example-stalls-without-name-server](bug-python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
 - [bug-raised-share-misses-standing-reading](bug-raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
 - [bug-reading-keeps-old-tv-share](bug-reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
 - [bug-recover-forks-ledger](bug-recover-forks-ledger.md): A recovery forked a site's ledger.
 - [bug-recover-parks-viewers](bug-recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
+- [bug-recovery-forgets-its-generation](bug-recovery-forgets-its-generation.md): A recovery's generation was lost if every controller died.
 - [bug-redundancy-alert-blames-healthy-controllers](bug-redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.
 - [bug-refused-budget-takes-effect](bug-refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
 - [bug-refused-withdrawal-takes-effect](bug-refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
@@ -278,9 +312,11 @@ The bugs, by name:
 - [bug-restore-drops-repeated-revocation](bug-restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [bug-restore-loses-confirmed-withdrawal](bug-restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
 - [bug-restore-revives-withdrawn-budget](bug-restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
+- [bug-restore-revives-withdrawn-reading](bug-restore-revives-withdrawn-reading.md): A reading that was withdrawn after a restore came back.
 - [bug-restore-revokes-tokens-late](bug-restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
 - [bug-restore-shrinks-uplink-parks-viewers](bug-restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
-- [bug-restore-undoes-applied-uplink](bug-restore-undoes-applied-uplink.md): A network that was applied after a restore left the history.
+- [bug-restore-undoes-applied-uplink](bug-restore-undoes-applied-uplink.md): A network that was applied after a restore was undone, or undid too much.
+- [bug-restore-undoes-change-made-during-upgrade](bug-restore-undoes-change-made-during-upgrade.md): A restore undid an uplink that a controller of 0.4.0 had changed.
 - [bug-restored-cluster-forgets-revoked-certificate](bug-restored-cluster-forgets-revoked-certificate.md): A restored cluster forgot a revoked certificate at its next restart.
 - [bug-restored-cluster-says-not-watching](bug-restored-cluster-says-not-watching.md): A restored cluster called a watching viewer `not_watching`.
 - [bug-restored-cluster-takes-unheard-site-for-empty](bug-restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
@@ -290,27 +326,36 @@ The bugs, by name:
 - [bug-revoked-controller-collects-tokens](bug-revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
 - [bug-revoked-controller-goes-on-answering](bug-revoked-controller-goes-on-answering.md): A revoked controller went on answering.
 - [bug-revoked-owner-keeps-web-players](bug-revoked-owner-keeps-web-players.md): A revoked owner kept its web players.
+- [bug-revoked-token-at-cut-off-controller](bug-revoked-token-at-cut-off-controller.md): A revoked token still reads at a controller that has not heard of it.
 - [bug-revoked-token-finishes-held-call](bug-revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
 - [bug-revoked-viewer-still-joins](bug-revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
 - [bug-run-passes-though-nobody-is-raised](bug-run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [bug-safe-to-restart-on-old-news](bug-safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
 - [bug-second-restore-parks-viewers](bug-second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
+- [bug-second-restore-undoes-revocation](bug-second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
 - [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
+- [bug-shared-loss-blamed-on-viewers](bug-shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
 - [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [bug-slow-disks-block-withdrawals](bug-slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [bug-slow-follower-probed](bug-slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
+- [bug-slow-leader-shows-as-no-quorum](bug-slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
 - [bug-slow-round-trip-raises-nobody](bug-slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
 - [bug-slow-uploads-hang-the-agent](bug-slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
 - [bug-snmp-cut-waits-for-a-walk](bug-snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
 - [bug-snmp-name-with-nul-or-accent](bug-snmp-name-with-nul-or-accent.md): An `ifName` with a NUL or an accent was said not to exist.
 - [bug-snmp-sixteen-members-too-big](bug-snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
-- [bug-socket-hears-of-expiry-that-never-was](bug-socket-hears-of-expiry-that-never-was.md): A socket player that never watched hears that its session expired.
+- [bug-socket-hears-of-expiry-that-never-was](bug-socket-hears-of-expiry-that-never-was.md): A socket player that never watched heard that its session had expired.
 - [bug-socket-misses-expiry](bug-socket-misses-expiry.md): A socket was never told that its session had expired.
 - [bug-stale-reading-after-partition](bug-stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
+- [bug-stale-standby-overspends](bug-stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
 - [bug-stand-in-names-no-standby](bug-stand-in-names-no-standby.md): A stand-in named no standby.
 - [bug-standby-lost-after-partition](bug-standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
+- [bug-step-to-an-unplayable-tier](bug-step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [bug-stranded-viewer-expires](bug-stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
+- [bug-surfing-reversals](bug-surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
+- [bug-swinging-link-keeps-viewers-low](bug-swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.
 - [bug-takeover-calls-old-address](bug-takeover-calls-old-address.md): A new owner called a viewer at its old address.
+- [bug-takeover-crowns-the-old-ticket](bug-takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
 - [bug-takeover-undoes-renewal](bug-takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
 - [bug-ticket-secret-in-the-clear](bug-ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
 - [bug-timely-readings-dropped-as-late](bug-timely-readings-dropped-as-late.md): Timely readings were dropped as late.
@@ -324,21 +369,31 @@ The bugs, by name:
 - [bug-tv-share-change-parks-unpreviewed](bug-tv-share-change-parks-unpreviewed.md): `config apply` parked viewers after a preview that moved nobody.
 - [bug-two-late-raises](bug-two-late-raises.md): Two late raises whose fixes had lacked tests.
 - [bug-two-tickets-flap-a-neighbour](bug-two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
+- [bug-unchanged-budget-shown-as-pending](bug-unchanged-budget-shown-as-pending.md): A call that changed no budget raised `budget_pending`.
 - [bug-uncommitted-cut-parks-viewers](bug-uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
-- [bug-undated-web-reports-are-dropped-silently](bug-undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never count.
+- [bug-unconfirmed-handoff-stops-the-picture](bug-unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.
+- [bug-undated-web-reports-are-dropped-silently](bug-undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never counted.
+- [bug-unheard-site-has-no-stand-in](bug-unheard-site-has-no-stand-in.md): Nobody stood in at a site that heard but was not heard.
 - [bug-unhosted-site-looks-ok](bug-unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
+- [bug-unnumbered-withdrawal-misses-a-cut](bug-unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
 - [bug-unplanned-requests-are-never-refused](bug-unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [bug-unplayable-for-max-groups](bug-unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
 - [bug-unsaved-forwarder-called-safe](bug-unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
+- [bug-unsettled-join-is-never-called-off](bug-unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
 - [bug-unspent-claim-blocks-all](bug-unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
 - [bug-upgrade-counted-as-recovery](bug-upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
+- [bug-viewer-bounces-off-a-lone-owner](bug-viewer-bounces-off-a-lone-owner.md): A viewer went to and fro between a stand-in and an owner that heard nobody.
+- [bug-viewer-message-stops-agent](bug-viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
+- [bug-viewers-cannot-reach-their-agent](bug-viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
 - [bug-web-players-use-up-the-descriptors](bug-web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
-- [bug-what-players-still-suffer](bug-what-players-still-suffer.md): Three faults of players that stay.
+- [bug-what-players-still-suffer](bug-what-players-still-suffer.md): Faults of players and their clocks that stay.
 - [bug-why-blames-a-line-without-evidence](bug-why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [bug-why-calls-web-viewer-untold](bug-why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
 - [bug-withdrawal-across-releases-answers-wrongly](bug-withdrawal-across-releases-answers-wrongly.md): A withdrawal of 0.4.0 was confirmed and ignored.
+- [bug-withdrawal-finds-nothing-yet-ends-cut](bug-withdrawal-finds-nothing-yet-ends-cut.md): A withdrawal said that it had found nothing, and then ended a cut.
 - [bug-withdrawn-change-old-address](bug-withdrawn-change-old-address.md): A withdrawn change of channel gave a whole group its old address back.
 - [bug-withdrawn-reading-returns](bug-withdrawn-reading-returns.md): A withdrawn reading came back after a forwarder's restart.
+- [bug-wobble-counts-as-recovery](bug-wobble-counts-as-recovery.md): A tick of 10 kbit/s counted as a recovery.
 - [bug-wrong-agent-clock-judges-tickets](bug-wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
 - [bug-wrong-clock-blocks-cuts](bug-wrong-clock-blocks-cuts.md): One fast clock silenced a source.
 
