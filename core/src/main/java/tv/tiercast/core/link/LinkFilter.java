@@ -392,13 +392,17 @@ public final class LinkFilter extends ReportWindow {
                 Math.min(least / HEADROOM, is(YIELDED_FOR_BUDGET) ? get(YIELDED_KBPS) : 0));
     }
 
-    /** A lone report may be inflated, as by a cached segment, so it is good for one step up, and only if no other is to be had. */
+    /**
+     * A lone report may be inflated, as by a cached segment, so it is good for one step up, and only if no other is to be had.
+     * One that a slow path has left alone counts as two, or each lost report would cost the viewer its place in a plan.
+     */
     private double corroborated(int[] ladderKbps, double offerKbps, int count) {
         if (count > 1) {
             return offerKbps;
         }
         boolean step = isEnough(count) && measuredMs(0) > cell(RAISED_MS);
-        return Math.min(offerKbps, Math.max(get(YIELDED_KBPS), step ? next(ladderKbps) : tierKbps()));
+        int stepKbps = Math.max(get(YIELDED_KBPS), step ? next(ladderKbps) : tierKbps());
+        return Math.min(offerKbps, Math.max(stepKbps, isLeftAlone() ? kbps(0) / THIN_HEADROOM : 0));
     }
 
     /** Reports below this are blips. The best may be inflated, unless the others are too low for the tier held. */

@@ -36,6 +36,8 @@ abstract class ReportWindow extends PackedRow {
     private static final Column ARRIVAL_AGE_MS = LAYOUT.add(13);
     /** At the last survey, only delays kept the window from holding three reports. */
     private static final Column CUT_SHORT = LAYOUT.add(1);
+    /** At the last survey, only its being dated ahead left a punctual viewer with a lone report. */
+    private static final Column LEFT_ALONE = LAYOUT.add(1);
 
     ReportWindow(long[] cells, int at) {
         super(cells, at);
@@ -73,6 +75,7 @@ abstract class ReportWindow extends PackedRow {
         int count = count(datedMs);
         long delayMs = aheadMs + get(ARRIVAL_AGE_MS);
         set(CUT_SHORT, count < 3 && delayMs > HARMLESS_DELAY_MS && count(datedMs - delayMs) >= 3);
+        set(LEFT_ALONE, count == 1 && get(ARRIVAL_AGE_MS) <= HARMLESS_DELAY_MS && count(datedMs - aheadMs) > 1);
         return count;
     }
 
@@ -100,6 +103,11 @@ abstract class ReportWindow extends PackedRow {
     /** Whether so many fresh reports are enough to move the viewer. They are if no more can be had. */
     final boolean isEnough(int count) {
         return count >= 3 || isSlow() || is(CUT_SHORT);
+    }
+
+    /** Whether a lone report would have had a fellow, were the site's path to its leader not slow. */
+    final boolean isLeftAlone() {
+        return is(LEFT_ALONE) && !isSlow();
     }
 
     final boolean isSlow() {

@@ -167,6 +167,31 @@ class LinkFilterTest {
     }
 
     @Test
+    void oneLostReportBehindASlowPathCostsNoRaise() {
+        for (long nowMs = 1000; nowMs <= 5000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, 10_000, ABSENT, 0, 0);
+        }
+
+        assertThat(LinkState.ceilingKbps(state(filter, 800, 6900))).isEqualTo(4500);
+        survey.begin(6900 + 1150, 1150);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 800))).isEqualTo(4500);
+        assertThat(survey.oldestMeasurementMs()).isEqualTo(5000);
+    }
+
+    @Test
+    void aSlowPathLendsNoTrustToAFirstReportOrASlowViewers() {
+        filter.report(1000, 1000, 10_000, ABSENT, 0, 0);
+        survey.begin(1000 + 1150, 1150);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 800))).isLessThan(1500);
+
+        for (long nowMs = 3000; nowMs <= 9000; nowMs += 2000) {
+            filter.report(nowMs, nowMs, 10_000, ABSENT, 0, 0);
+        }
+        survey.begin(10_000 + 1150, 1150);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 800))).isEqualTo(1500);
+    }
+
+    @Test
     void aSlowViewersOneStepIsNotItsGoalAndDoesNotLapse() {
         int state = LinkState.NONE;
         for (long nowMs = 0; nowMs <= 60_000; nowMs += 500) {
