@@ -95,6 +95,7 @@ final class ScriptedControllers {
     final Set<Refusal> localRefusals = new HashSet<>();
     SiteSnapshot adopted;
     int attaches;
+    int mendCopies;
 
     final Loop loop;
     final LongSupplier wallMs;
@@ -172,6 +173,7 @@ final class ScriptedControllers {
     }
 
     private void onMessage(Link link, FromSite message) {
+        mendCopies += message.hasMend() ? 1 : 0;
         if (message.hasAdopt()) {
             adopted = message.getAdopt();
         }

@@ -69,6 +69,11 @@ final class ControllerEchoes {
         return readMs >= sentMs;
     }
 
+    /** How old the newest frame is that the controller has said it has; 0 if it has never said. */
+    long lagMs() {
+        return readMs == 0 ? 0 : clock.nowMs() - readMs;
+    }
+
     /** Of the link's newest echo, with the time that it spent in either side's queues. */
     long roundTripMs() {
         return roundTripMs;

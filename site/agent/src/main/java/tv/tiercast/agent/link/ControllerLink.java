@@ -25,6 +25,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     /** A controller speaks every 100 ms, and TCP repeats a lost segment after 200 ms or more. */
     private static final long STALL_MS = 250;
 
+    /** Longer than a heartbeat, its echo and a usual round trip take together. */
+    private static final long BEHIND_MS = 500;
+
     final Address address;
     final ControllerEchoes echoes;
     private final Controllers controllers;
@@ -57,6 +60,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     public boolean takesDigests() {
         Link link = link();
         return link != null && link.queuedBytes() < CONGESTED_BYTES;
+    }
+
+    /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
+    public boolean stillHolds(long sentMs) {
+        return sentMs >= openedMs && !echoes.hasRead(sentMs) && echoes.lagMs() > BEHIND_MS;
     }
 
     void handBack(SealedCatalog catalog) {

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.site;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.fallback.SiteFallback;
 import tv.tiercast.agent.gate.InstallBacklog;
@@ -16,7 +18,8 @@ import tv.tiercast.protocol.site.SiteKeys;
 
 /**
  * Carries one site's questions to its shard's leader until they are answered. It sends them all again at once when the
- * route changes, and through another replica when an answer is late.
+ * route changes, and through another replica when an answer is late. No copy queues behind an unread one, where it could
+ * only add to the work of a controller that is already behind.
  */
 final class LeaderClient {
     private static final long LONGEST_HEDGE_MS = 1_000;
@@ -34,7 +37,11 @@ final class LeaderClient {
     private final Digests digests;
     private final SiteFallback fallback;
     private final MendCopies mendCopies = new MendCopies();
+    /** When each link last carried a mend or a repeat. */
+    private final Map<ControllerLink, Long> copiedMs = new LinkedHashMap<>(4);
+
     private ShardRoute.@Nullable Route route;
+    private boolean repeatDue;
     private long sentSeq;
     private long mendSinceMs = NEVER;
     private long overCapacitySinceMs = NEVER;
@@ -156,10 +163,17 @@ final class LeaderClient {
         }
         wasFallingBack = fallingBack;
         sendDigest(shard, way.relay() ? way.link() : null, relay, forwarderDown, nowMs);
-        if (late && relay != null) {
+        if (late && relay != null && takesCopy(relay)) {
             ask(shard, relay, true, true, nowMs);
         }
-        ask(shard, way.link(), way.relay(), rerouted || (late && (relay == null || hedges > 1)), nowMs);
+        repeatDue |= rerouted;
+        boolean again = (repeatDue || (late && (relay == null || hedges > 1))) && takesCopy(way.link());
+        repeatDue &= !again;
+        ask(shard, way.link(), way.relay(), again, nowMs);
+    }
+
+    private boolean takesCopy(ControllerLink link) {
+        return !link.stillHolds(copiedMs.getOrDefault(link, Long.MIN_VALUE));
     }
 
     private void sendDigest(
@@ -205,6 +219,10 @@ final class LeaderClient {
             message.setMend(mend.toBuilder().setLinkAssumed(digests.isCapacityAssumed()));
         }
         link.send(message.build());
+        if (again || withMend) {
+            copiedMs.keySet().retainAll(shard.replicas());
+            copiedMs.put(link, nowMs);
+        }
         sentSeq = audience.lastSeq();
         catchUpDue = false;
     }
