@@ -2,6 +2,7 @@ package tv.tiercast.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Groups;
@@ -390,6 +392,31 @@ class MendTest {
         cluster.run(1_000);
 
         assertThat(agent.received).noneMatch(message -> message.getPassedOnCount() > 0);
+    }
+
+    @Test
+    void aCutIsNotPassedOnBehindANewerWordOfItsSourceThatAwaitsItsCommit() {
+        cluster.controllers.forEach(machine -> machine.disk().setSyncTime(Duration.ofMillis(200)));
+
+        var unused = cluster.send(0, 0, TestCluster.declaration(2, TestCluster.BASE_KBPS));
+        cluster.run(20);
+        var late = cluster.send(0, 0, TestCluster.declaration(1, CUT_KBPS));
+
+        assertThat(cluster.await(late).get(0).getState()).isEqualTo(DeclarationOutcome.State.SUPERSEDED);
+        assertThat(agent.received).noneMatch(message -> message.getPassedOnCount() > 0);
+    }
+
+    @Test
+    void aCutIsPassedOnBehindAnOlderWordOrAnotherSources() {
+        cluster.controllers.forEach(machine -> machine.disk().setSyncTime(Duration.ofMillis(200)));
+
+        var unused = cluster.send(0, 0, TestCluster.declaration(1, TestCluster.BASE_KBPS));
+        unused = cluster.send(0, 0, TestCluster.declaration(3, TestCluster.BASE_KBPS).setSource("other"));
+        cluster.run(20);
+        unused = cluster.send(0, 0, TestCluster.declaration(2, CUT_KBPS));
+        cluster.run(20);
+
+        assertThat(agent.received).anyMatch(message -> message.getPassedOnCount() > 0);
     }
 
     @Test

@@ -102,6 +102,12 @@ final class HeldDeclarations {
         return next;
     }
 
+    /** Whether this would be its source's word once the budget has taken all that are held. */
+    boolean wouldStand(Declaration declaration, Budget budget) {
+        Declaration standing = Budgets.find(addTo(budget), declaration.getSource());
+        return standing != null && isSame(standing, declaration);
+    }
+
     /** The site's own ledger has replaced ours, so the versions that were noted belong to another history. */
     void onAdopted() {
         held.forEach(one -> one.version = 0);

@@ -94,7 +94,8 @@ public final class ReplicatedSite implements SiteView {
         // Without a quorum the cut may never be committed, and the site would have fallen back for nothing.
         if (isConnected()
                 && host.hasQuorum()
-                && Budgets.effectiveKbps(Budgets.take(ledger().budget(), declaration)) < ledger().loadKbps()) {
+                && Budgets.effectiveKbps(Budgets.take(ledger().budget(), declaration)) < ledger().loadKbps()
+                && declarations.wouldStand(declaration, ledger().budget())) {
             ToSite.Builder cut = ToSite.newBuilder().setSite(id()).addPassedOn(declaration);
             session.feed.send(cut.build());
             claims.tellStandbys(cut);
