@@ -14,6 +14,8 @@ public final class SiteClock {
 
     private static final long STALL_MS = 250;
     private static final long CATCH_UP_MS = 150;
+    /** A loop reads its sockets between two ticks, but one long task can fill all of that time. */
+    private static final int CATCH_UP_TICKS = 2;
 
     private final Loop loop;
     private final LongSupplier ownWallMs;
@@ -22,6 +24,7 @@ public final class SiteClock {
     private final ToldTime told = new ToldTime();
     private long tickedMs = ORIGIN_MS;
     private long wokeMs;
+    private int ticksToCatchUp;
     private long sleptUntilMs;
 
     public SiteClock(Platform platform, Loop loop) {
@@ -56,8 +59,10 @@ public final class SiteClock {
     public long tick() {
         long nowMs = nowMs();
         sleptUntilMs();
+        ticksToCatchUp = Math.max(0, ticksToCatchUp - 1);
         if (nowMs - tickedMs > STALL_MS) {
             wokeMs = nowMs;
+            ticksToCatchUp = CATCH_UP_TICKS;
         }
         tickedMs = nowMs;
         return nowMs;
@@ -81,6 +86,6 @@ public final class SiteClock {
 
     /** After a pause, the others' silence says nothing until we have read what waits in our sockets. */
     public boolean catchingUp(long nowMs) {
-        return nowMs - tickedMs > STALL_MS || nowMs - wokeMs < CATCH_UP_MS;
+        return nowMs - tickedMs > STALL_MS || nowMs - wokeMs < CATCH_UP_MS || ticksToCatchUp > 0;
     }
 }

@@ -32,6 +32,19 @@ class HearingTest implements ForwarderLink.Listener {
         assertThat(hearing.inTouch()).isFalse();
     }
 
+    @Test
+    void oneLongTaskAfterAStallDoesNotUseUpThatTime() {
+        lookAfter(10);
+        lookAfter(10);
+
+        lookAfter(2_000);
+        lookAfter(200);
+        assertThat(hearing.inTouch()).isTrue();
+
+        lookAfter(200);
+        assertThat(hearing.inTouch()).isFalse();
+    }
+
     private void lookAfter(long ms) {
         world.runFor(Duration.ofMillis(ms));
         hearing.look(shard, forwarder, clock.tick());
