@@ -258,6 +258,8 @@ public final class Installer {
         if (version <= backlog.installed().version()) {
             if (applied.hasFallback() && version == backlog.installed().version()) {
                 follow(applied.getFallback());
+            } else if (epoch == 0 && inStep() && backlog.trust() != TableTrust.WITNESSED) {
+                readTable(0); // the owner may have vouched for it, which only the table says
             }
             return;
         }
