@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -55,6 +56,20 @@ class PriorityChangeTest {
         rig.run(4_000);
         rule(null);
         assertThat(held()).isEqualTo(STANDARD);
+    }
+
+    @Test
+    void anOverrideIsNotAskedForUntilTheViewersChannelIsBack() {
+        viewer.tune(130);
+        int asked = rig.controllers.settled.size();
+        rule(CRITICAL);
+        rig.run(5_000);
+        assertThat(rig.controllers.settled).hasSize(asked);
+
+        rig.controllers.network = BuiltIn.network(130).toBuilder().setVersion(2).build();
+        rig.world.network().resetLinks(rig.agent, rig.cluster);
+        rig.run(2_000);
+        assertThat(held()).isEqualTo(CRITICAL);
     }
 
     @Test

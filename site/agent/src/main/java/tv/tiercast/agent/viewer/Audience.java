@@ -41,7 +41,7 @@ public final class Audience {
                 standbyAnnouncer,
                 keyring,
                 site);
-        priorities = new PriorityKeeper(sessions, queue, keyring);
+        priorities = new PriorityKeeper(sessions, queue, keyring, lane.ladders());
         surveyor = new Surveyor(lane, briefs::repeat);
     }
 

@@ -65,6 +65,16 @@ public final class Ladders {
                 : kbpsByChannelAndDevice[channel][device];
     }
 
+    /** Whether the catalog has no tier of this channel for this device, so that any request would be refused. */
+    boolean rulesOut(int channel, String deviceName) {
+        if (lineup == null) {
+            return false;
+        }
+        Ladder ladder = lineup.ladder(channel);
+        int device = lineup.device(deviceName);
+        return ladder == null || device < 0 || ladder.playable(device) == 0;
+    }
+
     private boolean known(int channel) {
         return channel >= 0 && channel < kbpsByChannel.length;
     }

@@ -20,10 +20,12 @@ final class PriorityKeeper {
     private final Sessions sessions;
     private final AgentRequestQueue queue;
     private final Keyring keyring;
+    private final Ladders ladders;
     private @Nullable PriorityOverrides applied;
     private long checkAtMs = Long.MIN_VALUE;
 
-    PriorityKeeper(Sessions sessions, AgentRequestQueue queue, Keyring keyring) {
+    PriorityKeeper(Sessions sessions, AgentRequestQueue queue, Keyring keyring, Ladders ladders) {
+        this.ladders = ladders;
         this.sessions = sessions;
         this.queue = queue;
         this.keyring = keyring;
@@ -77,6 +79,9 @@ final class PriorityKeeper {
         keyring.members.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
         if (wanted == held && session.strayNumber == 0) {
             return prevailing == null; // or it is looked at again, until one of its tickets goes out of use
+        }
+        if (ladders.rulesOut(ledger.channel(slot), ledger.device(slot))) {
+            return false;
         }
         PendingRequest ask = PendingRequest.newPriority(session, ledger, wanted, nowMs);
         if (queue.makeRoomFor(ask)) {
