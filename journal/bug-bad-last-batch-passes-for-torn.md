@@ -8,13 +8,13 @@
 
 **Fix.** After each sync, and before anything is confirmed, a controller's `Segments` writes an empty batch behind the last. It is not synced, and the next batch overwrites it. The format is the same, so 0.4.0 reads such a log.
 
-Leaving each seal in place lost on reading: a power loss could keep the next batch and not the seal before it, which would read as damage. For the same reason a file's seal is cut off, and that is synced, before the next file is begun.
+Leaving each seal in place lost on reading: a power loss could keep the next batch and not the seal before it, which would read as damage. For the same reason a file's last batch has [its seal in the next file](bug-seal-doubles-a-commit.md).
 A second sync for every commit would close the last gap, at twice the time.
 
 The forwarder's log was sealed too at first. But it ends in a register by which its tables are salvaged, and a bad byte in a sealed register would have cost them all. It keeps its own way.
 
 **What stays.** If a power loss takes the seal, and that very batch is damaged too, the bytes are those of a torn write. `DiskWatch` syncs the seal of a controller's idle log.
 
-**Cost.** One more write of 20 bytes for each batch, and one more sync for each file. A lone controller with such damage now refuses to start, as with any other.
+**Cost.** One more write of 20 bytes for each batch. A lone controller with such damage now refuses to start, as with any other.
 
 **Tests.** `AppendLogTest.aBadByteInTheLastConfirmedWriteIsDamage`. `damageIsReportedOrCostsNothing` no longer allows the last write to be lost. `FailedSyncTest` writes one more record first, so that the sync which fails is still a batch's.

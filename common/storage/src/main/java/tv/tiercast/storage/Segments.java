@@ -37,6 +37,7 @@ final class Segments {
     private Open current;
     private long offset;
     private long end;
+    private @Nullable Segment finished;
 
     // The upkeep loop owns this.
     private final Deque<Segment> full = new ArrayDeque<>();
@@ -81,28 +82,23 @@ final class Segments {
         return start;
     }
 
-    /** Writes a batch and waits until it is durable. */
+    /**
+     * Writes a batch and waits until it is durable. A torn seal with a batch after it would read as damage, so a log with
+     * seals leaves a file only between a batch and its seal, once another of that size would not fit.
+     */
     void write(Batch batch) throws IOException {
-        Open next = spare;
-        if (next == null || offset + batch.fileBytes() <= current.zeroedBytes()) {
-            writeHere(batch);
-            return;
+        if (!seals) {
+            makeRoomFor(batch.fileBytes());
         }
-        Segment finished = new Segment(current.number(), batch.position(), offset);
+        current.file().write(offset, batch.encode(offset));
+        current.file().sync();
+        offset += batch.fileBytes();
+        end = batch.end();
+        retireFinished();
         if (seals) {
-            // A torn seal with a batch after it would read as damage.
-            current.file().truncate(offset);
-            current.file().sync();
+            makeRoomFor(batch.fileBytes());
+            seal();
         }
-        current.file().close();
-        current = next;
-        spare = null;
-        offset = 0;
-        writeHere(batch);
-        upkeep.execute(() -> {
-            full.add(finished);
-            prepare(next.number() + 1, Math.min(LARGEST_BYTES, next.zeroedBytes() * 2));
-        });
     }
 
     /** Writes where the next batch will go, and waits until it is durable. */
@@ -158,13 +154,27 @@ final class Segments {
         }
     }
 
-    private void writeHere(Batch batch) throws IOException {
-        current.file().write(offset, batch.encode(offset));
-        current.file().sync();
-        offset += batch.fileBytes();
-        end = batch.end();
-        if (seals) {
-            seal();
+    private void makeRoomFor(int bytes) throws IOException {
+        Open next = spare;
+        if (next != null && offset + bytes > current.zeroedBytes()) {
+            finished = new Segment(current.number(), end, offset);
+            current.file().close();
+            current = next;
+            spare = null;
+            offset = 0;
+        }
+    }
+
+    /** A file may be dropped only once the next has a durable batch, or a crash could leave the log without a position. */
+    private void retireFinished() {
+        Segment retired = finished;
+        Open successor = current;
+        finished = null;
+        if (retired != null) {
+            upkeep.execute(() -> {
+                full.add(retired);
+                prepare(successor.number() + 1, Math.min(LARGEST_BYTES, successor.zeroedBytes() * 2));
+            });
         }
     }
 

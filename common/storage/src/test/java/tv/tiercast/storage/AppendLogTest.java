@@ -107,6 +107,40 @@ class AppendLogTest {
     }
 
     @Test
+    void aWriteTakesOneSyncEvenWhereAFileEnds() throws IOException {
+        Rig rig = new Rig(1);
+        rig.open();
+        rig.machine.disk().setSyncTime(Duration.ofMillis(100));
+        for (int i = 0; i < 200; i++) {
+            rig.world.runFor(Duration.ofSeconds(1));
+            rig.log.append(new byte[20_000]);
+            rig.world.runFor(Duration.ofMillis(155)); // a simulated sync takes up to one and a half times its length
+
+            assertThat(rig.log.isWaitingForDisk()).isFalse();
+        }
+        assertThat(rig.disk.list()).hasSizeGreaterThan(5);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void aLogWhoseRecordsAreAllDroppedKeepsItsPosition(long seed) throws IOException {
+        Rig rig = new Rig(seed);
+        rig.open();
+        rig.settle();
+        for (int i = 0; i <= seed % 5; i++) {
+            rig.log.append(new byte[20_000]);
+            rig.settle();
+        }
+        long end = rig.log.end();
+        rig.log.dropBefore(end);
+        rig.settle();
+        rig.machine.powerLoss();
+        rig.open();
+
+        assertThat(rig.log.end()).isEqualTo(end);
+    }
+
+    @Test
     void droppingFreesWholeFilesAndKeepsLaterRecords() throws IOException {
         Rig rig = new Rig(1);
         rig.open();
