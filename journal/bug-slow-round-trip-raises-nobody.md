@@ -21,8 +21,8 @@ Two of 400 fresh seeds then broke `fresh`, since the checker counted that as a r
 So the checker's rule was turned round: it allows the take-back, and now reports the late lowering unless a fault has left the site unsure of what it installed.
 
 **Left.** `starved-controllers-break-priority.py` still fails. Its one run after the fix had 1 finding of `priority`, where the tester's had 6 and 39, and 12 of `durable`: fallbacks that reached the ledger after more than 5 s.
-The three controllers there share a tenth of one core, and a question waits in `ShardInbox` behind older messages. We did not change that.
+The three controllers there share a tenth of one core, which is [too little for any schedule](bug-starved-controllers.md).
 Two of 200 fresh seeds of the `slow` mix (7500030 and 7500181) lower a basic viewer that could have ridden up into an open group. Both have a round trip of 1.6 s, and a fifth or more of their reports lost or late.
-We think that the shortened window held only one report, which raises nobody, but did not trace it.
+The shortened window held only one report, which is [now fixed](bug-one-lost-report-behind-a-slow-path.md).
 
 **Cost.** While a site surveys ahead, two low reports lower a viewer, so it sits out fewer blips.

@@ -41,8 +41,9 @@ With 200 ms syncs the last rule costs 0.2 to 0.6 points of at-goal share. Lettin
 admits viewers to a link that is known to be full. Having the agent learn the delay from expired records was not built: each
 site would pay for one expiry first, and one pause of the agent would look like a slow disk.
 
-With 1,000 ms syncs a channel change still takes 6 to 11 s at p99 in the simulator. Commits then outlast replication's 1 s timer for
-an answer and the 2.5 s limit on a stall; which of them matters was not established.
+With 1,000 ms syncs a channel change still takes 6 to 11 s at p99 in the simulator. We traced that later, when it was 1.9 s at the median and 6.0 s at p99.
+A simulated commit then takes 1 to 3 s. Most requests wait for one, and the slowest for two or three: behind the same viewer's previous request, or behind a fallback's answer that expired
+because its commit was slower than any of late. Neither replication's timer for an answer nor the limit on a stall was the cause, and no promise was broken.
 
 ## What went wrong
 

@@ -411,7 +411,8 @@ class MendTest {
         cluster.controllers.forEach(machine -> machine.disk().setSyncTime(Duration.ofMillis(200)));
 
         var unused = cluster.send(0, 0, TestCluster.declaration(1, TestCluster.BASE_KBPS));
-        unused = cluster.send(0, 0, TestCluster.declaration(3, TestCluster.BASE_KBPS).setSource("other"));
+        unused = cluster.send(
+                0, 0, TestCluster.declaration(3, TestCluster.BASE_KBPS).setSource("other"));
         cluster.run(20);
         unused = cluster.send(0, 0, TestCluster.declaration(2, CUT_KBPS));
         cluster.run(20);

@@ -1,0 +1,56 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Overload may cost time. Each run must keep every promise, and settle every request once it is over. */
+class OverloadedControllersTest {
+    private static final String CUT_AND_RUSH = """
+            duration_s: 24
+            round_trip_ms: 10
+            sites: {count: 4, viewers: 40, uplink_mbps: 60}
+            zaps_per_hour: 300
+            events:
+              - {at_s: 4, do: budget, to_share_of_need: 0.3, by: link, for_s: 5}
+              - {at_s: 5, do: tune, channel: any, share: 0.8, over_s: 1}
+            """;
+
+    @Test
+    void controllersThatRunForATenthOfTheTimeKeepTheirShards() {
+        SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
+                  - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.1, for_s: 18}
+                  - {at_s: 1.1, do: pause, node: all-controllers, for_s: 0.4, every_s: 0.44, times: 40}
+                """);
+
+        assertThat(run.figure("/tune_ms/max")).as("they were overloaded").isGreaterThan(2_000);
+        assertNoFailover(run);
+    }
+
+    @Test
+    void controllersWithATwentiethOfACoreAnswerARushInTime() {
+        SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
+                  - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.05, for_s: 18}
+                """);
+
+        assertThat(run.figure("/tune_ms/max")).isLessThan(2_000);
+        assertNoFailover(run);
+    }
+
+    @Test
+    void restartsOfSuchControllersDelayRequestsOnlyBriefly() {
+        SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
+                  - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.05, for_s: 22}
+                  - {at_s: 4.005, do: kill, node: leader-of-site-0, for_s: 1, every_s: 7, times: 3}
+                """);
+
+        assertThat(run.figure("/tune_ms/max")).isLessThan(2_000);
+        assertThat(run.figure("/failovers/agent_takeovers")).isZero();
+    }
+
+    private static void assertNoFailover(SimulatedRun run) {
+        assertThat(run.figure("/failovers/after_fault")).isZero();
+        assertThat(run.figure("/failovers/unprovoked")).isZero();
+        assertThat(run.figure("/failovers/agent_takeovers")).isZero();
+    }
+}
