@@ -117,7 +117,7 @@ class UplinkDampingTest {
                 .allSatisfy(story -> assertThat(story).hasSizeLessThanOrEqualTo(8));
     }
 
-    /** What has lasted for a hold must be granted, so here no count of moves is right for every course of the dips. */
+    /** What has lasted for a hold must be granted, so these dips may cost more moves. */
     @ParameterizedTest
     @ValueSource(ints = {4, 5, 6})
     void dipsOfChangingDepthAreFollowedUpOnlyAsFarAsAWholeHoldAllows(int seed) {
@@ -152,6 +152,10 @@ class UplinkDampingTest {
 
         assertThat(holdMs).isEqualTo(120_000);
         assertThat(atGoalShare(site)).isEqualTo(atGoalBefore);
+        assertThat(moves.values())
+                .as("a fall and a rise for each of the seven holds that fit into ten minutes")
+                .isNotEmpty()
+                .allSatisfy(story -> assertThat(story).hasSizeLessThanOrEqualTo(14));
     }
 
     @Test
