@@ -219,11 +219,20 @@ public final class Plotter {
                 stalls ? "cellular" : steady ? "fiber" : script.one("cellular", "fiber"),
                 mix == Mix.LINES ? script.one("wifi", "cellular") : "fiber",
                 zapsPerHour,
-                steady ? 0 : script.one(0, 30, 200),
-                steady ? 0.0 : script.one(0.0, 0.01, 0.2),
-                steady ? 0.0 : script.one(0.0, 0.02, 0.3),
+                turnoverPerHour(),
+                shareOfReports(0.01, 0.2),
+                shareOfReports(0.02, 0.3),
                 script.one(0.0, 0.0, 0.3),
                 script.one(0.0, 0.002, 0.05));
+    }
+
+    private int turnoverPerHour() {
+        return mix == Mix.STEADY ? 0 : script.one(0, 30, 200);
+    }
+
+    /** That is lost, or late. */
+    private double shareOfReports(double few, double many) {
+        return mix == Mix.STEADY ? 0 : script.one(0.0, few, many);
     }
 
     private int roundTripMs() {
