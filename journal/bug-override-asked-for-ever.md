@@ -8,4 +8,4 @@
 
 **Cost.** None. Such a viewer kept its old priority meanwhile before, too.
 
-**Test.** `PriorityChangeTest.anOverrideIsNotAskedForUntilTheViewersChannelIsBack`.
+**Test.** `PriorityChangeTest.anOverrideIsNotAskedForUntilTheViewersChannelIsBack`. A script on real processes saw no refusals either before or after, so it showed nothing.

@@ -9,3 +9,5 @@
 **Cost.** One more short answer from the forwarder.
 
 **Test.** `FallbackSafeguardsTest.aStandbyMakesOneOverATableThatTheOwnerHasSinceVouchedFor`. The older test beside it shows that the doubt stays if the owner has not vouched.
+
+On real processes, with the owner paused and the link cut, the standby fell back after 165 ms. Before the fix the table had not changed after 1.5 s. That is one run of each.
