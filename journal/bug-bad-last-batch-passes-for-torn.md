@@ -18,3 +18,5 @@ The forwarder's log was sealed too at first. But it ends in a register by which 
 **Cost.** One more write of 20 bytes for each batch. A lone controller with such damage now refuses to start, as with any other.
 
 **Tests.** `AppendLogTest.aBadByteInTheLastConfirmedWriteIsDamage`. `damageIsReportedOrCostsNothing` no longer allows the last write to be lost. `FailedSyncTest` writes one more record first, so that the sync which fails is still a batch's.
+
+`AppendLogTest.aBadByteInTheLastConfirmedWriteIsDamageAfterAPowerLoss` shows what stays, and is expected to fail.

@@ -17,3 +17,5 @@ The test that showed the bug shared a limit of 15 ms without packets with the te
 **What is left.** Gaps of over 250 ms, and a leave in the forwarder's first two seconds of video. A stream above its declared rate still only raises an alarm. The site cannot mend that by dropping, as the packets have crossed the uplink by then, and planning by measured rates would be a new feature.
 
 **Tests.** `MulticastPlaneTest.aGroupThatDrainsInBurstsCountsAgainstTheLink`, `aSitesFirstLeaveAllowsForBurstsToo` and `aSwapOfATierThatComesInBurstsStillMeetsItsKeyFrame`.
+
+`aGroupThatDrainsInRareBurstsCountsAgainstTheLink` and `aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget` show what is left, and are expected to fail. Each has 7,000 kbit/s on a link of 5,000.

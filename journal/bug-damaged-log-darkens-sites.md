@@ -20,3 +20,5 @@ A log that has rested for 2 s ends with a register in a write of its own. Before
 **What is left.** A touched site is dark until an agent mends it. A damaged length also hides the rest of its write. Damage that no register follows, which is in the last moments before a crash, still costs every site.
 
 **Test.** `DamagedLogTest` flips every byte of a log in turn, and wipes stretches of it.
+
+Its `aFlippedByteDarkensNoSite` and `damageJustBeforeACrashSparesTheOtherSites` show what is left, and are expected to fail.

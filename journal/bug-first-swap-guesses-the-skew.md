@@ -7,3 +7,5 @@
 The same holds for [a swap among unending scene cuts](bug-bridge-swap-with-scene-cuts.md): the new tier's key frame has passed by the time that the old one's shows.
 
 **Test.** `MulticastPlaneTest.aSitesFirstSwapAllowsForATierThatComesVeryEarly` is expected to fail. It used to demand the new tier at 225 ms before the key frame and the old one at 150 ms before it, which no fix could have met. It now demands only the first.
+
+`aRestartKeepsHowEarlyATierComes` shows what a restart forgets, and is expected to fail too.

@@ -12,3 +12,5 @@
 
 **What stays.** The script's budget is for a site without an agent, and was only ever on the two lost disks. Nothing can bring it back, so the script still fails on that half. The command says so before it does anything, and `restore` now prints the same list.
 The survivor was down while the budget was made, and so cannot even tell that there was one.
+
+`RestoredClusterTest.aTokenThatWasMadeAfterTheBackupStillWorks` shows the same loss in a restore, and is expected to fail.

@@ -8,3 +8,5 @@
 This release could save every fallback viewer by viewer as well, which is the cost that [rules for cohorts](rules-for-cohorts.md) removed from the path of a cut. That would help only a roll-back over two releases.
 
 **Test.** None, since it needs the program of 0.3.0.
+
+The same goes for the other fault of that roll-back: 0.3.0 drops a source's next numbered cut if a call without a sequence came before it. No code of this release takes part in either.

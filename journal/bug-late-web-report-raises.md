@@ -17,3 +17,5 @@ Dating a socket's report by the arrival of the one before it was rejected: after
 **Test.** `UndatedReportsTest`, and a script that holds reports up in a relay.
 
 **Cost.** An undated report on a reused connection counts as a period older. A tune over HTTP after a silence of 4 s on one is placed without its undated measurement.
+
+`WebPlayersTest.anUndatedReportThatWaitedAtAProxyIsTooOld` shows the wait at a proxy, and is expected to fail. The age of the samples behind `mtp` has no test, since it is in no input of the agent.

@@ -15,3 +15,5 @@ We weighed putting the monitor's name in the ledger. Every digest, fallback and 
 **What is left.** If every agent restarts as well, nobody has the names, and the first monitor to report replaces the ledger's reading.
 
 **Tests.** `LinkReadingsTest.anAgentHandsAStoppedMonitorsReadingBackToAnEmptyDisk` and `whatAnAgentHandsBackUndoesNothingLater`.
+
+`aStoppedMonitorsReadingOutlastsTheDiskAndAllAgents` shows what is left, and is expected to fail.

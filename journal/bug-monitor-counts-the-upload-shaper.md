@@ -11,3 +11,5 @@ An interface whose speed became unknown while it was up also lost its reading, w
 **Not changed.** A dead monitor's reading stands until it is withdrawn, and raises `monitor_silent`. Nothing at the site tells a link that has recovered from one that has not, so ending the reading would overfill the second. A class that is named and does not exist is read as if none were named, which is refused if the classes differ.
 
 **Tests.** `MonitorIT.whatEntersABridgesUplinkCountsThoughMoreLeavesIt` and `InterfaceGaugeTest`.
+
+Off a bridge the direction is still a guess, since the counters do not say which bytes are TV. `MonitorIT.whatEntersCountsAtASiteThatUploadsMoreThanItWatches` shows a shaper that is passed over, and is expected to fail.

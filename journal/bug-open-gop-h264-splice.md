@@ -15,3 +15,5 @@ Programme information of a tier with other numbers named a program that the play
 **What is left.** The leading B-frames lean on both groups, and cannot be decoded after any splice. A gradual refresh, slice groups and `pic_order_cnt_type` 1 are passed on as before. Raw blocks (I_PCM) in a CAVLC slice lose their alignment if the header's length changes, by reading. Field pictures are handled by the standard's text alone, since x264 makes none, and only ffmpeg's decoder was tried.
 
 **Tests.** `DecodedSpliceIT.openGroupsOfPicturesStayWholeAndInOrder` has its input back, with slices, CAVLC, weights, pyramids and interlacing, and fails at any warning. `RealStreamsTest.anotherTiersProgrammeInformationNamesTheProgramThatThePlayerHas` covers the tables. `VideoIT` has the cut to 30% back, beside the demo's.
+
+`DecodedSpliceIT.aMoveIntoAnOpenGroupLosesNoPicture` and `aMoveIntoAGradualRefreshShowsNoWrongPicture` show what is left, and are expected to fail.

@@ -9,3 +9,4 @@
 After a restore the same holds until one site is in touch: no running node knows of the revocation.
 
 **Test.** `tools/known-bugs/site/revoked-token-reads-at-cut-off-controller.py`.
+`RestoredClusterTest.aTokenThatWasRevokedAfterTheBackupStaysRevoked` shows the restore, and is expected to fail.

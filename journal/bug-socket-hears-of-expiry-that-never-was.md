@@ -16,3 +16,5 @@ We chose the harmless error: the idle page hears that it has no session, which i
 `ConnectedViewerTest.aPlayerThatDoesNotSayWhatItHoldsHearsOfAnExpiryLongPast`. They replace the last part of `aPlayerWhoseSessionIsForgottenHearsThatItHasEnded`, which expected the bug.
 
 **Cost.** Up to 4 MB for a site. After a restart of all its agents, a sleeper without `after` is told 10 s later.
+
+`WebPlayersTest.aSocketThatNeverWatchedHearsOfNoEndFromANewAgent` shows what stays, and is expected to fail. It cannot pass together with the test of the sleeper.

@@ -15,3 +15,5 @@ The tester also proposed a wait of 2.5 s before any standby restores. That only 
 **What is left.** A standby that has not heard the controllers since the cut, or whose controllers are of 0.4.0, restores as before. That is the known issue of the old disk, with the old table in an agent.
 
 **Tests.** `StaleStandbyTest`, and `SiteProtocolTest.aStandbyHearsOfABudgetOnceTheOwnerHasInstalledIt`.
+
+`StaleStandbyTest.itPutsBackNoTableFromBeforeACutThatItNeverHeardOf` shows what is left, and is expected to fail.

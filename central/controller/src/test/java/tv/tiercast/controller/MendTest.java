@@ -24,6 +24,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.testing.KnownBug;
 
 /** What the leader answers a site whose table is behind the ledger. No viewer is measured unless a test says so. */
 class MendTest {
@@ -336,6 +337,36 @@ class MendTest {
         answerTo(unwitnessed(table));
 
         assertThat(ratesOf(agent.ledger)).containsEntry(1L, 800);
+    }
+
+    /** The site delivers the rise, and loses its table before it can say so. */
+    @Test
+    @KnownBug("a rise whose confirmation was lost with the newest table is taken back by the mend")
+    void aLostTableIsMendedToARiseThatOnlyTheSiteKnewToBeInstalled() {
+        agent.installs = true;
+        agent.measures = true;
+        agent.setCeiling(1, 800);
+        cluster.await("the fall", () -> ratesOf(agent.ledger).get(1L) == 800);
+        cluster.run(100);
+        agent.installs = false;
+        agent.setCeiling(1, 2_500);
+        cluster.await("the rise", () -> ratesOf(agent.ledger).get(1L) == 2_500);
+        takeOver();
+
+        answerTo(unwitnessed(new Ledger(0)));
+
+        assertThat(ratesOf(agent.ledger).get(1L)).isEqualTo(2_500);
+    }
+
+    @Test
+    @KnownBug("a site with a lost table cannot show that it never installed a cut, so the mend carries the cut out")
+    void aLostTableIsNotMendedDownToAnEndedCutThatWasNeverInstalled() {
+        cutAndRestore();
+        takeOver();
+
+        answerTo(unwitnessed(new Ledger(0)));
+
+        assertThat(agent.ledger.loadKbps()).isEqualTo(table.loadKbps());
     }
 
     @Test

@@ -32,6 +32,7 @@ import org.snmp4j.smi.UdpAddress;
 import org.snmp4j.smi.Variable;
 import org.snmp4j.smi.VariableBinding;
 import org.snmp4j.transport.DefaultUdpTransportMapping;
+import tv.tiercast.testing.KnownBug;
 
 /** The gauge against a made-up switch on loopback, whose ports are of 100 Mbit/s. */
 class SnmpGaugeTest implements CommandResponder {
@@ -100,6 +101,12 @@ class SnmpGaugeTest implements CommandResponder {
         row(newIndex, "b", UP);
         values.put(IF_NUMBER, new Integer32(9));
         assertThat(gauge.next().kbps()).isEqualTo(200_000);
+    }
+
+    @Test
+    @KnownBug("only new rows are searched before a cut counts, and not those that other interfaces had")
+    void aMemberThatMovesToAnothersRowIsNoCutBeforeAWalkHasEnded() throws Exception {
+        aMemberThatMovesToANewRowIsNoCutBeforeAWalkHasEnded(9);
     }
 
     @Test

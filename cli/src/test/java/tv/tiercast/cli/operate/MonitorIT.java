@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.cli.Distribution;
 import tv.tiercast.cli.Distribution.Command;
+import tv.tiercast.testing.KnownBug;
 
 /** {@code monitor} against a real snmpd on loopback, and against real interfaces in a network namespace. */
 @Tag("linux")
@@ -164,6 +165,17 @@ class MonitorIT {
 
         beside(monitor, "tc qdisc replace dev ifb0 root tbf rate 60mbit burst 64k latency 20ms");
         monitor.says("enters up0 is shaped to 60 Mbit/s");
+    }
+
+    @Test
+    @KnownBug("off a bridge, TV is taken to go the way of most traffic, so the shaper of what enters is passed over")
+    void whatEntersCountsAtASiteThatUploadsMoreThanItWatches() throws Exception {
+        String upload = "; ip addr add 192.0.2.2/24 dev up0; ip route add 239.0.0.0/8 dev up0;"
+                + " bash -c 'head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004'";
+        Command monitor = onOwnNetwork(SHAPED_IFB + upload, "up0");
+        monitor.says("TV may use");
+
+        assertThat(monitor.all()).contains("enters up0 is shaped to 100 Mbit/s");
     }
 
     @Test

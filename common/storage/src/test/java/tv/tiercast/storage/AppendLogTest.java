@@ -21,6 +21,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
+import tv.tiercast.testing.KnownBug;
 
 class AppendLogTest {
     static LongStream seeds() {
@@ -104,6 +105,31 @@ class AppendLogTest {
         rig.settle();
         rig.machine.kill();
         assertThatThrownBy(rig::open).isInstanceOf(DamagedFileException.class);
+    }
+
+    @Test
+    @KnownBug("a power loss can take the seal behind the last write, whose damage then passes for a torn write")
+    void aBadByteInTheLastConfirmedWriteIsDamageAfterAPowerLoss() throws IOException {
+        for (long seed = 0; seed < 20; seed++) {
+            Rig rig = new Rig(seed);
+            rig.open();
+            rig.append(1);
+            rig.world.runUntil("the confirmation", Duration.ofSeconds(1), () -> rig.confirmed == 1);
+            rig.machine.powerLoss();
+            Disk disk = rig.machine.boot().disk(Path.of("data"));
+            for (String name : disk.list()) {
+                try (DiskFile file = disk.open(name)) {
+                    if (file.size() > 0) {
+                        file.write(Batch.HEADER_BYTES, ByteBuffer.wrap(new byte[] {1}));
+                        file.sync();
+                    }
+                }
+            }
+            rig.settle();
+            rig.machine.kill();
+
+            assertThatThrownBy(rig::open, "seed %d", seed).isInstanceOf(DamagedFileException.class);
+        }
     }
 
     @Test

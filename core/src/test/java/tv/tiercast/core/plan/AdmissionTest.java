@@ -8,6 +8,7 @@ import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
@@ -104,6 +105,30 @@ class AdmissionTest {
         assertThat(site.kbps(2)).as("a request that needs no uplink").isEqualTo(2500);
 
         assertThat(site.tune(3, 4, "tv", PREMIUM).getRefusalsList()).isEmpty();
+    }
+
+    /** The site has parked viewers, claims and kept room in turn. */
+    @Test
+    void aChangeIntoAnOpenGroupIsNeverRefused() {
+        SplittableRandom random = new SplittableRandom(1);
+        TestSite site = new TestSite(LINEUP, 5_000);
+        int changes = 0;
+        for (int step = 0; step < 5_000; step++) {
+            if (random.nextInt(10) == 0) {
+                site.budget(random.nextInt(400, 12_000));
+            }
+            int channel = random.nextInt(1, 9);
+            site.tune(random.nextInt(2, 12), channel, "tv", Priority.forNumber(random.nextInt(1, 5)));
+            site.run(random.nextInt(1_000));
+            int host = random.nextInt(site.ledger.size());
+            if (site.ledger.kbps(host) > 0 && site.ledger.viewer(host) != 1) {
+                assertThat(site.tune(1, site.ledger.channel(host), "tv", BASIC).getRefusalsList())
+                        .as("step %d", step)
+                        .isEmpty();
+                changes++;
+            }
+        }
+        assertThat(changes).isGreaterThan(1_000);
     }
 
     @Test

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.KnownBug;
 
 /** What a new owner knows of a viewer must be what the last one knew, or else change nothing. */
 class InheritedFactsTest {
@@ -109,6 +110,25 @@ class InheritedFactsTest {
     }
 
     @Test
+    @KnownBug("a NAT lets in no call of a new owner that its viewer has never written to")
+    void aViewerBehindANatThatHasNotCheckedInHearsTheNewOwner() {
+        viewer.behindNat = true;
+        viewer.checksIn = false;
+        rig.startStandby("standby", SECOND);
+        rig.run(4_000);
+        assertHearsOfAMoveWithinAMinuteOfATakeover();
+    }
+
+    @Test
+    @KnownBug("a viewer behind a NAT does not know the address of an agent that replaces its only one")
+    void aViewerBehindANatHearsTheAgentThatReplacesItsOnlyOne() {
+        viewer.behindNat = true;
+        rig.agent.kill();
+        rig.startStandby("second", SECOND);
+        assertHearsOfAMoveWithinAMinuteOfATakeover();
+    }
+
+    @Test
     void anAgentThatIsToldToTakeALargeSiteFirstHearsOfItsLastViewer() {
         Player last = lowerTheLastOfACrowd();
         rig.startRival("rival", SECOND);
@@ -157,5 +177,17 @@ class InheritedFactsTest {
         rig.controllers.move(1, 800, 0);
         rig.agent.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
+    }
+
+    private void assertHearsOfAMoveWithinAMinuteOfATakeover() {
+        rig.agent.kill();
+        rig.await(
+                "the takeover",
+                20_000,
+                () -> rig.controllers.ledger.owner().getViewerAddress().equals(SECOND.toString()));
+        rig.run(2_000);
+        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.await("the delivery", 2_000, () -> rig.holdings.get(1L).getKbps() == 800);
+        rig.await("the move", 60_000, () -> viewer.assignment.getKbps() == 800);
     }
 }

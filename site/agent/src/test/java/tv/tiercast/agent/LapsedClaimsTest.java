@@ -76,6 +76,18 @@ class LapsedClaimsTest {
         assertThat(link()).isEqualTo(LinkState.LAPSED);
     }
 
+    @Test
+    @KnownBug("a takeover prolongs a silent viewer's claim by up to 5 s")
+    void aClaimLapsesAsSoonWithATakeoverAsWithout() {
+        rig.startStandby("standby", Address.loopback(7501));
+        fallSilent();
+        rig.run(12_500);
+        rig.agent.kill();
+        rig.run(7_000);
+
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
+    }
+
     private void fallSilent() {
         rig.run(5_000);
         viewer.reporting = false;

@@ -9,6 +9,7 @@ import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.KnownBug;
 
 /** A standby misses a new budget, and is the first to reach a forwarder that has lost its disk. */
 class StaleStandbyTest {
@@ -46,6 +47,17 @@ class StaleStandbyTest {
     void itStillPutsBackATableThatFitsTheNewBudget() {
         missBudget(JOIN_KBPS);
         rig.await("the table", 2_000, () -> rig.holdings.containsKey(1L));
+    }
+
+    @Test
+    @KnownBug("a standby that has heard nobody since a cut takes its own table for the last")
+    void itPutsBackNoTableFromBeforeACutThatItNeverHeardOf() {
+        rig.run(5_000);
+        rig.world.network().partition(standby, rig.cluster);
+        missBudget(800);
+        rig.run(2_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
     }
 
     /** Returns what keeps the owner from the forwarder. */

@@ -8,7 +8,11 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -38,6 +42,7 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
+import tv.tiercast.testing.KnownBug;
 
 class WebPlayersTest {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -313,6 +318,39 @@ class WebPlayersTest {
     }
 
     @Test
+    @KnownBug("to a new agent, a socket without `after` that only reports looks like one whose session has expired")
+    void aSocketThatNeverWatchedHearsOfNoEndFromANewAgent() throws Exception {
+        settled("/v1/tune", TUNE);
+        origin = "http://" + site.startAgent(WebSettings.PLAIN);
+        settled("/v1/tune", TUNE);
+        BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        say(reportWithoutNumber(2, 12, inbox), "{'type': 'tune', 'channel': 5, 'device': 'tv'}");
+
+        assertThat(awaitText(inbox, "\"assignment\"")).contains("watching");
+    }
+
+    /** The proxy has the whole request for 5.5 s before it connects to the agent. */
+    @Test
+    @KnownBug("an undated report is dated by its connection to the agent, so its wait before that is not counted")
+    void anUndatedReportThatWaitedAtAProxyIsTooOld() throws Exception {
+        settled("/v1/tune", TUNE);
+        URI agent = URI.create(origin);
+        try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            origin = "http://127.0.0.1:" + proxy.getLocalPort();
+            var unused = send("/v1/report", "{'bandwidth_kbps': 9000}");
+            try (Socket player = proxy.accept()) {
+                byte[] request = readThroughJson(player);
+                Thread.sleep(5_500);
+                try (Socket onward = new Socket(agent.getHost(), agent.getPort())) {
+                    onward.getOutputStream().write(request);
+
+                    assertThat(readThroughJson(onward)).asString().contains("unmeasured");
+                }
+            }
+        }
+    }
+
+    @Test
     void aPlayerThatReportsSeldomAndUndatedIsMeasuredOnAKeptConnection() throws Exception {
         settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 9000}");
         call("/v1/assignment", null);
@@ -464,6 +502,24 @@ class WebPlayersTest {
 
     private static void say(WebSocket socket, String singleQuoted) {
         socket.sendText(json(singleQuoted), true).join();
+    }
+
+    /** Reads one HTTP message, whose body is a JSON object. */
+    private static byte[] readThroughJson(Socket from) throws IOException {
+        from.setSoTimeout(30_000);
+        ByteArrayOutputStream message = new ByteArrayOutputStream();
+        int depth = 0;
+        for (int next = from.getInputStream().read();
+                next >= 0;
+                next = from.getInputStream().read()) {
+            message.write(next);
+            if (next == '{') {
+                depth++;
+            } else if (next == '}' && --depth == 0) {
+                break;
+            }
+        }
+        return message.toByteArray();
     }
 
     private static String awaitText(BlockingQueue<String> inbox, String wanted) throws InterruptedException {

@@ -26,6 +26,7 @@ import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.DiskFile;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.testing.KnownBug;
 
 /** Four sites have each saved three versions, of which the last is a cut. */
 class DamagedLogTest {
@@ -83,6 +84,34 @@ class DamagedLogTest {
         rig.world.runFor(ofMillis(50));
         rig.forwarder.powerLoss();
         assertThat(restartAndCountLostSites()).isEqualTo(lost).isLessThan(2);
+    }
+
+    @Test
+    @KnownBug("the log has one copy of each record, so a site whose record is damaged has no table")
+    void aFlippedByteDarkensNoSite() throws IOException {
+        for (int at = 0; at < logBytes; at++) {
+            damage(at, 1, value -> ~value);
+            assertThat(restartAndCountLostSites()).as("byte %d", at).isZero();
+        }
+    }
+
+    /** Only site 0 has written since the log was at rest. The first of its three writes is damaged. */
+    @Test
+    @KnownBug("damage that no register follows may hide a record of any site, so all lose their tables")
+    void damageJustBeforeACrashSparesTheOtherSites() throws IOException {
+        rig.restart();
+        ForwarderRig.Peer agent = rig.connect(Role.AGENT, "all");
+        for (int version = 4; version <= 6; version++) {
+            agent.install(install(1, record(0, version, 400)));
+        }
+        rig.forwarder.kill();
+        sound = rig.forwarder.disk().copy();
+        damage(logBytes + 30, 1, value -> ~value);
+        rig.restart();
+
+        assertThat(tables().subList(1, SITES))
+                .extracting(table -> table.getSnapshot().getVersion())
+                .containsOnly(3L);
     }
 
     private int restartAndCountLostSites() {

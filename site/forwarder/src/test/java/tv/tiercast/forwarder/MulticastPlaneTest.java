@@ -267,6 +267,40 @@ class MulticastPlaneTest {
     }
 
     @Test
+    @KnownBug("no gap of over 250 ms is learnt, so a left group passes for drained between two such bursts")
+    void aGroupThatDrainsInRareBurstsCountsAgainstTheLink() {
+        device.burstMs = 400;
+        aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers();
+    }
+
+    @Test
+    @KnownBug("a stream above its declared rate raises an alarm, and goes on overfilling the uplink")
+    void aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget() {
+        Change overRate = place(1, 7, 2_500, REQUESTED).toBuilder()
+                .setAddress(FakeSwitch.address(7, 4_500))
+                .build();
+        commit(5_000, overRate, place(2, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(30));
+
+        assertThat(device.loadKbps()).isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
+    @KnownBug("how early a tier comes is kept only in memory, so the first swap after a restart misses its key frame")
+    void aRestartKeepsHowEarlyATierComes() {
+        oneSwapTeachesHowEarlyATierComesOnThatChannelAndOthers(7, 220);
+        commit(5_000, gone(1));
+        rig.restart();
+        agent = rig.connect(Role.AGENT, "0");
+        List<Moment> moments = play(300, place(1, 7, 2_500, REQUESTED));
+        long keyMs = rig.world.nowMs() + 700;
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, keyMs - 225)).containsExactly(4_500);
+    }
+
+    @Test
     void aRaiseThatNeedsTheRoomOfALaterSwapTakesTheNextKeyFrame() {
         List<Moment> raised = settle(700, place(1, 7, 2_500, REQUESTED), place(2, 8, 4_500, REQUESTED));
         List<Moment> lowered = device.record("p2");

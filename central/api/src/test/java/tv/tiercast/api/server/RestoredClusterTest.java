@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.wire.JsonFiles;
+import tv.tiercast.testing.KnownBug;
 
 class RestoredClusterTest {
     private static final String OVERRIDE = "/v1/sites/0/priorities/7";
@@ -39,5 +40,49 @@ class RestoredClusterTest {
                         .isEqualTo(restored + 1);
             }
         }
+    }
+
+    @Test
+    @KnownBug("until a site is in touch, no running node knows of a revocation that came after the backup")
+    void aTokenThatWasRevokedAfterTheBackupStaysRevoked(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder)) {
+            String token = grant(cluster);
+            String backup = cluster.get("/v1/backup").body();
+            assertThat(cluster.call("DELETE", "/v1/tokens/night-shift", "").status())
+                    .isEqualTo(200);
+            restore(cluster, backup, folder);
+
+            assertThat(cluster.call(token, "GET", "/v1/status", "").status()).isEqualTo(401);
+        }
+    }
+
+    @Test
+    @KnownBug("a restore loses what came after the backup and no site had heard of")
+    void aTokenThatWasMadeAfterTheBackupStillWorks(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder)) {
+            String backup = cluster.get("/v1/backup").body();
+            String token = grant(cluster);
+            restore(cluster, backup, folder);
+
+            assertThat(cluster.call(token, "GET", "/v1/status", "").status()).isEqualTo(200);
+        }
+    }
+
+    private static String grant(ThreeControllers cluster) {
+        return cluster.call("POST", "/v1/tokens", "{'name': 'night-shift', 'role': 'operator'}")
+                .json()
+                .get("token")
+                .asText();
+    }
+
+    private static void restore(ThreeControllers cluster, String json, Path folder) throws Exception {
+        Path file = Files.writeString(folder.resolve("backup.json"), json);
+        Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
+        cluster.start(
+                folder.resolve("restored"),
+                (id, data) -> ClusterInit.restore(
+                        cluster.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
+        ThreeControllers.await(
+                () -> cluster.get("/v1/config").json().path("version").asLong() > 1_000_000);
     }
 }

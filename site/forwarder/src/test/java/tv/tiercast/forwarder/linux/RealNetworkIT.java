@@ -52,6 +52,12 @@ class RealNetworkIT {
         holds("aNewPortIsGuardedAtOnce");
     }
 
+    @Test
+    @KnownBug("only the forwarder repeats the site's joins, so the upstream switch forgets them once it is dead")
+    void picturesOutlastADeadForwarder() throws Exception {
+        holds("picturesOutlastADeadForwarder");
+    }
+
     static final class Stories {
         private Stories() {}
 
@@ -207,6 +213,17 @@ class RealNetworkIT {
                 watch(bridge);
                 await("the alarm", () -> bridge.faults().toString().endsWith("and floods: p1]"));
             }
+        }
+
+        /** The upstream switch keeps a join for 3 s, where the default is 260 s. */
+        static void picturesOutlastADeadForwarder(BridgedSite site) throws Exception {
+            sh("ip link set core type bridge mcast_membership_interval 300 mcast_query_interval 100");
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+            }
+            assertThat(gets("v0", TIER)).as("the picture at first").isTrue();
+            Thread.sleep(5_000);
+            assertThat(gets("v0", TIER)).as("the picture later").isTrue();
         }
 
         static void whatVanishesIsServedAgain(BridgedSite site) throws Exception {
