@@ -111,7 +111,7 @@ final class ForwardedSite {
             announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
         }
         if (sent.hasSnapshot() && sent.getSnapshot().getVersion() > numberBefore && wasReloaded) {
-            readings.onRestored(fanout.ledger().budget(), sent.getRestores());
+            readings.onRestored(fanout.ledger().budget(), sent.getSnapshot().getVersion(), sent.getRestores());
         }
         readings.onTable(fanout.ledger().budget());
         followReadings(nowUs);
@@ -130,7 +130,10 @@ final class ForwardedSite {
 
     void open(Link agent, Open open, long epoch, ByteString note, long nowUs) {
         if (reloaded) {
-            readings.onHandedBack(open.getReadings());
+            readings.onHandedBack(
+                    open.getReadings(),
+                    open.getHaveVersion(),
+                    delivered.committed().version());
             followReadings(nowUs);
         }
         if (open.getFollow()) {

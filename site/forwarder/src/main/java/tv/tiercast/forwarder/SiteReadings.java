@@ -54,7 +54,9 @@ final class SiteReadings {
     /** Of the readings that came from the disk or an agent. A withdrawal is later than any. */
     private long inheritedWallMs;
 
-    private boolean handedBack;
+    /** Of the table that the agent held whose readings were taken; 0 if none were. */
+    private long handedBackVersion;
+
     private SavedReadings saved;
 
     SiteReadings(SavedReadings saved, Budget table) {
@@ -68,12 +70,17 @@ final class SiteReadings {
         onTable(table);
     }
 
-    /** Takes what an agent was told before this forwarder started, if the disk is behind that. */
-    void onHandedBack(SavedReadings known) {
-        if (known.getChangedWallMs() > inheritedWallMs) {
+    /**
+     * Takes what an agent was told before this forwarder started, if the disk is behind that. The stamp follows only the
+     * lowest reading, so between equal stamps the later table decides.
+     */
+    void onHandedBack(SavedReadings known, long agentsVersion, long ownVersion) {
+        long wallMs = known.getChangedWallMs();
+        boolean laterTable = agentsVersion > Math.max(ownVersion, handedBackVersion);
+        if (wallMs > inheritedWallMs || (wallMs == inheritedWallMs && wallMs != 0 && laterTable)) {
             inherit(known);
             changedWallMs = Math.max(changedWallMs, inheritedWallMs);
-            handedBack = true;
+            handedBackVersion = agentsVersion;
         }
     }
 
@@ -122,10 +129,10 @@ final class SiteReadings {
     /**
      * The disk may be an old one, so a saved reading may have been withdrawn since, unless this table has it.
      *
-     * @param delivered whether the table is one that the disk has lost, and so no newer than what an agent has handed back
+     * @param delivered whether the table is one that the disk has lost
      */
-    void onRestored(Budget table, boolean delivered) {
-        if (delivered && handedBack) {
+    void onRestored(Budget table, long version, boolean delivered) {
+        if (delivered && version <= handedBackVersion) {
             tableKbps = Budgets.link(table);
             return;
         }

@@ -182,7 +182,7 @@ class LinkReadingsTest {
         SavedReadings known = agent.open(0).getCapacity().getAll();
         loseDisk();
         say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
-        handBack(known);
+        handBack(known, 9);
         // The reading had not been committed.
         SiteSnapshot.Builder lost = SiteSnapshot.newBuilder().setVersion(9);
         lost.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(9_000);
@@ -203,6 +203,50 @@ class LinkReadingsTest {
         say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
 
         assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    void aStaleHandBackGivesWayToALaterTable() {
+        say(near, kbps(2_000));
+        near.link.close();
+        SavedReadings stale = agent.open(0).getCapacity().getAll();
+        loseDisk();
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
+        handBack(stale, 5);
+        restore(5, 2_000);
+        restore(9, 9_000);
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(9_000);
+    }
+
+    @Test
+    void anOldDiskTakesTheHigherReadingOfAStoppedMonitorFromAnAgent() {
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(2_000));
+        say(near, kbps(5_000));
+        commitReading(1, 2_000);
+        rig.world.runFor(ofSeconds(2));
+        var oldDisk = rig.forwarder.disk().copy();
+        say(near, kbps(4_000));
+        SavedReadings known = agent.open(0).getCapacity().getAll();
+        rig.forwarder.kill();
+        rig.forwarder.disk().restore(oldDisk);
+        start();
+        handBack(known, 9);
+        restore(9, 2_000);
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(4_000);
+    }
+
+    @Test
+    void aGoodDiskKeepsAHigherReadingThatAnAgentHasMissed() {
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(2_000));
+        say(near, kbps(5_000));
+        commitReading(1, 2_000);
+        SavedReadings stale = agent.open(0).getCapacity().getAll();
+        say(near, kbps(4_000));
+        restart();
+        handBack(stale, 1);
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(4_000);
     }
 
     @Test
@@ -245,7 +289,18 @@ class LinkReadingsTest {
     }
 
     private LinkCapacity handBack(SavedReadings known) {
-        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setReadings(known)));
+        return handBack(known, 0);
+    }
+
+    private void restore(long version, long linkKbps) {
+        SiteSnapshot.Builder table = SiteSnapshot.newBuilder().setVersion(version);
+        table.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(linkKbps);
+        agent.install(ForwarderRig.install(1).setSnapshot(table).setRestores(true));
+    }
+
+    private LinkCapacity handBack(SavedReadings known, long tableVersion) {
+        Open.Builder open = Open.newBuilder().setReadings(known).setHaveVersion(tableVersion);
+        agent.call(0, ForwarderCall.newBuilder().setOpen(open));
         return agent.last(ForwarderEvent::hasTable, ForwarderEvent::getTable).getCapacity();
     }
 
