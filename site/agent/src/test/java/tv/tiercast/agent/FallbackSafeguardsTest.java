@@ -142,11 +142,20 @@ class FallbackSafeguardsTest {
         assertThat(told).containsExactly(standby, rig.agent);
     }
 
-    @Test
-    void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf() {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf(boolean mendedBefore) {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
         controllers.answersMends = true;
+        if (mendedBefore) {
+            rig.forwarder.kill();
+            rig.forwarder.restart();
+            rig.run(2_000);
+            controllers.move(1, 4_500, 0);
+            rig.run(5_000);
+            assertThat(controllers.mends).isNotEmpty();
+        }
         var isolation = rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.homes));
         rig.setCapacity(1_000);
         rig.await("the standby's fallback", 300, () -> viewer.assignment.getKbps() == 800);

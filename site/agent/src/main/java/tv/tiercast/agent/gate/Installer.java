@@ -233,6 +233,9 @@ public final class Installer {
                 ? TableWitness.Reading.OWN
                 : newBudget ? TableWitness.Reading.NEWS : TableWitness.Reading.KNOWN;
         backlog.witness().onTable(table, reading, sentVersion);
+        if (table.getReloaded() && backlog.mayHaveLostFallback()) {
+            gate.forgetMend(); // no earlier answer has skipped that fallback's numbers
+        }
         // The forwarder keeps the owner's word for its table, so that it outlasts the agents.
         boolean vouches = table.getReloaded() && backlog.trust() == TableTrust.WITNESSED && epoch != 0;
         if (withheld) {
