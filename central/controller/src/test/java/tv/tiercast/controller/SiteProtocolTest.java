@@ -86,6 +86,23 @@ class SiteProtocolTest {
     }
 
     @Test
+    void aStandbyHearsOfTheBudgetInForceWhileALaterOneIsPending() {
+        var unused = cluster.send(0, 0, TestCluster.declaration(1, 700_000));
+        cluster.run(2_000);
+        agent.installs = false;
+        unused = cluster.send(0, 0, TestCluster.declaration(2, 600_000));
+        cluster.run(2_000);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(600_000);
+
+        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        standby.standby = true;
+        cluster.run(2_000);
+        assertThat(standby.received)
+                .anyMatch(message -> message.getAppliedBudget().getKbps() == 700_000)
+                .noneMatch(message -> message.getAppliedBudget().getKbps() == 600_000);
+    }
+
+    @Test
     void aStandbyWaitsForTheOwnersSilence() {
         TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
         standby.standby = true;

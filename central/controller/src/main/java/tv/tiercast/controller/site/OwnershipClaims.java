@@ -8,6 +8,7 @@ import tv.tiercast.controller.operator.Takeover;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
@@ -53,7 +54,7 @@ final class OwnershipClaims {
             FromSite sent,
             long ownerSilentMs,
             boolean ownerHasForwarder,
-            boolean budgetApplied) {
+            @Nullable AppliedBudget appliedBudget) {
         FromSite message = mayDisplaceOwner(origin.link()) ? sent : asStandby(sent);
         boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
         Attach attach = message.getAttach();
@@ -76,10 +77,8 @@ final class OwnershipClaims {
         }
         if (log.isOwned() && !(wantsIt && vacant)) {
             ToSite.Builder answer = ToSite.newBuilder().setFencedBy(log.ledger().owner());
-            if (budgetApplied) {
-                answer.getAppliedBudgetBuilder()
-                        .setVersion(log.budgetVersion())
-                        .setKbps(log.ledger().budgetKbps());
+            if (appliedBudget != null) {
+                answer.setAppliedBudget(appliedBudget);
             }
             reply(origin, answer);
         }

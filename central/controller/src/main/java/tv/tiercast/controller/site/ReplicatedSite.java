@@ -18,6 +18,7 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
@@ -44,6 +45,8 @@ public final class ReplicatedSite implements SiteView {
     private UnappliedMoves unapplied = new UnappliedMoves();
     private long nextSampleMs;
     private long sampledBudgetVersion;
+    /** The last budget that an owner was heard to have installed. A later one may be pending. */
+    private @Nullable AppliedBudget appliedBudget;
 
     public ReplicatedSite(SiteLog log, SiteHost host) {
         this.log = log;
@@ -73,13 +76,15 @@ public final class ReplicatedSite implements SiteView {
             claims.onOwner(origin);
             session.onMessage(origin, message, withStates);
             reports.onMessage(message, host.node().wallMs().getAsLong());
+            noteAppliedBudget();
             if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
                 sample();
             }
             settleDeclarations();
         } else {
             boolean ownerHasForwarder = session.contact.isHeard() && !session.contact.forwarderDown();
-            claims.onStranger(origin, message, session.silentMs(), ownerHasForwarder, hasAppliedBudget());
+            noteAppliedBudget();
+            claims.onStranger(origin, message, session.silentMs(), ownerHasForwarder, appliedBudget);
         }
     }
 
@@ -121,6 +126,7 @@ public final class ReplicatedSite implements SiteView {
         if (step.encoded().hasAdopted()) {
             declarations.onAdopted();
             installedVersions = new InstalledVersions();
+            appliedBudget = null;
             unapplied = new UnappliedMoves();
         }
         session.requests.settleThrough(ledger().throughSeq());
@@ -279,6 +285,15 @@ public final class ReplicatedSite implements SiteView {
 
     private boolean hasAppliedBudget() {
         return session.contact.isHeard() && session.contact.installedVersion() >= log.budgetVersion();
+    }
+
+    private void noteAppliedBudget() {
+        if (hasAppliedBudget() && (appliedBudget == null || appliedBudget.getVersion() != log.budgetVersion())) {
+            appliedBudget = AppliedBudget.newBuilder()
+                    .setVersion(log.budgetVersion())
+                    .setKbps(ledger().budgetKbps())
+                    .build();
+        }
     }
 
     private void sample() {
