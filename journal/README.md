@@ -143,12 +143,13 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 
 - [a-call-is-a-hello](a-call-is-a-hello.md): The web port, rule by rule.
 - [a-disk-that-hangs](a-disk-that-hangs.md): A disk that hangs.
+- [checker-allowances](checker-allowances.md): What the checker still allows, and why.
 - [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
 - [forced-choices](forced-choices.md): Three known issues that the requirements ask for.
 - [generations](generations.md): One design for restore and recovery.
 - [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
-- [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Two stricter checks that are not in use.
+- [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Stricter checks that were not in use.
 - [testing-the-fixes](testing-the-fixes.md): What testing the fixes found.
 - [two-seeds-left-open](two-seeds-left-open.md): Three seeds that were left open.
 - [what-a-successor-knows](what-a-successor-knows.md): What a successor knows of a viewer.
@@ -158,15 +159,18 @@ The bugs, by name:
 - [bug-address-text-ignored](bug-address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
 - [bug-arguments-garbled-without-locale](bug-arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
+- [bug-asking-again-lowers-the-asker](bug-asking-again-lowers-the-asker.md): A viewer that asks for the channel that it has is lowered.
 - [bug-audit-forgets-budgets-of-removed-site](bug-audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [bug-backup-lacks-confirmed-budgets](bug-backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
 - [bug-bad-last-batch-passes-for-torn](bug-bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
+- [bug-bridge-forgets-a-draining-groups-bursts](bug-bridge-forgets-a-draining-groups-bursts.md): A bursty group's gap is forgotten while it drains.
 - [bug-bridge-handoff-takes-the-new-tier-back](bug-bridge-handoff-takes-the-new-tier-back.md): A handoff took the new tier back.
 - [bug-bridge-hidden-entry-after-adding-source](bug-bridge-hidden-entry-after-adding-source.md): A line kept two groups after a group was given a source.
 - [bug-bridge-join-starved-by-zapping](bug-bridge-join-starved-by-zapping.md): An admitted viewer waited for its group as long as others changed channel.
 - [bug-bridge-keeps-temporary-entry](bug-bridge-keeps-temporary-entry.md): A viewer's own temporary entry was taken for the forwarder's.
 - [bug-bridge-one-line-fills-the-table](bug-bridge-one-line-fills-the-table.md): One line's IPv6 joins darkened the whole site.
 - [bug-bridge-pass-group-returns-late](bug-bridge-pass-group-returns-late.md): A passed group returned up to 10 s after the uplink.
+- [bug-bridge-reload-drops-a-healthy-uplink](bug-bridge-reload-drops-a-healthy-uplink.md): Two flushes of the firewall drop a healthy uplink.
 - [bug-bridge-saved-ruleset-leaves-lines-open](bug-bridge-saved-ruleset-leaves-lines-open.md): Reloading a saved firewall left newer lines unguarded.
 - [bug-bridge-swap-with-scene-cuts](bug-bridge-swap-with-scene-cuts.md): With key frames at scene cuts, most planned swaps lost up to two seconds.
 - [bug-bridge-v2-group-query-drops-source](bug-bridge-v2-group-query-drops-source.md): One IGMPv2 query about a single group doubled the uplink's load.
@@ -175,12 +179,15 @@ The bugs, by name:
 - [bug-browser-two-requests-one-id](bug-browser-two-requests-one-id.md): Two requests had one id, and the second was called admitted.
 - [bug-budget-reported-failed-but-applied](bug-budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
 - [bug-bursty-group-looks-drained](bug-bursty-group-looks-drained.md): A group that came in bursts looked drained.
+- [bug-change-after-a-restore-loses-later-channels](bug-change-after-a-restore-loses-later-channels.md): A change of the network after a restore can lose later channels, sites and devices.
+- [bug-channel-change-lands-above-the-link](bug-channel-change-lands-above-the-link.md): A change of channel lands far above the viewer's link.
 - [bug-checker-misdates-slow-records](bug-checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [bug-claim-in-the-margin-blocks](bug-claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
 - [bug-cleared-override-stays](bug-cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
 - [bug-client-keeps-dead-address-of-name](bug-client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
 - [bug-clock-decides-cut-after-restore](bug-clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
 - [bug-clock-set-back-stays-pending](bug-clock-set-back-stays-pending.md): A request from a clock that was set back stayed pending.
+- [bug-cmcd-player-on-a-lower-track-is-not-lowered](bug-cmcd-player-on-a-lower-track-is-not-lowered.md): A CMCD player on a lower track keeps its tier where the rungs are close.
 - [bug-cmcd-player-on-its-own-track-is-lowered](bug-cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
 - [bug-cmcd-raises-viewer-past-its-link](bug-cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
 - [bug-cmcd-set-ups-flood-during-outage](bug-cmcd-set-ups-flood-during-outage.md): The CMCD set-ups made ever more calls while the agent was away.
@@ -195,10 +202,12 @@ The bugs, by name:
 - [bug-damaged-log-darkens-sites](bug-damaged-log-darkens-sites.md): One bad byte in a forwarder's log darkened all its sites.
 - [bug-dark-boxes-block-the-agent](bug-dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
 - [bug-data-folders-are-world-readable](bug-data-folders-are-world-readable.md): Any local user could read the master ticket key.
+- [bug-dead-forwarder-darkens-its-sites](bug-dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [bug-departed-viewers-fill-the-site](bug-departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [bug-directories-queue-behind-a-slow-disk](bug-directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
 - [bug-disk-of-earlier-restore](bug-disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
 - [bug-dual-stack-standby-loses-viewer](bug-dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
+- [bug-earlier-mend-disarms-number-skip](bug-earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
 - [bug-error-prints-terminal-escapes](bug-error-prints-terminal-escapes.md): Errors printed a file's terminal escapes.
 - [bug-errors-swallowed-on-threads](bug-errors-swallowed-on-threads.md): A node that ran out of memory went on without a word.
 - [bug-expired-certificate-clears-its-alarm](bug-expired-certificate-clears-its-alarm.md): The `certificate` alarm went away when the certificate expired.
@@ -251,6 +260,7 @@ The bugs, by name:
 - [bug-listed-controller-stops-expiries](bug-listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [bug-listener-throw-hangs-every-viewer](bug-listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
 - [bug-lone-restored-controller-never-serves](bug-lone-restored-controller-never-serves.md): A controller restored without all others waited for them.
+- [bug-lone-restored-founder-ignores-peers](bug-lone-restored-founder-ignores-peers.md): A controller that was restored alone trusts an old disk, whatever its `--peer`.
 - [bug-lost-answer-sends-change-twice](bug-lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
 - [bug-lost-disk-drops-stopped-monitors-reading](bug-lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
 - [bug-lost-fallback-number-reused](bug-lost-fallback-number-reused.md): A record reused the number of a lost fallback.
@@ -258,24 +268,31 @@ The bugs, by name:
 - [bug-lowered-share-commits-for-ever](bug-lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [bug-m3u-entry-dropped-unnamed](bug-m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [bug-many-shards-lose-quorum-to-reads](bug-many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
+- [bug-mend-guesses-after-a-lost-table](bug-mend-guesses-after-a-lost-table.md): A mend guesses what a lost table held.
 - [bug-monitor-counts-the-upload-shaper](bug-monitor-counts-the-upload-shaper.md): A site that uploaded more than it watched had the wrong shaper counted.
 - [bug-monitor-exempt-tv-counted-as-shaped](bug-monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
+- [bug-monitor-ignores-shaper-of-a-router-port](bug-monitor-ignores-shaper-of-a-router-port.md): The monitor ignores the outgoing shaper of any router port of a bridge.
 - [bug-monitor-mirrored-tv-counted-as-shaped](bug-monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV was counted as shaped, and a dead redirect as no limit.
 - [bug-monitor-two-overwrite-each-other](bug-monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
 - [bug-move-to-another-forwarder-never-settles](bug-move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [bug-name-of-two-agents-strands-viewers](bug-name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
+- [bug-nat-hides-the-new-owner](bug-nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
 - [bug-new-key-ticket-is-not-genuine](bug-new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
 - [bug-odd-address-kills-every-controller](bug-odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
+- [bug-offloaded-bridge-goes-unnoticed](bug-offloaded-bridge-goes-unnoticed.md): An offloaded bridge is not detected.
+- [bug-old-disk-drops-stopped-monitors-reading](bug-old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
 - [bug-old-disk-ended-reading](bug-old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [bug-old-disk-never-catches-up](bug-old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
 - [bug-old-disk-revives-replaced-monitor](bug-old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
 - [bug-old-forwarder-disk-overspends](bug-old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
 - [bug-old-rotation-voids-hand-back](bug-old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
 - [bug-one-fast-controller-expires-tickets](bug-one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
+- [bug-one-lost-report-behind-a-slow-path](bug-one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
 - [bug-open-gop-h264-splice](bug-open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
 - [bug-open-quote-drops-table-rows](bug-open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
 - [bug-overload-refuses-critical-for-basic](bug-overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
+- [bug-override-asked-for-ever](bug-override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
 - [bug-owner-cut-from-viewers-drops-them](bug-owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
 - [bug-parked-beside-a-recovered-link](bug-parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
 - [bug-parked-for-a-weak-link](bug-parked-for-a-weak-link.md): One viewer's weak link parked others.
@@ -284,6 +301,7 @@ The bugs, by name:
 - [bug-paused-agent-never-falls-back](bug-paused-agent-never-falls-back.md): An agent took its own pause for a slow disk, for good.
 - [bug-paused-forwarder-keeps-handoff](bug-paused-forwarder-keeps-handoff.md): A handoff outlasted its 2 s while the forwarder was paused or dead.
 - [bug-paused-owner-jumps-the-line](bug-paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
+- [bug-pending-budget-hides-budget-in-force](bug-pending-budget-hides-budget-in-force.md): A pending budget hid the one in force from a stale standby.
 - [bug-plan-switches-codecs](bug-plan-switches-codecs.md): `tiercast plan` let every device switch codec.
 - [bug-planner-not-fixed](bug-planner-not-fixed.md): Known faults of the planner that were weighed and left.
 - [bug-priority-change-ends-loss-hold](bug-priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
@@ -308,6 +326,7 @@ The bugs, by name:
 - [bug-repeated-report-is-no-sign-of-life](bug-repeated-report-is-no-sign-of-life.md): A web player that reported every second was expired.
 - [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
+- [bug-restless-site-refuses-for-an-unmet-claim](bug-restless-site-refuses-for-an-unmet-claim.md): A restless site refuses joins for a claim that it never meets.
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [bug-restore-drops-repeated-revocation](bug-restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [bug-restore-loses-confirmed-withdrawal](bug-restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
@@ -331,10 +350,14 @@ The bugs, by name:
 - [bug-revoked-viewer-still-joins](bug-revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
 - [bug-run-passes-though-nobody-is-raised](bug-run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [bug-safe-to-restart-on-old-news](bug-safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
+- [bug-seal-doubles-a-commit](bug-seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
 - [bug-second-restore-parks-viewers](bug-second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
 - [bug-second-restore-undoes-revocation](bug-second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
 - [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
+- [bug-seldom-old-ticket-demotes-a-viewer](bug-seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
 - [bug-shared-loss-blamed-on-viewers](bug-shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
+- [bug-site-put-back-second-is-not-awaited](bug-site-put-back-second-is-not-awaited.md): A site that a second change puts back after a restore is not awaited.
+- [bug-sites-forget-old-revocations](bug-sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
 - [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [bug-slow-disks-block-withdrawals](bug-slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [bug-slow-follower-probed](bug-slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
@@ -342,16 +365,22 @@ The bugs, by name:
 - [bug-slow-round-trip-raises-nobody](bug-slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
 - [bug-slow-uploads-hang-the-agent](bug-slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
 - [bug-snmp-cut-waits-for-a-walk](bug-snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
+- [bug-snmp-cut-waits-where-rows-are-sparse](bug-snmp-cut-waits-where-rows-are-sparse.md): A cut that SNMP shows takes 12 s where the rows have gaps.
 - [bug-snmp-name-with-nul-or-accent](bug-snmp-name-with-nul-or-accent.md): An `ifName` with a NUL or an accent was said not to exist.
 - [bug-snmp-sixteen-members-too-big](bug-snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
 - [bug-socket-hears-of-expiry-that-never-was](bug-socket-hears-of-expiry-that-never-was.md): A socket player that never watched heard that its session had expired.
 - [bug-socket-misses-expiry](bug-socket-misses-expiry.md): A socket was never told that its session had expired.
 - [bug-stale-reading-after-partition](bug-stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
 - [bug-stale-standby-overspends](bug-stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
+- [bug-stale-standby-revives-withdrawn-reading](bug-stale-standby-revives-withdrawn-reading.md): A stale standby handed back a withdrawn reading.
+- [bug-stalled-lane-complains-too-soon](bug-stalled-lane-complains-too-soon.md): A lane that had stalled could blame its controllers before it had read its sockets.
 - [bug-stand-in-names-no-standby](bug-stand-in-names-no-standby.md): A stand-in named no standby.
+- [bug-standby-doubts-a-vouched-table](bug-standby-doubts-a-vouched-table.md): After a forwarder's restart, a quiet site's standby made no fallback.
 - [bug-standby-lost-after-partition](bug-standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
+- [bug-starved-controllers](bug-starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [bug-step-to-an-unplayable-tier](bug-step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [bug-stranded-viewer-expires](bug-stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
+- [bug-superseded-cut-falls-back](bug-superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [bug-surfing-reversals](bug-surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
 - [bug-swinging-link-keeps-viewers-low](bug-swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.
 - [bug-takeover-calls-old-address](bug-takeover-calls-old-address.md): A new owner called a viewer at its old address.
@@ -366,6 +395,7 @@ The bugs, by name:
 - [bug-ts-rtp-restart-taken-for-late](bug-ts-rtp-restart-taken-for-late.md): After an RTP sender's restart, datagrams were dropped as late.
 - [bug-ts-sound-leaves-time-line-at-failover](bug-ts-sound-leaves-time-line-at-failover.md): At a change of encoder, sound left the time line.
 - [bug-ts-wrapped-pes-length](bug-ts-wrapped-pes-length.md): A PES length that had wrapped damaged every picture.
+- [bug-tune-after-a-pause-loses-its-report](bug-tune-after-a-pause-loses-its-report.md): A tune after a pause loses the bandwidth that it carries.
 - [bug-tv-share-change-parks-unpreviewed](bug-tv-share-change-parks-unpreviewed.md): `config apply` parked viewers after a preview that moved nobody.
 - [bug-two-late-raises](bug-two-late-raises.md): Two late raises whose fixes had lacked tests.
 - [bug-two-tickets-flap-a-neighbour](bug-two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
@@ -382,6 +412,7 @@ The bugs, by name:
 - [bug-unsettled-join-is-never-called-off](bug-unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
 - [bug-unspent-claim-blocks-all](bug-unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
 - [bug-upgrade-counted-as-recovery](bug-upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
+- [bug-viewer-above-its-link-blocks-a-join](bug-viewer-above-its-link-blocks-a-join.md): A basic viewer above its link gets a critical join refused.
 - [bug-viewer-bounces-off-a-lone-owner](bug-viewer-bounces-off-a-lone-owner.md): A viewer went to and fro between a stand-in and an owner that heard nobody.
 - [bug-viewer-message-stops-agent](bug-viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
 - [bug-viewers-cannot-reach-their-agent](bug-viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.

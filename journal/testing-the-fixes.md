@@ -19,3 +19,18 @@ The regressions had three patterns.
 - **A guard refused honest input.** Rules against stale readings, ditto marks and undated reports each also caught a slow path, a postal address or a patient player. Each script showed only the bad case, so nothing asked what else the rule would catch.
 
 The testers did not reach `cluster recover`, the gate before the settings, hung controller disks, the numbering of declarations, `cluster gone`, slow paths to the controllers, the uplink's hold, or a forwarder that is killed during a handoff. The fixes for their own finds have had no further tester.
+
+## The second pass
+
+Three more testers searched 0.5.0 as it then stood, and made 18 finds. All were fixed. Each group of fixes again went to a new tester, and those six made 26 finds.
+
+| Tester | Finds | Still open |
+|---|---|---|
+| `tester-lead-fixes` | 5 | 0 |
+| `tester-site-fixes` | 4 | 0, though three fixes leave a rest |
+| `tester-wire-fixes` | 4 | 4 |
+| `tester-decision-fixes` | 4 | 4 |
+| `tester-player-fixes` | 3 | 3 |
+| `tester-restore-fixes` | 6 | 6 |
+
+So a fix that nobody has tried to break should be doubted. Two patterns were new. A rule that guesses between two histories from one input moved the fault from one history to the other, as with CMCD's tracks, undated reports and a lone restored controller. And a patch of the reported case left its neighbours: ditto marks took four rules, until one asked what a swallowed row looks like, and not what a mark does.
