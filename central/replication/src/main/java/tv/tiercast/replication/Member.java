@@ -1,5 +1,9 @@
 package tv.tiercast.replication;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 
@@ -11,5 +15,19 @@ public record Member(int id, Address peerAddress, Address siteAddress, Address a
         if (id < 0 || id > MAX_ID) {
             throw new BadInputException("controller id " + id + " is not between 0 and " + MAX_ID);
         }
+    }
+
+    public Stream<Address> addresses() {
+        return Stream.of(peerAddress, siteAddress, apiAddress);
+    }
+
+    /** Refuses controllers that could not all listen at once. */
+    public static void requireOwnPorts(List<Member> members) {
+        Set<Address> taken = new HashSet<>();
+        members.stream().flatMap(Member::addresses).forEach(address -> {
+            if (!taken.add(address)) {
+                throw new BadInputException(address + " is used twice; a controller takes three ports");
+            }
+        });
     }
 }

@@ -324,4 +324,19 @@ class MembershipTest {
             return false;
         }
     }
+
+    @Test
+    void aNewcomerMayHaveNoPortThatIsTaken() {
+        ReplicationCluster cluster = ReplicationCluster.started(7, 3, 1);
+        Member listed = ReplicationCluster.member(2);
+        Member free = ReplicationCluster.member(3);
+        for (Member newcomer : List.of(
+                new Member(3, listed.siteAddress(), free.siteAddress(), free.apiAddress()),
+                new Member(3, free.peerAddress(), free.siteAddress(), listed.apiAddress()),
+                new Member(3, free.peerAddress(), free.siteAddress(), free.siteAddress()))) {
+            assertThatThrownBy(() -> cluster.await(cluster.node(0).cluster.add(newcomer)))
+                    .hasMessageContaining("is used twice");
+        }
+        assertThat(cluster.node(0).directory.members()).hasSize(3);
+    }
 }

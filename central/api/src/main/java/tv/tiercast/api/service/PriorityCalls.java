@@ -1,6 +1,7 @@
 package tv.tiercast.api.service;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.PriorityOutcome;
@@ -91,8 +92,11 @@ public final class PriorityCalls {
         });
     }
 
-    private static void requireRoom(Settings settings, PriorityOverrides ofSite) {
+    /** A removed site's overrides are kept in case it is put back. Nobody can clear them, so they do not count. */
+    static void requireRoom(Settings settings, PriorityOverrides ofSite) {
+        Set<Integer> sites = SiteOrigins.sitesOf(settings.getConfig()).keySet();
         int all = settings.getOverridesList().stream()
+                .filter(site -> sites.contains(site.getSite()))
                 .mapToInt(site -> site.getOverrides().getViewerCount())
                 .sum();
         if (all >= MAX_OVERRIDES || ofSite.viewers().size() >= PriorityOverrides.MAX_PER_SITE) {

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,7 +33,6 @@ import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.Member;
-import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
@@ -79,12 +77,7 @@ public final class ClusterKeys {
 
     /** Makes every key that a new cluster needs. It never replaces an earlier cluster's. */
     public static ClusterKeys create(Path folder, List<Member> controllers) {
-        Set<Address> taken = new HashSet<>();
-        controllers.stream().flatMap(MemberAddresses::addresses).forEach(address -> {
-            if (!taken.add(address)) {
-                throw new BadInputException(address + " is used twice; a controller takes three ports");
-            }
-        });
+        Member.requireOwnPorts(controllers);
         ClusterKeys keys = new ClusterKeys(folder, Pki.create(folder.resolve(AUTHORITY)));
         Founding.Builder founding = Founding.newBuilder().setFormat(JsonFiles.FORMAT);
         controllers.forEach(member -> founding.addControllers(MemberAddresses.toMessage(member)));

@@ -1,7 +1,6 @@
 package tv.tiercast.api.wire;
 
 import java.util.List;
-import java.util.stream.Stream;
 import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
@@ -38,13 +37,9 @@ public final class MemberAddresses {
                 .build();
     }
 
-    public static Stream<Address> addresses(Member member) {
-        return Stream.of(member.peerAddress(), member.siteAddress(), member.apiAddress());
-    }
-
     /** The names that its certificate must bear. */
     public static List<String> hosts(Member member) {
-        return addresses(member).map(Address::host).distinct().toList();
+        return member.addresses().map(Address::host).distinct().toList();
     }
 
     private static Address later(Address peers, String[] parts, int index) {

@@ -1,11 +1,15 @@
 package tv.tiercast.api.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.api.model.PriorityOutcome.State;
+import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 class PriorityCallsTest {
     @Test
@@ -18,5 +22,22 @@ class PriorityCallsTest {
         trace.getSiteBuilder().setInstalledVersion(9);
         assertThat(PriorityCalls.stateOf(trace.build(), Priority.CRITICAL)).isEqualTo(State.IN_FORCE);
         assertThat(PriorityCalls.stateOf(trace.build(), Priority.BASIC)).isEqualTo(State.PENDING);
+    }
+
+    @Test
+    void theOverridesOfRemovedSitesTakeNoRoom() {
+        Settings.Builder settings = Settings.newBuilder();
+        for (int site = 0; site < 20; site++) {
+            settings.getConfigBuilder().addSitesBuilder().setId(site);
+            var columns = settings.addOverridesBuilder().setSite(site).getOverridesBuilder();
+            for (int viewer = 1; viewer <= PriorityOverrides.MAX_PER_SITE; viewer++) {
+                columns.addViewer(viewer).addPriority(Priority.BASIC);
+            }
+        }
+        assertThatThrownBy(() -> PriorityCalls.requireRoom(settings.build(), PriorityOverrides.NONE))
+                .hasMessageContaining("a cluster 100000");
+
+        settings.getConfigBuilder().removeSites(0);
+        assertThatNoException().isThrownBy(() -> PriorityCalls.requireRoom(settings.build(), PriorityOverrides.NONE));
     }
 }

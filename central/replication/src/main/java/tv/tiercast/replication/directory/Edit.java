@@ -53,6 +53,16 @@ public interface Edit {
         };
     }
 
+    /** Adds a member to a running cluster. A restore uses {@link #add}, as it must take any list that a backup holds. */
+    static Edit admit(Member member) {
+        return (now, next) -> {
+            add(member).apply(now, next);
+            now.members().stream()
+                    .filter(other -> other.id() != member.id() && !now.gone().contains(other.id()))
+                    .forEach(other -> Member.requireOwnPorts(List.of(other, member)));
+        };
+    }
+
     static Edit drain(int id, boolean draining) {
         return (now, next) -> {
             requireMember(now, id);

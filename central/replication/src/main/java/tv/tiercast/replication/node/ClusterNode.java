@@ -147,7 +147,7 @@ public final class ClusterNode implements Cluster {
 
     @Override
     public CompletableFuture<Directory> add(Member member) {
-        return edit(Edit.add(member), Editor.Outcome::directory);
+        return edit(Edit.admit(member), Editor.Outcome::directory);
     }
 
     @Override
