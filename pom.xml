@@ -39,6 +39,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <skipped.tags>browser,linux</skipped.tags>
+    <!-- Modules whose tests run on simulated time use one JVM for every eight cores. -->
+    <simulation.forks>0.125C</simulation.forks>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.flags>
   </properties>
 

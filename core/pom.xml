@@ -9,6 +9,9 @@
   </parent>
   <artifactId>tiercast-core</artifactId>
   <description>Quality, ledger, link filter and planner, with no I/O, clock or threads.</description>
+  <properties>
+    <forkCount>${simulation.forks}</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>

@@ -10,6 +10,9 @@
   </parent>
   <artifactId>tiercast-controller</artifactId>
   <description>The node that plans and replicates sites.</description>
+  <properties>
+    <forkCount>${simulation.forks}</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>

@@ -10,6 +10,9 @@
   </parent>
   <artifactId>tiercast-replication</artifactId>
   <description>Replicated shards on MicroRaft, their succession, and the cluster directory.</description>
+  <properties>
+    <forkCount>${simulation.forks}</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>

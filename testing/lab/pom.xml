@@ -10,6 +10,9 @@
   </parent>
   <artifactId>tiercast-lab</artifactId>
   <description>Scenarios, simulated viewers, faults, baselines and whole-cluster simulation.</description>
+  <properties>
+    <forkCount>${simulation.forks}</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>
