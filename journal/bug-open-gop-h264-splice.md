@@ -14,6 +14,17 @@ Programme information of a tier with other numbers named a program that the play
 
 **What is left.** The leading B-frames lean on both groups, and cannot be decoded after any splice. A gradual refresh, slice groups and `pic_order_cnt_type` 1 are passed on as before. Raw blocks (I_PCM) in a CAVLC slice lose their alignment if the header's length changes, by reading. Field pictures are handled by the standard's text alone, since x264 makes none, and only ffmpeg's decoder was tried.
 
+**What was tried for a gradual refresh.** Such a stream has no picture that stands alone, so for one period after a move each picture is either built on the old tier's or not shown.
+The trial spliced two raw x264 streams (`intra-refresh=1`, 640x360, 25 pictures a period, 1,500 to 500 kbit/s) at a recovery point, and decoded them with ffmpeg.
+
+| Splice | The 25 pictures after it |
+|---|---|
+| As the receiver makes it | All are shown. 24 match neither tier, and average 38.3 dB against the source, where the new tier alone has 38.7. |
+| With an end of sequence, or also an end of stream, before it | The same, since ffmpeg keeps its references. |
+| With a decoder that starts afresh, as a new player would | 24 are not shown, so the picture stands still for a second. |
+
+So the one exact way is worse to watch than the bug, for tiers of one size. Keeping both needs two decoders and an overlap of a period, and the receiver decodes nothing. The same holds for an open group's leading B-frames.
+
 **Tests.** `DecodedSpliceIT.openGroupsOfPicturesStayWholeAndInOrder` has its input back, with slices, CAVLC, weights, pyramids and interlacing, and fails at any warning. `RealStreamsTest.anotherTiersProgrammeInformationNamesTheProgramThatThePlayerHas` covers the tables. `VideoIT` has the cut to 30% back, beside the demo's.
 
 `DecodedSpliceIT.aMoveIntoAnOpenGroupLosesNoPicture` and `aMoveIntoAGradualRefreshShowsNoWrongPicture` show what is left, and are expected to fail.
