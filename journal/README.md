@@ -156,6 +156,7 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 
 The bugs, by name:
 
+- [bug-add-takes-anothers-port](bug-add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [bug-address-text-ignored](bug-address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
 - [bug-arguments-garbled-without-locale](bug-arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
@@ -320,6 +321,7 @@ The bugs, by name:
 - [bug-region-cut-misses-sites](bug-region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
 - [bug-remove-leaves-two-controllers](bug-remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [bug-removed-device-wedges-fallen-site](bug-removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
+- [bug-removed-sites-overrides-take-room](bug-removed-sites-overrides-take-room.md): The overrides of a removed site took room for good.
 - [bug-renewal-fails-over-to-the-standby](bug-renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
 - [bug-repeat-keeps-old-expiry](bug-repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.
 - [bug-repeated-mends-choke-the-link](bug-repeated-mends-choke-the-link.md): One cut at a large site filled its control link with copies of its table.
