@@ -10,6 +10,6 @@
 
 **Cost.** A mend that is under way at that moment is asked for again.
 
-**What is left.** The owner's own next fallback does not pass the gate, so it can still reuse the number. The tester saw that once, and the fallback's mend corrected it 170 ms later. In a cut-off it would stand. It has no test.
+**What was left.** The owner's own next fallback does not pass the gate, so [it could still reuse the number](bug-fallback-reuses-a-lost-number.md).
 
 **Test.** `FallbackSafeguardsTest.aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf`, with an earlier mend.

@@ -12,7 +12,9 @@ The tester also proposed a wait of 2.5 s before any standby restores. That only 
 
 **Cost.** Such a site is dark until an agent with a better table reaches it, or the controllers answer.
 
-**What is left.** A standby that has not heard the controllers since the cut, or whose controllers are of 0.4.0, restores as before. That is the known issue of the old disk, with the old table in an agent.
+**What is left.** A standby that has not heard the controllers since the cut, or whose controllers are of 0.4.0, restores as before. The forwarder now [waits for the owner](bug-old-forwarder-disk-overspends.md) before it delivers such a table, so this needs the owner to be out of its reach too.
+
+That rest has no fix. Take the test's history, and one in which the owner and the forwarder died when the standby lost touch, and there was no cut. The standby and the empty forwarder hold and hear the same in both. In the first `budget` forbids the table, and in the second `cut_off` demands it.
 
 **Tests.** `StaleStandbyTest`, and `SiteProtocolTest.aStandbyHearsOfABudgetOnceTheOwnerHasInstalledIt`.
 

@@ -156,6 +156,50 @@ class FallbackSafeguardsTest {
             rig.run(5_000);
             assertThat(controllers.mends).isNotEmpty();
         }
+        loseAFallbackOf(standby);
+
+        controllers.move(1, 400, 0);
+        viewer.reporting = true;
+        rig.run(5_000);
+
+        assertThat(viewer.assignment.getKbps()).isEqualTo(rig.holdings.get(1L).getKbps());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void noFallbackReusesTheNumberOfALostOneWhileNoControllerAnswers(boolean standbyReturns) {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        loseAFallbackOf(standby);
+        long heardNumber = viewer.assignment.getNumber();
+        if (standbyReturns) {
+            standby.restart();
+            rig.run(5_000);
+        }
+
+        rig.setCapacity(500);
+        rig.run(1_000);
+
+        assertThat(rig.holdings.get(1L).getNumber()).isNotEqualTo(heardNumber);
+    }
+
+    @Test
+    void theOwnerSkipsALostFallbacksNumbersAtOnceSoThatItsNextIsHeard() {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        controllers.answersMends = true;
+        loseAFallbackOf(standby);
+        controllers.answersMends = false;
+
+        rig.setCapacity(500);
+        rig.run(300);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(400);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(400);
+    }
+
+    /** The viewer hears of it and the owner does not. Then the standby and the forwarder's disk are lost. */
+    private void loseAFallbackOf(Machine standby) {
         var isolation = rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.homes));
         rig.setCapacity(1_000);
         rig.await("the standby's fallback", 300, () -> viewer.assignment.getKbps() == 800);
@@ -167,12 +211,6 @@ class FallbackSafeguardsTest {
         rig.forwarder.restart();
         isolation.heal();
         rig.run(2_000);
-
-        controllers.move(1, 400, 0);
-        viewer.reporting = true;
-        rig.run(5_000);
-
-        assertThat(viewer.assignment.getKbps()).isEqualTo(rig.holdings.get(1L).getKbps());
     }
 
     private static boolean bearsFallback(byte[] frame) {

@@ -50,6 +50,19 @@ class StaleStandbyTest {
     }
 
     @Test
+    void aTableThatItPutsBackUnawaresIsNotDeliveredIfTheOwnerComesSoonAfter() {
+        rig.run(5_000);
+        rig.world.network().partition(standby, rig.cluster);
+        SimNetwork.Partition ownerAway = missBudget(800);
+        rig.run(300);
+        ownerAway.heal();
+        rig.run(3_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
+    }
+
+    @Test
     @KnownBug("a standby that has heard nobody since a cut takes its own table for the last")
     void itPutsBackNoTableFromBeforeACutThatItNeverHeardOf() {
         rig.run(5_000);

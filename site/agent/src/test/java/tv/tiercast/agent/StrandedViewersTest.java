@@ -3,9 +3,15 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
@@ -63,6 +69,62 @@ class StrandedViewersTest {
         assertThat(rig.holdings).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 6})
+    void anAudienceThatWasSwitchedOffTogetherGivesItsRoomToTheNextJoin(long joiner) {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(280_000);
+
+        Player next = joiner == 1 ? viewer : rig.player(joiner);
+        next.ask(6);
+
+        assertThat(next.outcome(5_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(rig.holdings).containsOnlyKeys(joiner);
+    }
+
+    @Test
+    void aJoinTakesNoRoomFromAnAudienceThatHasBeenSilentForLessThan260Seconds() {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(250_000);
+        Player next = rig.player(6);
+        assertThat(next.tune(6).getReason()).isEqualTo(Reason.BUDGET);
+        assertThat(rig.holdings).hasSize(5);
+
+        rig.run(15_000);
+        assertThat(next.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aJoinThatHasRoomNeitherWaitsForAnAbsentAudienceNorEndsItsSessions() {
+        fourMore().forEach(player -> player.reporting = false);
+        viewer.reporting = false;
+        rig.run(280_000);
+
+        Player next = rig.player(6);
+        next.ask(6);
+        assertThat(next.outcome(400).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(200_000);
+        assertThat(rig.holdings).hasSize(6);
+    }
+
+    @Test
+    void aJoinTakesNoRoomFromAnAudienceOfWhichOneShowsThatItWasOutOfReach() {
+        List<Player> audience = fillTheSite();
+        SimNetwork.Partition cut = rig.world.network().partition(rig.homes, rig.agent);
+        audience.forEach(player -> player.reporting = false);
+        rig.run(300_000);
+        cut.heal();
+
+        Player next = rig.player(6);
+        next.ask(6);
+        rig.run(1_000);
+        viewer.reporting = true;
+
+        assertThat(next.outcome(5_000).getReason()).isEqualTo(Reason.BUDGET);
+        rig.run(240_000);
+        assertThat(rig.holdings).hasSize(5);
+    }
+
     @Test
     void aViewerThatReachesOnlyTheStandbyHearsOfItsMoves() {
         rig.startStandby("standby", Address.loopback(7501));
@@ -81,6 +143,16 @@ class StrandedViewersTest {
         rig.world.network().partition(rig.homes, rig.agent);
         rig.run(300_000);
         assertThat(rig.holdings).containsKey(1L);
+    }
+
+    /** Five viewers of two channels, which is all that the budget holds. */
+    private List<Player> fillTheSite() {
+        List<Player> audience = new ArrayList<>();
+        LongStream.rangeClosed(2, 5).forEach(id -> audience.add(rig.watching(id, 7)));
+        audience.add(viewer);
+        rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(2 * ScriptedControllers.JOIN_KBPS)));
+        rig.run(1_000);
+        return audience;
     }
 
     private List<Player> fourMore() {

@@ -12,16 +12,35 @@ import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Install;
 
-/** A site's saved installs as its {@link Fanout} gets them: the committed table, or a fallback laid over it. */
+/**
+ * A site's saved installs as its {@link Fanout} gets them: the committed table, or a fallback laid over it. The fanout gets
+ * nothing before {@link #release}.
+ */
 final class DeliveredTable {
     private final Fanout fanout;
     private Ledger committed;
     private @Nullable FallbackOverlay fallback;
+    private boolean released;
 
     DeliveredTable(SavedTable saved, DataPlane plane, long nowUs) {
         committed = saved.ledger();
         fallback = saved.fallback();
-        fanout = new Fanout(fallback == null ? committed : fallback.delivered(), plane, nowUs);
+        fanout = new Fanout(new Ledger(committed.site()), plane, nowUs);
+    }
+
+    /** Begins to deliver. */
+    void release(long nowUs) {
+        released = true;
+        fanout.replace(ledger(), nowUs);
+    }
+
+    boolean isReleased() {
+        return released;
+    }
+
+    /** What is delivered, or will be once it is released. */
+    Ledger ledger() {
+        return fallback == null ? committed : fallback.delivered();
     }
 
     Fanout fanout() {
@@ -70,11 +89,15 @@ final class DeliveredTable {
                 install.records().forEach(table::apply);
             }
             fallback = next;
-            return fanout.replace(next == null ? committed : next.delivered(), nowUs);
+            return released ? fanout.replace(ledger(), nowUs) : LongList.of();
         }
         if (sent.hasFallback() && next != null) {
             fallback = next;
-            return fanout.fallBack(next.delivered(), nowUs);
+            return released ? fanout.fallBack(next.delivered(), nowUs) : LongList.of();
+        }
+        if (!released) {
+            install.records().forEach(committed::apply);
+            return LongList.of();
         }
         return install.records().isEmpty() ? LongList.of() : fanout.apply(install.records(), nowUs);
     }

@@ -28,8 +28,17 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Link;
 
-/** One site's table, and the links that are told what becomes of it. */
+/**
+ * One site's table, and the links that are told what becomes of it. The disk may be an old one, so after a start the site
+ * delivers nothing until its owner has vouched for the table or brought it up to date, or has had the time to.
+ */
 final class ForwardedSite {
+    /** From the forwarder's start. A running agent dials at least every 250 ms. */
+    private static final long AGENTS_DIAL_US = 800_000;
+
+    /** The same once an agent has come that must first ask the controllers: it is new, or holds a later table back. */
+    private static final long AGENTS_MEND_US = 3_000_000;
+
     private record Watcher(Link link, Watch wants) {}
 
     private final int id;
@@ -47,6 +56,9 @@ final class ForwardedSite {
     private LinkCapacity capacity;
     private long savedVersion;
     private boolean reloaded = true;
+    private boolean mayLackFallback;
+    private boolean metNewAgent;
+    private long newestHeardOf;
 
     ForwardedSite(SavedTable saved, DataPlane plane, ForwarderOutbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
@@ -55,7 +67,7 @@ final class ForwardedSite {
         this.fanout = delivered.fanout();
         this.outbox = outbox;
         this.savedVersion = saved.ledger().version();
-        this.readings = new SiteReadings(saved.readings(), fanout.ledger().budget());
+        this.readings = new SiteReadings(saved.readings(), delivered.ledger().budget());
         this.capacity = readings.capacity();
         this.monitors = new MonitorWatch(capacity.hasKbps(), nowUs);
         this.colleagues = new SiteAgents(id, outbox, pulses);
@@ -85,16 +97,22 @@ final class ForwardedSite {
     /** Delivers and confirms an install that is now on the disk, or that the disk has failed to take. */
     void onSaved(Link from, Install sent, InstallValidator.Accepted install, long acceptedUs, long nowUs) {
         mark(CutStage.SAVED, sent);
-        long numberBefore = fanout.ledger().version();
+        long numberBefore = delivered.ledger().version();
+        boolean wasReleased = delivered.isReleased();
         Supplier<List<Decision>> decisions = isWatchedFor(Watch::getDecisions)
                 ? delivered.decisions(
                         sent, install, !isWatchedFor(wants -> wants.getDecisions() && !wants.getReadsCohorts()))
                 : List::of;
         LongList changed = delivered.deliver(sent, install, nowUs);
-        mark(CutStage.DELIVERED, sent);
-        long version = delivered.committed().version();
         boolean wasReloaded = reloaded;
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
+        if (!wasReleased && !reloaded) {
+            release(decisions.get(), nowUs);
+        }
+        mark(CutStage.DELIVERED, sent);
+        long version = delivered.committed().version();
+        mayLackFallback = (mayLackFallback || sent.getMayLackFallback())
+                && install.records().isEmpty();
         validator.onApplied(delivered.committed(), install);
         outbox.add(
                 from,
@@ -107,14 +125,29 @@ final class ForwardedSite {
             colleagues.sendNowToOthers(from); // so that a second copy is on its way before any viewer hears of it
             outbox.sendNow(from); // viewers are waiting to be told
         }
-        if (!changed.isEmpty() || fanout.ledger().version() != numberBefore) {
+        if (wasReleased && (!changed.isEmpty() || delivered.ledger().version() != numberBefore)) {
             announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
         }
         if (sent.hasSnapshot() && sent.getSnapshot().getVersion() > numberBefore && wasReloaded) {
-            readings.onRestored(fanout.ledger().budget(), sent.getSnapshot().getVersion(), sent.getRestores());
+            readings.onRestored(delivered.ledger().budget(), sent.getSnapshot().getVersion(), sent.getRestores());
         }
-        readings.onTable(fanout.ledger().budget());
+        readings.onTable(delivered.ledger().budget());
         followReadings(nowUs);
+    }
+
+    /** @param sinceStartUs for how long agents have been able to reach the forwarder */
+    void releaseIfDue(long sinceStartUs, long nowUs) {
+        boolean agentAsks = metNewAgent || newestHeardOf > delivered.committed().version();
+        if (!delivered.isReleased() && sinceStartUs >= (agentAsks ? AGENTS_MEND_US : AGENTS_DIAL_US)) {
+            release(List.of(), nowUs);
+        }
+    }
+
+    private void release(List<Decision> decisions, long nowUs) {
+        delivered.release(nowUs);
+        if (!watchers.isEmpty()) {
+            show(Readouts.whole(fanout, nowUs), decisions);
+        }
     }
 
     void mark(CutStage stage, Install install) {
@@ -136,6 +169,8 @@ final class ForwardedSite {
                     delivered.committed().version());
             followReadings(nowUs);
         }
+        metNewAgent |= open.getHaveVersion() == 0;
+        newestHeardOf = Math.max(newestHeardOf, open.getHaveVersion());
         if (open.getFollow()) {
             colleagues.follow(agent, open.getReadsCohorts());
         }
@@ -160,6 +195,7 @@ final class ForwardedSite {
                 .setTellsBudgets(true)
                 .setReadsCohorts(true)
                 .setSteersVideo(fanout.plane().steersVideo())
+                .setMayLackFallback(mayLackFallback)
                 .setReloaded(reloaded);
         FallbackOverlay fallback = delivered.fallback();
         outbox.add(
@@ -177,7 +213,9 @@ final class ForwardedSite {
         if (wants.getRoster()) {
             colleagues.showRoster(link);
         }
-        outbox.add(link, event().setDelivery(delivered.describe(Readouts.whole(fanout, nowUs))));
+        if (delivered.isReleased() || delivered.ledger().version() == 0) {
+            outbox.add(link, event().setDelivery(delivered.describe(Readouts.whole(fanout, nowUs))));
+        }
     }
 
     void forget(Link closed, long nowUs) {
@@ -280,13 +318,17 @@ final class ForwardedSite {
 
     private void announce(LongList changed, List<Decision> decisions, long nowUs, long savingUs) {
         if (!watchers.isEmpty()) {
-            Delivery net = delivered.describe(Readouts.changes(fanout, changed, nowUs, savingUs));
-            for (Watcher watcher : watchers) {
-                Delivery shown = watcher.wants.getDecisions()
-                        ? net.toBuilder().addAllDecisions(decisions).build()
-                        : net;
-                outbox.add(watcher.link, event().setDelivery(shown));
-            }
+            show(Readouts.changes(fanout, changed, nowUs, savingUs), decisions);
+        }
+    }
+
+    private void show(Delivery delivery, List<Decision> decisions) {
+        Delivery net = delivered.describe(delivery);
+        for (Watcher watcher : watchers) {
+            Delivery shown = watcher.wants.getDecisions()
+                    ? net.toBuilder().addAllDecisions(decisions).build()
+                    : net;
+            outbox.add(watcher.link, event().setDelivery(shown));
         }
     }
 

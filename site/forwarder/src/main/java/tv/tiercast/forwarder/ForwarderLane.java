@@ -49,6 +49,7 @@ final class ForwarderLane {
     private TableLog log;
     private int batchesAtDisk;
     private int tick;
+    private long listeningSinceUs = Long.MAX_VALUE;
     private final Supplier<NodeVitals> ownVitals;
     private NodeVitals vitals;
 
@@ -83,9 +84,15 @@ final class ForwarderLane {
         return loop;
     }
 
+    /** Agents can reach the forwarder from now on. */
+    void onListening() {
+        listeningSinceUs = clockUs.getAsLong();
+    }
+
     private ForwardedSite add(SavedTable saved) {
         DataPlane plane = planes.open(saved.ledger().site(), loop, clockUs);
         ForwardedSite site = new ForwardedSite(saved, plane, outbox, pulses, clockUs.getAsLong());
+        site.releaseIfDue(clockUs.getAsLong() - listeningSinceUs, clockUs.getAsLong());
         byId.put(site.id(), site);
         sites.add(site);
         return site;
@@ -264,6 +271,7 @@ final class ForwarderLane {
         }
         for (int i = 0; i < sites.size(); i++) {
             ForwardedSite site = sites.get(i);
+            site.releaseIfDue(nowUs - listeningSinceUs, nowUs);
             site.endDueHandoffs(nowUs);
             if (i % TICKS_PER_COUNTERS == tick) {
                 site.sendCounters(() -> nowAt(site), vitals);

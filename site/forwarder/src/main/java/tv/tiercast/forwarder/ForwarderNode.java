@@ -92,6 +92,7 @@ public final class ForwarderNode {
                                 new SavedRevocations(platform, folder.disk()),
                                 new CatalogKeeper(platform, folder.disk()),
                                 clockUs));
+        lanes.forEach(lane -> lane.loop().execute(lane::onListening));
     }
 
     /** Where it listens. */

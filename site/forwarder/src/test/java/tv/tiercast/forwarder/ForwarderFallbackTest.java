@@ -152,6 +152,10 @@ class ForwarderFallbackTest {
     private void assertDelivers(long version, long fallbackNumber, Integer... kbps) {
         ForwarderRig.Peer monitor = rig.connect(Role.MONITOR, "all");
         monitor.call(0, ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
+        rig.world.runUntil(
+                "a wait for the owner ends",
+                ofSeconds(3),
+                () -> monitor.events.stream().anyMatch(ForwarderEvent::hasDelivery));
         Delivery delivery = monitor.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery);
 
         assertThat(delivery.getVersion()).isEqualTo(version);

@@ -366,8 +366,9 @@ class MulticastPlaneTest {
         long keyMs = rig.world.nowMs() + 2_700;
         rig.forwarder.kill();
         rig.forwarder.restart();
-        rig.world.runFor(ofMillis(100));
         agent = rig.connect(Role.AGENT, "0");
+        agent.install(ForwarderRig.install(1).setWitnessed(true));
+        rig.world.runFor(ofMillis(80));
         commit(10_000, place(1, 7, 4_500, OWN_LINK));
         rig.world.runFor(ofSeconds(3));
 
@@ -472,6 +473,7 @@ class MulticastPlaneTest {
         device.table.add(new Entry("p4", stray));
         device.join(List.of(stray));
         rig.forwarder.restart();
+        rig.connect(Role.AGENT, "0").install(ForwarderRig.install(1).setWitnessed(true));
         rig.world.runFor(ofMillis(500));
 
         assertThat(moments).allMatch(moment -> moment.kbps().equals(Set.of(2_500)));

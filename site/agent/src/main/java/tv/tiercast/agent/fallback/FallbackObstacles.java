@@ -72,8 +72,8 @@ final class FallbackObstacles {
         if (atForwarder != FallbackObstacle.NO_OBSTACLE) {
             return atForwarder;
         }
-        // Over an old table, its numbers would be ones that viewers have had for other groups.
-        if (backlog.trust() != TableTrust.WITNESSED) {
+        // Over an old table or after a lost fallback, its numbers would be ones that viewers have had for other groups.
+        if (backlog.trust() != TableTrust.WITNESSED || backlog.mayHaveLostFallback()) {
             return FallbackObstacle.DOUBTED_TABLE;
         }
         Ledger delivered = backlog.delivered();

@@ -132,9 +132,9 @@ public final class InstallBacklog {
 
     /**
      * Whether viewers may have heard of a fallback that was lost with the forwarder's disk and the agent that made it. The
-     * waiting records could then bear its numbers, and those viewers would ignore them.
+     * next records or fallback could then bear its numbers, and those viewers would ignore them.
      */
-    boolean mayHaveLostFallback() {
+    public boolean mayHaveLostFallback() {
         return witness.mayHaveMissedFallback() && newest().size() > 0;
     }
 

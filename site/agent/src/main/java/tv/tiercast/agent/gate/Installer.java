@@ -238,15 +238,17 @@ public final class Installer {
         }
         // The forwarder keeps the owner's word for its table, so that it outlasts the agents.
         boolean vouches = table.getReloaded() && backlog.trust() == TableTrust.WITNESSED && epoch != 0;
+        Install.Builder word =
+                Install.newBuilder().setWitnessed(vouches).setMayLackFallback(vouches && backlog.mayHaveLostFallback());
         if (withheld) {
             LOG.warn("Site {}: the forwarder has lost its table, and ours is from before a cut", site);
         } else if (restores) {
             LOG.warn(
                     "Site {}: the forwarder is back at version {}; restoring {}", site, held.getVersion(), sentVersion);
-            Install.Builder restore = restoring(note).setEpoch(mendEpoch).setWitnessed(vouches);
+            Install.Builder restore = restoring(note).setEpoch(mendEpoch).mergeFrom(word.build());
             send(sentFallback == null ? restore : restore.setDeadlineUs(forwarder.deadlineUs(leaseEndMs)));
         } else if (vouches) {
-            send(Install.newBuilder().setEpoch(epoch).setWitnessed(true));
+            send(word.setEpoch(epoch));
         }
         follow(table.getFallback());
     }
@@ -348,7 +350,10 @@ public final class Installer {
             send(Install.newBuilder().setEpoch(epoch).setNote(note));
             savedNote = note;
         }
-        if (fallingBack || (backlog.fallback() == null && backlog.version() <= sentVersion)) {
+        // The site cannot fall back until a mend has skipped the numbers of a lost fallback, so that waits for no
+        // record.
+        boolean idle = backlog.fallback() == null && backlog.version() <= sentVersion && !backlog.mayHaveLostFallback();
+        if (fallingBack || idle) {
             return;
         }
         if (backlog.trust() == TableTrust.AWAITING_STANDBY && backlog.mayHaveLostFallback()) {

@@ -30,8 +30,9 @@ final class TableWitness {
     private boolean toldBudgets;
     private boolean followedBudgets;
     private boolean followedItself;
-    private boolean hadColleague;
+    private int mostAgents;
     private boolean reloadedSinceInstall;
+    private boolean ownerMayHaveMissedFallback;
     private List<FollowedTable> followedByOthers = List.of();
 
     TableTrust trust() {
@@ -40,7 +41,7 @@ final class TableWitness {
 
     /** Even the owner may have missed one that a standby made just before the forwarder restarted. */
     boolean mayHaveMissedFallback() {
-        return !trust().isFirstHand() || (reloadedSinceInstall && hadColleague);
+        return !trust().isFirstHand() || (reloadedSinceInstall && mostAgents > 1) || ownerMayHaveMissedFallback;
     }
 
     /** The link to the forwarder has opened or closed. */
@@ -51,6 +52,9 @@ final class TableWitness {
     }
 
     void onTable(Table table, Reading reading, long installedVersion) {
+        // The only standby, if it has run all along, knows of every fallback that the owner can have missed.
+        boolean ranAllAlong = trust == TableTrust.WITNESSED || (trust == TableTrust.FOLLOWED && followedItself);
+        ownerMayHaveMissedFallback |= table.getMayLackFallback() && !(ranAllAlong && mostAgents == 2);
         if (!table.getReloaded() || reading == Reading.OWN) {
             witness(installedVersion);
             reloadedSinceInstall |= table.getReloaded();
@@ -68,6 +72,7 @@ final class TableWitness {
     void onInstalled(long version) {
         witness(version);
         reloadedSinceInstall = false;
+        ownerMayHaveMissedFallback = false;
     }
 
     private void witness(long version) {
@@ -76,7 +81,7 @@ final class TableWitness {
     }
 
     void onRoster(AgentRoster roster) {
-        hadColleague |= roster.getEntriesCount() > 1;
+        mostAgents = Math.max(mostAgents, roster.getEntriesCount());
         followedByOthers = roster.getEntriesList().stream()
                 .map(entry -> entry.getAttendance().getFollowed())
                 .filter(followed -> followed.getVersion() != 0)

@@ -260,7 +260,7 @@ public final class AgentSite implements Standing {
         if (caughtUp && !forwarderDown && gate.mend() == null && flowing()) {
             audience.keepPriorities(backlog.installed(), nowMs);
         }
-        audience.advance(nowMs);
+        audience.advance(uplinkKbps - backlog.delivered().loadKbps(), nowMs);
         ownerDetector.advance(shard, backlog.followed(), nowMs);
         briefings.advance(ownerDetector.listeners(), ownership.clockId(), nowMs);
         // Without the table, a claim would be answered with a snapshot, which needs a mend.

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
@@ -103,12 +104,34 @@ final class AgentRequestQueue {
         return ask.pending().build();
     }
 
-    /** Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed. */
-    void advance(long nowMs) {
+    /** The most that the unsettled requests can add to the load; 0 unless a join or a change of channel waits. */
+    long mostKbpsAsked(Ladders ladders) {
+        List<PendingRequest> asks = new ArrayList<>();
+        waiting.forEach(asks::add);
+        asks.removeIf(ask -> ask.settled || ask.isOurs() || ask.isLeave());
+        return asks.isEmpty()
+                ? 0
+                : Stream.concat(asks.stream(), underWay.stream())
+                        .mapToLong(ask -> ladders.topKbps(ask.channel))
+                        .sum();
+    }
+
+    /** Whether a request that is made now would start. */
+    boolean isOpen(long nowMs) {
+        return site.obstacle(nowMs) == null && site.caughtUp() && site.flowing();
+    }
+
+    /**
+     * Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed.
+     *
+     * @param leavesOnly whether all others must wait
+     */
+    void advance(boolean leavesOnly, long nowMs) {
         if (!waiting.isEmpty()) {
             Reason obstacle = site.obstacle(nowMs);
-            boolean open = obstacle == null && site.caughtUp() && site.flowing();
-            waiting.removeIf(ask -> ask.settled || dispose(ask, open, obstacle, nowMs));
+            boolean open = isOpen(nowMs);
+            waiting.removeIf(
+                    ask -> ask.settled || dispose(ask, open && (!leavesOnly || ask.isLeave()), obstacle, nowMs));
         }
         if (!inherited.isEmpty() && site.caughtUp()) {
             inherited.forEach(first -> answerInherited(first.session, nowMs));

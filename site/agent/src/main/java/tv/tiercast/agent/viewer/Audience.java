@@ -22,13 +22,15 @@ public final class Audience {
     private final SilenceWatch silence;
     private final LossWatch loss;
     private final AddressGuard addresses;
+    private final Ladders ladders;
 
     public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
         announcer = new AssignmentAnnouncer(site::wake, lane.repeats());
         sessions = new Sessions(announcer);
         fallback = new FallbackTelling(sessions, announcer, lane.bursts());
         loss = new LossWatch(sessions.table);
-        addresses = new AddressGuard(lane.ladders());
+        ladders = lane.ladders();
+        addresses = new AddressGuard(ladders);
         queue = new AgentRequestQueue(announcer, site, addresses);
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, site.whereabouts(), lane.notices());
         briefs = new ViewerBriefs(id, sessions, lane);
@@ -156,9 +158,13 @@ public final class Audience {
         queue.repeatUnderWay(nowMs);
     }
 
-    /** Moves requests along. */
-    public void advance(long nowMs) {
-        queue.advance(nowMs);
+    /** Moves requests along. Those that may need the room of absent viewers wait until these have returned or expired. */
+    public void advance(long freeKbps, long nowMs) {
+        boolean needsRoom = silence.sparesAbsentViewers() && queue.mostKbpsAsked(ladders) > Math.max(0, freeKbps);
+        if (needsRoom && queue.isOpen(nowMs) && silence.giveUpAbsentViewers()) {
+            expireAfter(0, nowMs);
+        }
+        queue.advance(needsRoom, nowMs);
     }
 
     /** Tells viewers of their assignments, and repeats what is unconfirmed. */
@@ -176,7 +182,11 @@ public final class Audience {
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
         surveyor.countPeriod(elapsedMs);
-        sessions.run(silence.look(elapsedMs), silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
+        expireAfter(silence.look(elapsedMs, nowMs), nowMs);
+    }
+
+    private void expireAfter(long elapsedMs, long nowMs) {
+        sessions.run(elapsedMs, silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
     }
 
     /** Counts time as a standby, which forgets viewers that have left and expires nobody. */

@@ -54,6 +54,12 @@ public final class Ladders {
         return known(channel) ? kbpsByChannel[channel] : null;
     }
 
+    /** 0 for an unknown channel. */
+    int topKbps(int channel) {
+        int[] ladder = of(channel);
+        return ladder == null ? 0 : IntStream.of(ladder).max().orElse(0);
+    }
+
     /** The rates that a member's link filter steps through, which leave out those that its device must skip. */
     int @Nullable [] stepsOf(int channel, Session member) {
         if (lineup == null || !known(channel) || kbpsByChannelAndDevice[channel] == null) {

@@ -183,7 +183,11 @@ final class Sessions {
     void resumeSilence(Session member) {
         long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs());
         restartSilence(member);
-        member.setHeardAtRunningMs(member.heardAtRunningMs() - carriedMs);
+        lengthenSilence(member, carriedMs);
+    }
+
+    void lengthenSilence(Session member, long byMs) {
+        member.setHeardAtRunningMs(member.heardAtRunningMs() - byMs);
         sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs() + SILENCE_MS);
     }
 

@@ -3,13 +3,15 @@ package tv.tiercast.agent.viewer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a site's silent and expired viewers for the alarms. It also stops the clock of a <em>stranded</em> viewer: one
  * that may still be writing to a failed agent's address, and has no way to learn of ours. It stops every viewer's clock
- * while the agent seems <em>out of reach</em>: many fell silent together, and nobody has been heard since.
+ * while the agent seems <em>out of reach</em>: many fell silent together, and nobody has been heard since. That time
+ * counts after all if the {@link Absence} says so.
  */
 public final class SilenceWatch {
     public static final long SILENT_AFTER_MS = 15_000;
@@ -26,6 +28,7 @@ public final class SilenceWatch {
     private final RetiredKeys retiredKeys;
     private final List<Session> stranded = new ArrayList<>();
     private @Nullable String lastOwner;
+    private @Nullable Absence absence;
     private long gainedAtMs;
     private long countInMs;
     private int members;
@@ -63,6 +66,7 @@ public final class SilenceWatch {
         gainedAtMs = sessions.runningMs();
         countInMs = 0;
         silent = 0;
+        absence = null;
     }
 
     /** As the new owner: goes on from the last owner's brief or, for a member that we know nothing of, from its note. */
@@ -82,17 +86,22 @@ public final class SilenceWatch {
     }
 
     /** Call it as the owner. Returns by how much the sessions' clock may run on. */
-    long look(long periodMs) {
+    long look(long periodMs, long siteMs) {
         long nowMs = sessions.runningMs();
         long elapsedMs = owedMs > 0 ? 0 : periodMs;
-        owedMs = owedMs > 0 && !isOutOfReach(nowMs) ? owedMs - periodMs : owedMs;
+        boolean inReach = owedMs <= 0 || !isOutOfReach(nowMs);
+        owedMs = owedMs > 0 && inReach ? owedMs - periodMs : owedMs;
+        if (absence != null) {
+            absence.pass(periodMs, elapsedMs, inReach);
+            absence = absence.isSettled(sessions.all(), nowMs) ? null : absence;
+        }
         if (lastOwner != null) {
             findStranded(lastOwner);
             lastOwner = null;
         }
         stranded.removeIf(session -> session.lastAgent == null || !session.isMember());
         for (Session session : stranded) {
-            if (session.lastAgent != null && !agents.answersAt(session.lastAgent)) {
+            if (cannotFindUs(session)) {
                 session.setHeardAtRunningMs(Math.min(nowMs, session.heardAtRunningMs()) + elapsedMs);
             }
         }
@@ -102,9 +111,43 @@ public final class SilenceWatch {
             countInMs = COUNT_EVERY_MS;
             count(nowMs);
             retiredKeys.count(sessions.all());
-            owedMs = silent >= MANY && isOutOfReach(nowMs) ? SILENT_AFTER_MS + COUNT_EVERY_MS : owedMs;
+            if (silent >= MANY && isOutOfReach(nowMs)) {
+                owedMs = SILENT_AFTER_MS + COUNT_EVERY_MS;
+                absence = absence == null || absence.hasEnded() ? beginAbsence(siteMs) : absence;
+            }
         }
         return elapsedMs;
+    }
+
+    /** Whether some members are left only because the time of an absence has not counted, and that may yet change. */
+    boolean sparesAbsentViewers() {
+        return absence != null && absence.hasSparedSome(sessions.runningMs());
+    }
+
+    /** Their room is needed, so that time counts after all. Returns false if it is too soon to say that they are gone. */
+    boolean giveUpAbsentViewers() {
+        if (absence == null || !absence.allHadTimeToReturn()) {
+            return false;
+        }
+        for (Session session : sessions.all()) {
+            if (absence.isStillAway(session) && !cannotFindUs(session)) {
+                sessions.lengthenSilence(session, absence.uncountedMs());
+            }
+        }
+        absence = null;
+        return true;
+    }
+
+    private Absence beginAbsence(long siteMs) {
+        LongSummaryStatistics heard = sessions.all().stream()
+                .filter(Session::isMember)
+                .mapToLong(Session::heardAtRunningMs)
+                .summaryStatistics();
+        return new Absence(siteMs, heard.getMin(), sessions.runningMs() - SILENT_AFTER_MS);
+    }
+
+    private boolean cannotFindUs(Session session) {
+        return session.lastAgent != null && !agents.answersAt(session.lastAgent);
     }
 
     private boolean isOutOfReach(long nowMs) {

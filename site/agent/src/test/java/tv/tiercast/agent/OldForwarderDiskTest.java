@@ -1,0 +1,93 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.Feed;
+import tv.tiercast.forwarder.plane.Holdings;
+
+/** A forwarder restarts on a disk from before a cut. */
+class OldForwarderDiskTest {
+    private final List<Long> loadsKbps = new ArrayList<>();
+    private final AgentRig rig = new AgentRig(1, (site, loop, clockUs) -> new LoadRecorder());
+
+    OldForwarderDiskTest() {
+        rig.watching(1, 5);
+        var oldDisk = rig.forwarder.disk().copy();
+        rig.controllers.commit(rig.controllers.moveOf(1, 800).setBudget(Budgets.of(800)));
+        rig.run(1_000);
+        rig.forwarder.kill();
+        rig.forwarder.disk().restore(oldDisk);
+        rig.run(2_000);
+        loadsKbps.clear();
+    }
+
+    @Test
+    void itDeliversNothingBeforeItsOwnerHasMendedTheTable() {
+        rig.forwarder.restart();
+        rig.run(600);
+
+        assertThat(loadsKbps).containsOnly(0L, 800L);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
+    }
+
+    @Test
+    void itWaitsForANewAgentToAskTheControllers() {
+        rig.controllers.answersMends = false;
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(2_000);
+        rig.controllers.commit(rig.controllers.answering(rig.controllers.moveOf(1, 800)));
+        rig.run(3_000);
+
+        assertThat(loadsKbps).containsOnly(0L, 800L);
+    }
+
+    @Test
+    void withNoAgentInReachItDeliversWhatItHas() {
+        rig.agent.kill();
+        rig.forwarder.restart();
+        rig.run(1_000);
+
+        assertThat(loadsKbps).endsWith((long) JOIN_KBPS);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void soItDoesIfItsAgentIsNewAndCutOff() {
+        rig.cutOff();
+        rig.agent.restart();
+        rig.forwarder.restart();
+        rig.run(3_200);
+
+        assertThat(loadsKbps).endsWith((long) JOIN_KBPS);
+    }
+
+    private final class LoadRecorder implements DataPlane {
+        @Override
+        public void deliver(Holdings holdings, LongList viewers, long nowUs) {
+            loadsKbps.add(holdings.loadKbps());
+        }
+
+        @Override
+        public long handoffUs() {
+            return 0;
+        }
+
+        @Override
+        public long sentBytes(long nowUs) {
+            return 0;
+        }
+
+        @Override
+        public long sentBytes(Feed feed, long openUs) {
+            return 0;
+        }
+    }
+}
