@@ -6,4 +6,6 @@
 
 **Why the site cannot mend it.** The NAT lets in only what comes from an address that the viewer has written to, and no living agent has such an address. A viewer that was given a host name finds the new agent once the name points to it.
 
+The argument in full: the viewer learns of a move only from a datagram that its NAT lets in. That must bear the source address of somebody to whom it has written. It writes only to addresses that it was given or has been told, and in both histories that is the dead agent's alone. The second agent either did not exist when the viewer last heard anything, or was named to a client that ignores it. So no act of the site reaches the viewer, short of sending from the dead agent's address, which the operator can arrange by starting the new agent there. Calling more often or for longer changes nothing. A message in the video stream would pass, but it is a new protocol, which these very clients would not read.
+
 **Tests.** `InheritedFactsTest.aViewerBehindANatThatHasNotCheckedInHearsTheNewOwner` and `aViewerBehindANatHearsTheAgentThatReplacesItsOnlyOne` are expected to fail.

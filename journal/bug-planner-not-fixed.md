@@ -5,7 +5,7 @@ All are from the project's own records. The `record` tester, a model, showed the
 **A screen that the budget keeps low keeps its share of its line** (`low-screen-keeps-its-share.py`). The agent could lend that share to the other screens. But the low screen's ceiling must stay high, or it would lose its claim,
 and the planner does not know of lines. So each recovery would overfill the line until the next survey, which starves the higher priority and starts a hold-down for the lower. A right fix needs the planner to know lines.
 
-**A silent viewer's claim outlasts its 15 s** by up to 5 s after a takeover, and by 15 s after a lone agent's restart, since the count lives in the agent's memory. `LapsedClaimsTest.aClaimLapsesAsSoonWithATakeoverAsWithout` and `aRestartedAgentGoesOnFromItsCount` are expected to fail. No fix was tried.
+**A silent viewer's claim outlasted its 15 s** after a change of agent. That [has been fixed](bug-new-agent-prolongs-a-claim.md).
 
 **A refused change of channel that added no uplink** (K18, the independent check's seed 5111846) is still untraced. That run's record was not kept. `AdmissionTest.aChangeIntoAnOpenGroupIsNeverRefused` looked for it among random cuts and requests of all priorities, with fast links and one kind of device, and passes.
 

@@ -44,7 +44,7 @@ public final class Audience {
                 keyring,
                 site);
         priorities = new PriorityKeeper(sessions, queue, keyring, lane.ladders());
-        surveyor = new Surveyor(lane, briefs::repeat);
+        surveyor = new Surveyor(lane, new LapsingClaims(site, keyring.members), briefs::repeat);
     }
 
     public ViewerMessageHandler reception() {
