@@ -27,7 +27,8 @@ final class LapsingClaims {
 
     /** Goes on from another agent's count. */
     static void carry(Session session, int countedMs) {
-        session.filter().restoreSilence(countedMs < LinkFilter.LAPSE_MS ? Math.min(countedMs, MAX_CARRIED_MS) : countedMs);
+        session.filter()
+                .restoreSilence(countedMs < LinkFilter.LAPSE_MS ? Math.min(countedMs, MAX_CARRIED_MS) : countedMs);
     }
 
     /** Call it for each viewer of a survey. Returns whether this one is followed to the second. */

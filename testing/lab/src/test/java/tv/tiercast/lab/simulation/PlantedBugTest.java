@@ -34,12 +34,12 @@ class PlantedBugTest {
 
     @Test
     void aForwarderThatForgetsWhatItSavedBreaksDurable() {
-        // An agent that reached the restarted forwarder before the lab did would put the table back unseen.
+        // An agent that reached the restarted forwarder while that still waits for one would put the table back unseen.
         String events = ZAPPING + """
                 events:
                   - {at_s: 8, do: kill, node: forwarder-of-site-0, for_s: 1}
-                  - {at_s: 8.9, do: pause, node: standby-of-site-0, for_s: 0.6}
-                  - {at_s: 8.9, do: pause, node: agent-of-site-0, for_s: 0.6}
+                  - {at_s: 8.9, do: pause, node: standby-of-site-0, for_s: 1.4}
+                  - {at_s: 8.9, do: pause, node: agent-of-site-0, for_s: 1.4}
                 """;
         assertCaught(Promise.DURABLE, "went back from version", events, bug -> {
             World world = bug.simulation().world();
