@@ -35,7 +35,7 @@ public interface Cluster {
     /**
      * The same, with each shard starting from the given snapshot chunks, as from a backup.
      *
-     * @param formerPeers the peer addresses of controllers that are left out, for which no start is to wait
+     * @param formerPeers the peer addresses of controllers that are left out, for which the first start is not to wait
      */
     static void create(
             Platform platform,

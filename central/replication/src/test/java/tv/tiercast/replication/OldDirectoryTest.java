@@ -74,7 +74,7 @@ class OldDirectoryTest {
     }
 
     @Test
-    void aLoneControllerWaitsForNoPeerThatItsRestoreLeftOut() {
+    void onlyTheFirstStartAfterARestoreWaitsForNoPeerThatWasLeftOut() {
         ReplicationCluster cluster = new ReplicationCluster(1, 0, List.of(List.of()));
         Machine restored = cluster.newMachine();
         List<Address> peers = List.of(
@@ -99,6 +99,15 @@ class OldDirectoryTest {
         cluster.awaitProgress();
         assertThat(cluster.node(0).cluster.formerPeers())
                 .containsExactly(peers.get(0).toString());
+
+        // The disk may now be an old one, of a cluster that has grown back at that address.
+        cluster.await(cluster.node(0).cluster.updateSettings(1, ByteString.copyFromUtf8("alone")));
+        cluster.run(200);
+        restored.kill();
+        cluster.start(0, peers.subList(0, 1));
+        cluster.run(5_000);
+        assertThat(cluster.node(0).cluster.awaitedPeers()).containsExactly(peers.get(0));
+        assertThat(cluster.node(0).cluster.hasCheckedDirectory()).isFalse();
     }
 
     @ParameterizedTest

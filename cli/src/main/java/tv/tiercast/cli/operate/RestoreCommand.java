@@ -79,6 +79,12 @@ public final class RestoreCommand implements Runnable {
                     .getOut()
                     .println("The backup was taken without a quorum, and may lack " + backup.getMayLack() + ".");
         }
+        if (restored.getFormerPeersCount() > 0) {
+            spec.commandLine()
+                    .getOut()
+                    .println("Take " + String.join(", ", restored.getFormerPeersList()) + " out of --peer, unless controllers"
+                            + " will run there again. A cluster of one waits for every peer when it restarts.");
+        }
         spec.commandLine().getOut().println(LOSS);
         RestoredAccess.warnings(restored).forEach(spec.commandLine().getOut()::println);
     }

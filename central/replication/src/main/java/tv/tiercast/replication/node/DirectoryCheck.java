@@ -13,7 +13,7 @@ import tv.tiercast.runtime.Address;
 /**
  * The directory on a disk may be as old as the rest of it, and name the wrong controllers. So every start compares it with
  * those of the members and of the given peers. One of them will do, since each replica goes on to ask its fellows. A replica
- * with no fellow has nobody to ask, so then it takes them all, except those that a restore has left out. The control loop writes; any loop reads.
+ * with no fellow has nobody to ask, so then it takes them all. The control loop writes; any loop reads.
  */
 final class DirectoryCheck {
     private final int self;
@@ -58,10 +58,10 @@ final class DirectoryCheck {
         if (done || directory.version() == 0) {
             return;
         }
+        // A restore speaks only for the folder as it wrote it. Later, those addresses may have controllers again.
+        List<String> leftOut = directory.version() == 1 ? roster.state().getFormerPeersList() : List.of();
         List<Address> left = Stream.concat(
-                        seeds().stream()
-                                .filter(seed ->
-                                        !roster.state().getFormerPeersList().contains(seed.toString())),
+                        seeds().stream().filter(seed -> !leftOut.contains(seed.toString())),
                         directory.members().stream()
                                 .filter(member -> member.id() != self && !roster.isGone(member.id()))
                                 .map(Member::peerAddress))
