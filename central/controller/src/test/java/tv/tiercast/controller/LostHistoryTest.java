@@ -19,7 +19,6 @@ import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
@@ -164,10 +163,7 @@ class LostHistoryTest {
         NetworkConfig catalog = lost.getConfig().toBuilder().clearSites().build();
         if (handedBack) {
             agent.sendBytes(AgentFrame.newBuilder()
-                    .setCatalog(SealedCatalog.newBuilder()
-                            .setConfig(catalog)
-                            .addAllSeals(Seals.of(catalog, lost))
-                            .setFounding(lost.getFounding()))
+                    .setCatalog(Seals.catalogOf(lost))
                     .build()
                     .toByteArray());
         }

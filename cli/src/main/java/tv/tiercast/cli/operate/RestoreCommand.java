@@ -82,7 +82,8 @@ public final class RestoreCommand implements Runnable {
         if (restored.getFormerPeersCount() > 0) {
             spec.commandLine()
                     .getOut()
-                    .println("Take " + String.join(", ", restored.getFormerPeersList()) + " out of --peer, unless controllers"
+                    .println("Take " + String.join(", ", restored.getFormerPeersList())
+                            + " out of --peer, unless controllers"
                             + " will run there again. A cluster of one waits for every peer when it restarts.");
         }
         spec.commandLine().getOut().println(LOSS);

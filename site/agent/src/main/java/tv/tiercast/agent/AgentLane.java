@@ -28,7 +28,7 @@ import tv.tiercast.agent.viewer.ViewerUdpPort;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -142,12 +142,12 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     @Override
-    public void onKeptCatalog(SealedCatalog catalog) {
+    public void onKeptCatalog(SealedCatalogs catalog) {
         forwarder.keep(catalog);
     }
 
     @Override
-    public void onSavedCatalog(SealedCatalog catalog) {
+    public void onSavedCatalog(SealedCatalogs catalog) {
         controllers.onSavedCatalog(catalog);
     }
 

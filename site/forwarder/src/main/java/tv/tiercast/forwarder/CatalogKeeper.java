@@ -2,6 +2,7 @@ package tv.tiercast.forwarder;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.Optional;
 import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Platform;
@@ -16,19 +17,16 @@ final class CatalogKeeper {
         saved = parse(file.read());
     }
 
-    /** What to tell an agent that has this one. */
-    SavedCatalog answer(SavedCatalog agents) {
-        SavedCatalog own = saved;
-        return own.getVersion() > agents.getVersion()
-                ? own
-                : own.toBuilder().clearSealed().build();
-    }
-
-    synchronized void take(SavedCatalog next) {
-        if (next.getVersion() > saved.getVersion() || next.getFounding() != saved.getFounding()) {
-            saved = next;
+    /** Returns what is saved, if the agent has not seen it. Only one that has may replace it. */
+    synchronized Optional<SavedCatalog> onMessage(SavedCatalog agents) {
+        if (agents.getKnownTag() != saved.getTag()) {
+            return Optional.of(saved);
+        }
+        if (!agents.getSealed().isEmpty()) {
+            saved = agents.toBuilder().clearKnownTag().build();
             file.saveSoon(() -> List.of(saved.toByteString().asReadOnlyByteBuffer()));
         }
+        return Optional.empty();
     }
 
     private static SavedCatalog parse(List<byte[]> chunks) {

@@ -15,7 +15,6 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Rejected;
-import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Identity.Role;
@@ -106,7 +105,9 @@ final class ForwarderLinkHandler implements LinkHandler {
             }
             revocations.onHeard(parsed.getRevocationsList());
             if (parsed.hasCatalog() && link.peer().role() == Role.AGENT) {
-                onCatalog(link, parsed.getCatalog());
+                catalog.onMessage(parsed.getCatalog())
+                        .ifPresent(
+                                saved -> send(link, FromForwarder.newBuilder().setCatalog(saved)));
             }
             dispatch(link, parsed.getCallsList());
         } catch (InvalidProtocolBufferException e) {
@@ -123,14 +124,6 @@ final class ForwarderLinkHandler implements LinkHandler {
             pulses.onClose(link);
             fence.onClose(link);
             lanes.forEach(lane -> lane.loop().execute(() -> lane.onClose(link)));
-        }
-    }
-
-    private void onCatalog(Link agent, SavedCatalog agents) {
-        if (agents.getSealed().isEmpty()) {
-            send(agent, FromForwarder.newBuilder().setCatalog(catalog.answer(agents)));
-        } else {
-            catalog.take(agents);
         }
     }
 

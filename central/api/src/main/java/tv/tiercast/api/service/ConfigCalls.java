@@ -111,7 +111,7 @@ public final class ConfigCalls {
         if (inDoubt.size() > 0) {
             changes.add(
                     "sites " + inDoubt + " have not reported since the controllers lost history: this network replaces"
-                            + " any later uplinks, devices, policy and versions of its channels that they hold");
+                            + " any later uplinks, policy and versions of its channels and devices that they hold");
         }
         changes.addAll(NetworkDiff.between(settings.getConfig(), next));
         return changes;

@@ -106,7 +106,10 @@ public record Vitals(
     private String whyNoDirectory() {
         List<Address> awaited = cluster.awaitedPeers();
         return "the directory has no quorum from here"
-                + (awaited.isEmpty() ? "" : ", and has yet to be compared with those at " + awaited + ". Take any that is gone for good out of --peer");
+                + (awaited.isEmpty()
+                        ? ""
+                        : ", and has yet to be compared with those at " + awaited
+                                + ". Take any that is gone for good out of --peer");
     }
 
     boolean isUnserved(int shard) {

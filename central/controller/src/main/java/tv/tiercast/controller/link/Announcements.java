@@ -4,11 +4,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.restore.Seals;
-import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Presence;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
@@ -48,21 +47,14 @@ final class Announcements {
         ControllerFrame.Builder frame = ControllerFrame.newBuilder().setTopology(topology(fleet.directory()));
         if (withConfig) {
             Settings settings = fleet.settings();
-            NetworkConfig catalog =
-                    settings.getConfig().toBuilder().clearSites().build();
-            NetworkConfig asApplied = catalog.toBuilder()
-                    .setVersion(SettingsEdits.catalogVersion(settings))
-                    .build();
-            frame.setConfig(catalog)
-                    .addAllConfigSeals(Seals.of(asApplied, settings))
-                    .setFounding(settings.getFounding());
+            SealedCatalog sealed = Seals.catalogOf(settings);
+            frame.setConfig(settings.getConfig().toBuilder().clearSites())
+                    .addAllConfigSeals(sealed.getSealsList())
+                    .setFounding(sealed.getFounding())
+                    .setCatalogHistory(sealed.getHistory())
+                    .addAllHistorySeals(sealed.getHistorySealsList());
             if (settings.hasRestoredFrom()) {
                 frame.setRestoredFrom(settings.getRestoredFrom());
-            }
-            if (settings.hasUnheardCatalog()) {
-                frame.getLostCatalogsBuilder()
-                        .setAfter(settings.getUnheardCatalog().getFromVersion())
-                        .setBefore(settings.getGeneration());
             }
         }
         return frame.build().toByteArray();

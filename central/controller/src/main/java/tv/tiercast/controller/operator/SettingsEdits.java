@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.CatalogVersions;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
@@ -43,8 +44,9 @@ public final class SettingsEdits {
         NetworkConfig next = config.toBuilder()
                 .setVersion(settings.getConfig().getVersion() + 1)
                 .build();
-        return keepingForRollback(LostChannels.onConfig(SiteOrigins.onConfig(SiteOrigins.dated(settings), next), next)
-                        .build())
+        return keepingForRollback(
+                        SiteOrigins.onConfig(SiteOrigins.dated(settings), next).build())
+                .setCatalogHistory(DatedCatalog.of(settings).historyOf(next, settings.getGeneration()))
                 .setConfig(next)
                 .setDatedVersion(next.getVersion())
                 .clearRestoredFrom()
@@ -78,9 +80,9 @@ public final class SettingsEdits {
                 : settings.getConfig().getVersion();
     }
 
-    /** Whether a catalog that was applied as that version may hold something that the settings lack. */
-    public static boolean mayLackCatalog(Settings settings, long version) {
-        return version > catalogVersion(settings) || LostChannels.mayBeIn(version, settings);
+    /** A catalog of any other version may hold something that the settings lack. */
+    public static CatalogVersions catalogVersions(Settings settings) {
+        return new CatalogVersions(catalogVersion(settings), settings.getCatalogHistory());
     }
 
     public static PriorityOverrides overridesOf(Settings settings, int site) {

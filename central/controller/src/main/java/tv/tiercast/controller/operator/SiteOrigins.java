@@ -113,15 +113,16 @@ public final class SiteOrigins {
             return settings.toBuilder();
         }
         Map<Integer, SiteOrigin> origins = of(settings);
+        Map<Integer, Long> overrides = overridesVersions(settings);
         for (int site : Sets.union(before.keySet(), after.keySet())) {
             if (inDoubt.contains(site) || !Objects.equals(before.get(site), after.get(site))) {
                 origins.put(
                         site,
                         edit(origins, site).setConfigVersion(next.getVersion()).build());
             }
-            // The first change after a loss may put back a site that the lost cluster had.
-            if (!before.containsKey(site) && settings.hasRestoredFrom()) {
-                await(origins, site, settings.getGeneration(), 0);
+            // The lost cluster may have had it.
+            if (!before.containsKey(site) && edit(origins, site).getAwaitedIn() < settings.getGeneration()) {
+                await(origins, site, settings.getGeneration(), overrides.getOrDefault(site, 0L));
             }
         }
         return in(settings, origins).setTicketKeysVersion(settings.getTicketKeysVersion() + 1);

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.restore;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import tv.tiercast.controller.operator.Settings;
@@ -18,7 +19,16 @@ public final class Generations {
     /** How far versions leap if the clock does not take them further. */
     private static final long GAP = 10_000;
 
+    /** How long the controllers look out for sites that they do not know of. */
+    private static final long RECENT_MS = Duration.ofDays(7).toMillis();
+
     private Generations() {}
+
+    /** Whether the loss is so recent that sites which nobody awaits may still turn up. */
+    static boolean isRecent(Settings settings, long wallMs) {
+        return settings.getGenerationDue()
+                || (settings.getGeneration() != 0 && wallMs - FIRST_MS < settings.getGeneration() + RECENT_MS);
+    }
 
     /** A backup's settings as a restored cluster starts with them. They read no clock, so every founder's are alike. */
     public static Settings restored(Settings backedUp) {
@@ -44,7 +54,6 @@ public final class Generations {
                 .setGeneration(generation)
                 .setDatedVersion(generation)
                 .setGenerationDue(false)
-                .clearUnheardCatalog()
                 .setRecovered(!settings.getGenerationDue())
                 .setRestoredFrom(SettingsEdits.catalogVersion(settings))
                 .setConfig(settings.getConfig().toBuilder().setVersion(generation))

@@ -1,13 +1,13 @@
 package tv.tiercast.controller.restore;
 
+import com.google.common.base.Joiner;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.controller.operator.LostChannels;
+import tv.tiercast.controller.operator.DatedCatalog;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
@@ -16,6 +16,7 @@ import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteSettings;
 import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
@@ -35,20 +36,21 @@ final class HandBack {
     private final KeptTicketKeys keys = new KeptTicketKeys();
     private final Set<Integer> changedSites = new TreeSet<>();
     private final Set<Integer> overriddenSites = new TreeSet<>();
-    private @Nullable NetworkConfig catalog;
+    private final Set<Long> takenCatalogs = new TreeSet<>();
+    private DatedCatalog catalog;
 
     HandBack(Settings before) {
         this.before = before;
+        this.catalog = DatedCatalog.of(before);
         this.origins = SiteOrigins.of(before);
         this.sites = SiteOrigins.sitesOf(before.getConfig());
         before.getOverridesList().forEach(row -> overrides.put(row.getSite(), row));
     }
 
-    void takeCatalog(NetworkConfig kept) {
-        if (catalog == null
-                ? SettingsEdits.mayLackCatalog(before, kept.getVersion())
-                : kept.getVersion() > catalog.getVersion()) {
-            catalog = kept;
+    void takeCatalog(SealedCatalog kept) {
+        if (!catalog.versions().covers(kept)) {
+            catalog = CatalogMerge.of(catalog, new DatedCatalog(kept.getConfig(), kept.getHistory()));
+            takenCatalogs.add(kept.getConfig().getVersion());
         }
     }
 
@@ -79,27 +81,21 @@ final class HandBack {
     /** @param random must be unpredictable */
     Settings result(LongSupplier random) {
         NetworkConfig present = before.getConfig();
-        NetworkConfig config = (catalog == null
-                        ? present
-                        : isOverruled(catalog) ? LostChannels.addTo(before, catalog) : catalog)
-                .toBuilder()
-                        .setVersion(present.getVersion())
-                        .clearSites()
-                        .addAllSites(sites.values())
-                        .build();
+        NetworkConfig config = catalog.config().toBuilder()
+                .setVersion(present.getVersion())
+                .clearSites()
+                .addAllSites(sites.values())
+                .build();
         boolean changed = !config.equals(present);
         // The generation's first configuration stays for a rollback, and so does an operator's.
-        Settings kept = changed && (present.getVersion() == before.getGeneration() || !before.hasRestoredFrom())
+        Settings kept = changed
+                        && (present.getVersion() == before.getGeneration()
+                                || present.getVersion() == SettingsEdits.catalogVersion(before))
                 ? SettingsEdits.keepingForRollback(before).build()
                 : before;
         Settings.Builder next = SiteOrigins.in(kept, origins).clearOverrides().addAllOverrides(overrides.values());
-        if (catalog != null && isOverruled(catalog)) {
-            next.getUnheardCatalogBuilder().setFromVersion(catalog.getVersion());
-            if (changed) {
-                next.clearRestoredFrom();
-            }
-        } else if (changed || catalog != null) {
-            next.setRestoredFrom(catalog == null ? SettingsEdits.catalogVersion(before) : catalog.getVersion());
+        if (changed || !takenCatalogs.isEmpty()) {
+            next.setRestoredFrom(catalog.config().getVersion()).setCatalogHistory(catalog.history());
         }
         if (changed) {
             next.setConfig(config.toBuilder().setVersion(present.getVersion() + 1));
@@ -157,17 +153,13 @@ final class HandBack {
                         .build());
     }
 
-    /** Whether an operator has applied a network since the loss. */
-    private boolean isOverruled(NetworkConfig kept) {
-        return LostChannels.mayBeIn(kept.getVersion(), before);
-    }
-
     private String describeConfig() {
         String ofSites = changedSites.isEmpty() ? "" : "the entries that sites " + setOf(changedSites) + " had kept";
-        return catalog == null
+        return takenCatalogs.isEmpty()
                 ? ofSites
-                : (isOverruled(catalog) ? "the further channels" : "the channels, devices and policy")
-                        + " of the lost version " + catalog.getVersion() + ", which an agent had kept"
+                : "the channels, devices and policy of the lost version "
+                        + Joiner.on(" and ").join(takenCatalogs)
+                        + ", which an agent had kept"
                         + (ofSites.isEmpty() ? "" : ", and " + ofSites);
     }
 

@@ -17,11 +17,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tv.tiercast.controller.operator.LostChannels;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.protocol.CatalogVersions;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -43,7 +43,7 @@ public final class LostSettings {
     private static final long GATHER_MS = 50;
 
     private static final long AFTER_REFUSAL_MS = 1_000;
-    private static final int MOST_CATALOGS = 2;
+    private static final int MOST_CATALOGS = 8;
     private static final int MOST_TOKEN_MARKS = 10_000;
 
     private final Platform platform;
@@ -89,10 +89,11 @@ public final class LostSettings {
     public void onCatalog(SealedCatalog offer, String agent) {
         Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
         long version = offer.getConfig().getVersion();
-        if (version < SettingsEdits.catalogVersion(settings) && !LostChannels.mayBeIn(version, settings)) {
+        if (version < SettingsEdits.catalogVersion(settings)
+                && SettingsEdits.catalogVersions(settings).covers(offer)) {
             return;
         }
-        if (!Seals.isGenuine(offer, settings)) {
+        if (!Seals.isGenuine(offer, settings, platform.wallMs())) {
             LOG.warn(
                     "Ignoring version {} of the channels, which {} has kept: no ticket key of this cluster has sealed it",
                     offer.getConfig().getVersion(),
@@ -100,7 +101,9 @@ public final class LostSettings {
             return;
         }
         synchronized (this) {
-            if (!catalogs.contains(offer)) {
+            if (catalogs.stream()
+                    .noneMatch(waiting -> waiting.getFounding() == offer.getFounding()
+                            && CatalogVersions.of(waiting).covers(offer))) {
                 catalogs.add(offer);
                 catalogs.sort(Comparator.comparingLong(kept -> kept.getConfig().getVersion()));
                 catalogs.subList(0, Math.max(0, catalogs.size() - MOST_CATALOGS))
@@ -157,7 +160,7 @@ public final class LostSettings {
         if (sites.containsKey(offer.getSite())) {
             return true;
         }
-        if (!SettingsEdits.mayLackCatalog(settings, offer.getAdopt().getConfigVersion())) {
+        if (SettingsEdits.catalogVersions(settings).contains(offer.getAdopt().getConfigVersion())) {
             return false;
         }
         // A version above ours may also be one that an earlier generation gave to the same catalog.

@@ -24,16 +24,16 @@ import tv.tiercast.runtime.keys.Revocation;
 record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteKeys> sites, List<String> revocations) {
     /** The very same settings, if they lack nothing. */
     Settings addTo(Settings settings, long wallMs, LongSupplier random) {
-        Map<Integer, SiteSettings> genuine = open(settings);
+        Map<Integer, SiteSettings> genuine = open(settings, wallMs);
         Settings begun = begun(SiteOrigins.dated(settings), genuine, wallMs);
         HandBack handBack = new HandBack(begun);
         for (SealedCatalog catalog : catalogs) {
             // An agent of 0.4.0 does not say whose catalog it has kept.
             if (catalog.getFounding() == settings.getFounding()
                     || (catalog.getFounding() == 0
-                            && (settings.hasRestoredFrom() || settings.hasUnheardCatalog())
+                            && (settings.hasRestoredFrom() || settings.getGeneration() != 0)
                             && !settings.getRecovered())) {
-                handBack.takeCatalog(catalog.getConfig());
+                handBack.takeCatalog(catalog);
             }
         }
         sites.forEach((site, kept) -> {
@@ -46,12 +46,15 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         return withRevocations(handBack.result(random));
     }
 
-    private Map<Integer, SiteSettings> open(Settings settings) {
+    private Map<Integer, SiteSettings> open(Settings settings, long wallMs) {
         Map<Integer, SiteOrigin> origins = SiteOrigins.of(settings);
         Map<Integer, SiteSettings> genuine = new TreeMap<>();
         sites.forEach((site, kept) -> {
             SiteSettings opened = Seals.open(
-                    site, kept, settings, SiteOrigins.edit(origins, site).hasUnheard());
+                    site,
+                    kept,
+                    settings,
+                    SiteOrigins.edit(origins, site).hasUnheard() || Generations.isRecent(settings, wallMs));
             if (opened != null) {
                 genuine.put(site, opened);
             }

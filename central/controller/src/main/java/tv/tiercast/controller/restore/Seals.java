@@ -11,9 +11,12 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.operator.DatedCatalog;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.site.CatalogHistory;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedSiteSettings;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -27,8 +30,16 @@ import tv.tiercast.protocol.site.ViewerOverrides;
 public final class Seals {
     private Seals() {}
 
-    public static List<ByteString> of(NetworkConfig catalog, Settings settings) {
-        return under(keys(settings, true), statement(catalog));
+    /** The settings' catalog, as sites keep it. */
+    public static SealedCatalog catalogOf(Settings settings) {
+        DatedCatalog catalog = DatedCatalog.of(settings);
+        return SealedCatalog.newBuilder()
+                .setConfig(catalog.config())
+                .addAllSeals(under(keys(settings, true), statement(catalog.config())))
+                .setFounding(settings.getFounding())
+                .setHistory(catalog.history())
+                .addAllHistorySeals(under(keys(settings, true), statement(catalog.config(), catalog.history())))
+                .build();
     }
 
     public static SealedSiteSettings of(SiteSettings site, ViewerOverrides overrides, Settings settings) {
@@ -53,21 +64,26 @@ public final class Seals {
                 .build();
     }
 
-    /** A retired key may have leaked, so it counts only while the cluster is taking back what it has lost. */
-    static boolean isGenuine(SealedCatalog offer, Settings settings) {
-        return anyFits(offer.getSealsList(), keys(settings, settings.hasRestoredFrom()), statement(offer.getConfig()));
+    static boolean isGenuine(SealedCatalog offer, Settings settings, long wallMs) {
+        boolean takingBack = Generations.isRecent(settings, wallMs)
+                || settings.getSiteOriginsList().stream().anyMatch(SiteOrigin::hasUnheard);
+        List<TicketKey> keys = believed(settings, takingBack, offer.getConfig().getVersion());
+        return offer.hasHistory()
+                ? anyFits(offer.getHistorySealsList(), keys, statement(offer.getConfig(), offer.getHistory()))
+                : anyFits(offer.getSealsList(), keys, statement(offer.getConfig()));
     }
 
     /** Null unless they are genuine, and this site's. */
-    static @Nullable SiteSettings open(int site, SiteKeys kept, Settings settings, boolean unheard) {
+    static @Nullable SiteSettings open(int site, SiteKeys kept, Settings settings, boolean takingBack) {
         SealedSiteSettings sealed = kept.getSealed();
-        List<TicketKey> keys = keys(settings, unheard || settings.hasRestoredFrom());
-        if (!anyFits(sealed.getSealsList(), keys, statement(sealed.getSettings(), kept.getOverrides()))) {
-            return null;
-        }
         try {
             SiteSettings opened = SiteSettings.parseFrom(sealed.getSettings());
-            return opened.getSite() == site ? opened : null;
+            List<TicketKey> keys = believed(settings, takingBack, opened.getConfigVersion());
+            return opened.getSite() == site
+                            && anyFits(
+                                    sealed.getSealsList(), keys, statement(sealed.getSettings(), kept.getOverrides()))
+                    ? opened
+                    : null;
         } catch (InvalidProtocolBufferException e) {
             return null;
         }
@@ -77,11 +93,23 @@ public final class Seals {
         return Bytes.concat("tiercast catalog ".getBytes(US_ASCII), catalog.toByteArray());
     }
 
+    private static byte[] statement(NetworkConfig catalog, CatalogHistory history) {
+        return statement("tiercast history ", catalog.toByteString(), history.toByteString());
+    }
+
     private static byte[] statement(ByteString site, ViewerOverrides overrides) {
-        byte[] both = Bytes.concat(Ints.toByteArray(site.size()), site.toByteArray(), overrides.toByteArray());
+        return statement("tiercast site ", site, overrides.toByteString());
+    }
+
+    private static byte[] statement(String kind, ByteString first, ByteString second) {
+        byte[] both = Bytes.concat(Ints.toByteArray(first.size()), first.toByteArray(), second.toByteArray());
         return Bytes.concat(
-                "tiercast site ".getBytes(US_ASCII),
-                Hashing.sha256().hashBytes(both).asBytes());
+                kind.getBytes(US_ASCII), Hashing.sha256().hashBytes(both).asBytes());
+    }
+
+    /** A retired key may have leaked. So it counts only while the cluster is taking back, and only for what it may have lost. */
+    private static List<TicketKey> believed(Settings settings, boolean takingBack, long configVersion) {
+        return keys(settings, takingBack && (settings.getGenerationDue() || configVersion < settings.getGeneration()));
     }
 
     private static List<TicketKey> keys(Settings settings, boolean withRetired) {

@@ -3,6 +3,7 @@ package tv.tiercast.controller.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -115,8 +116,9 @@ class OffersTest {
         assertThat(taken.getConfig().getChannelsList())
                 .extracting(ChannelConfig::getNumber)
                 .containsExactly(1, 3, 4);
-        assertThat(SettingsEdits.catalogVersion(taken))
-                .isEqualTo(taken.getConfig().getVersion());
+        assertThat(SettingsEdits.catalogVersions(taken).covers(Seals.catalogOf(lost)))
+                .as("agents may give theirs up")
+                .isTrue();
 
         Settings removed = SettingsEdits.withConfig(taken, network(1, 5_000));
         assertThat(withCatalogOf(lost, removed)).isEqualTo(removed);
@@ -135,6 +137,66 @@ class OffersTest {
         assertThat(taken.getConfig().getChannelsList())
                 .extracting(ChannelConfig::getNumber)
                 .containsExactly(1, 2, 5);
+    }
+
+    @Test
+    void aDeviceThatAnOperatorCouldNotSeeComesBack() {
+        NetworkConfig.Builder later = network(2, 5_000).toBuilder();
+        later.addDevices(later.getDevices(0).toBuilder().setName("wall"));
+        Settings taken = withCatalogOf(
+                SettingsEdits.withConfig(backedUp, later.build()),
+                SettingsEdits.withConfig(restored, network(2, 9_000)));
+        assertThat(taken.getConfig().getDevicesList()).isEqualTo(later.getDevicesList());
+    }
+
+    @Test
+    void aChannelComesBackAfterAChangeOfTheNetworkAndASecondLoss() {
+        Settings applied = SettingsEdits.withConfig(restored, network(2, 9_000));
+        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(applied));
+        assertThat(withCatalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)), again)
+                        .getConfig()
+                        .getChannelsCount())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aChannelAndASiteComeBackUnderARetiredKeyThoughAnOperatorHasAppliedANetwork() {
+        Settings lost = SettingsEdits.withConfig(rotated(backedUp), network(3, 5_000, 7_000));
+        Settings applied = SettingsEdits.withConfig(withSiteOf(lost, 0, restored), network(2, 9_000));
+        NetworkConfig taken = withSiteOf(lost, 1, withCatalogOf(lost, applied)).getConfig();
+        assertThat(taken.getChannelsCount()).isEqualTo(3);
+        assertThat(taken.getSitesList()).extracting(SiteConfig::getUplinkKbps).containsExactly(9_000L, 7_000L);
+    }
+
+    @Test
+    void aRetiredKeyVouchesForNothingNewAndNotForEver() {
+        Settings lost = SettingsEdits.withConfig(rotated(backedUp), network(3, 5_000, 7_000));
+        Settings waiting = rotated(restored);
+        Settings forged = SettingsEdits.withConfig(restored, network(9, 1_000));
+        assertThat(Seals.isGenuine(Seals.catalogOf(forged), withSiteOf(lost, 0, restored), NOW_MS))
+                .isFalse();
+
+        long laterMs = NOW_MS + Duration.ofDays(8).toMillis();
+        SealedCatalog catalog = Seals.catalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)));
+        assertThat(Seals.isGenuine(catalog, waiting, laterMs))
+                .as("while a site is awaited")
+                .isTrue();
+        Settings heard = withSiteOf(lost, 0, restored);
+        assertThat(Seals.isGenuine(catalog, heard, laterMs)).isFalse();
+        assertThat(new Offers(false, List.of(), Map.of(1, view(lost).keysOf(1)), List.of())
+                        .addTo(heard, laterMs, random::nextLong))
+                .isEqualTo(heard);
+    }
+
+    @Test
+    void aSiteIsAwaitedWhicheverChangePutsItBack() {
+        Settings lost = SettingsEdits.withOverride(
+                SettingsEdits.withConfig(backedUp, network(2, 5_000, 7_000)), 1, 7, PriorityOverrides.REVOKED);
+        lost = SettingsEdits.withOverride(lost, 1, 8, Priority.PREMIUM);
+        Settings putBack = SettingsEdits.withConfig(
+                SettingsEdits.withConfig(restored, network(2, 9_000)), network(2, 9_000, 9_000));
+        Settings taken = withSiteOf(lost, 1, SettingsEdits.withOverride(putBack, 1, 9, PriorityOverrides.REVOKED));
+        assertThat(SettingsEdits.overridesOf(taken, 1).viewers()).containsExactly(7L, 8L, 9L);
     }
 
     @Test
@@ -184,7 +246,7 @@ class OffersTest {
         Settings taken = withSiteOf(lost, 0, withCatalogOf(lost, restored));
         assertThat(taken.getConfig().getChannelsCount()).isEqualTo(3);
         assertThat(SettingsEdits.ticketKeyIds(taken)).contains(2).doesNotContain(1);
-        assertThat(Seals.isGenuine(catalogOf(backedUp), lost))
+        assertThat(Seals.isGenuine(Seals.catalogOf(backedUp), lost, NOW_MS))
                 .as("by a cluster that has lost nothing")
                 .isFalse();
     }
@@ -241,10 +303,13 @@ class OffersTest {
     @Test
     void noSiteCanMakeUpWhatItHandsBack() {
         Settings lost = ruled(SettingsEdits.withConfig(backedUp, network(3, 9_000, 9_000)), 1, Priority.BASIC);
-        SealedCatalog catalog = catalogOf(lost);
-        assertThat(Seals.isGenuine(catalog.toBuilder().setConfig(network(9)).build(), restored))
+        SealedCatalog catalog = Seals.catalogOf(lost);
+        assertThat(Seals.isGenuine(catalog.toBuilder().setConfig(network(9)).build(), restored, NOW_MS))
                 .isFalse();
-        assertThat(Seals.isGenuine(catalog, rotated(backedUp)))
+        SealedCatalog.Builder redated = catalog.toBuilder();
+        redated.getHistoryBuilder().addRulingsBuilder().setItem("channel 1").setVersion(Long.MAX_VALUE);
+        assertThat(Seals.isGenuine(redated.build(), restored, NOW_MS)).isFalse();
+        assertThat(Seals.isGenuine(catalog, rotated(backedUp), NOW_MS))
                 .as("under a retired key, which may have leaked")
                 .isFalse();
 
@@ -263,8 +328,8 @@ class OffersTest {
     }
 
     private Settings withCatalogOf(Settings lost, Settings settings) {
-        assertThat(Seals.isGenuine(catalogOf(lost), settings)).isTrue();
-        return add(new Offers(false, List.of(catalogOf(lost)), Map.of(), List.of()), settings);
+        assertThat(Seals.isGenuine(Seals.catalogOf(lost), settings, NOW_MS)).isTrue();
+        return add(new Offers(false, List.of(Seals.catalogOf(lost)), Map.of(), List.of()), settings);
     }
 
     private Settings withSiteOf(Settings lost, int site, Settings settings) {
@@ -273,15 +338,6 @@ class OffersTest {
 
     private Settings add(Offers offers, Settings settings) {
         return offers.addTo(settings, NOW_MS + 1_000, random::nextLong);
-    }
-
-    private static SealedCatalog catalogOf(Settings settings) {
-        NetworkConfig catalog = settings.getConfig().toBuilder().clearSites().build();
-        return SealedCatalog.newBuilder()
-                .setConfig(catalog)
-                .addAllSeals(Seals.of(catalog, settings))
-                .setFounding(settings.getFounding())
-                .build();
     }
 
     private static Settings rotated(Settings settings) {

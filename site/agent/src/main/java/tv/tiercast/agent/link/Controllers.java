@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
@@ -24,7 +24,7 @@ public final class Controllers {
         void onConfig(NetworkConfig config);
 
         /** The catalog to keep for controllers that lose it. */
-        void onKeptCatalog(SealedCatalog catalog);
+        void onKeptCatalog(SealedCatalogs catalog);
 
         void onRoutesChanged();
     }
@@ -73,11 +73,11 @@ public final class Controllers {
     }
 
     public boolean keepsCatalog() {
-        return catalog.get().hasConfig();
+        return catalog.get().getCatalogsCount() > 0;
     }
 
     /** Takes the catalog that an earlier agent left with the forwarder. */
-    public void onSavedCatalog(SealedCatalog saved) {
+    public void onSavedCatalog(SealedCatalogs saved) {
         catalog.onSaved(saved);
         compareCatalogs(links);
     }

@@ -1,9 +1,10 @@
 package tv.tiercast.agent.link;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.gate.Installer;
@@ -13,7 +14,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.protocol.forwarder.ToForwarder;
-import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -37,14 +38,14 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
 
         void onForwarderEvent(ForwarderEvent event);
 
-        /** It has saved a newer one than ours. */
-        void onSavedCatalog(SealedCatalog catalog);
+        /** What it has saved, which may be more than we have. */
+        void onSavedCatalog(SealedCatalogs catalog);
     }
 
     private final Listener listener;
-    private SealedCatalog catalog = SealedCatalog.getDefaultInstance();
-    /** The forwarder's, without its contents; null until it has said. */
-    private @Nullable SavedCatalog saved;
+    private SealedCatalogs kept = SealedCatalogs.getDefaultInstance();
+    /** Of the catalogs that the forwarder is taken to have. */
+    private long savedTag;
 
     private boolean rosterSeen;
     private boolean clockKnown;
@@ -64,15 +65,19 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
         return nowMs - heardMs() > DOWN_AFTER_MS;
     }
 
-    /** Has the forwarder save it, unless it has a newer one. */
-    public void keep(SealedCatalog newest) {
-        catalog = newest;
-        SavedCatalog own = labelOf(newest);
-        if (saved != null
-                && own.getVersion() > 0
-                && (own.getVersion() > saved.getVersion() || own.getFounding() != saved.getFounding())) {
-            saved = own;
-            sendCatalog(own.toBuilder().setSealed(newest.toByteString()).build());
+    /** Has the forwarder save them. If it has others that another agent left, it sends those first. */
+    public void keep(SealedCatalogs catalogs) {
+        kept = catalogs;
+        ByteString sealed = catalogs.toByteString();
+        long tag = sealed.isEmpty()
+                ? savedTag
+                : Hashing.sha256().hashBytes(sealed.asReadOnlyByteBuffer()).asLong();
+        SavedCatalog.Builder message = SavedCatalog.newBuilder().setKnownTag(savedTag);
+        Link link = link();
+        if (link != null) {
+            message = tag == savedTag ? message : message.setSealed(sealed).setTag(tag);
+            savedTag = tag;
+            link.send(ToForwarder.newBuilder().setCatalog(message).build().toByteArray());
         }
     }
 
@@ -118,11 +123,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
             offsetAtUs = nowUs;
         }
         if (events.hasCatalog()) {
-            saved = events.getCatalog().toBuilder().clearSealed().build();
-            if (!events.getCatalog().getSealed().isEmpty()) {
-                onSealed(events.getCatalog());
-            }
-            keep(catalog);
+            onSaved(events.getCatalog());
         }
         for (ForwarderEvent event : events.getEventsList()) {
             rosterSeen |= event.hasRoster();
@@ -139,31 +140,18 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
     void onLink(boolean up) {
         rosterSeen = false;
         clockKnown = false;
-        saved = null;
-        sendCatalog(labelOf(catalog));
+        keep(kept);
         listener.onForwarderLink(up);
     }
 
-    private void onSealed(SavedCatalog newer) {
+    private void onSaved(SavedCatalog saved) {
+        savedTag = saved.getTag();
         try {
-            listener.onSavedCatalog(SealedCatalog.parseFrom(newer.getSealed()));
+            listener.onSavedCatalog(SealedCatalogs.parseFrom(saved.getSealed()));
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("The forwarder's copy of the catalog is unreadable: {}", e.getMessage());
+            keep(kept);
         }
-    }
-
-    private void sendCatalog(SavedCatalog message) {
-        Link link = link();
-        if (link != null) {
-            link.send(ToForwarder.newBuilder().setCatalog(message).build().toByteArray());
-        }
-    }
-
-    private static SavedCatalog labelOf(SealedCatalog catalog) {
-        return SavedCatalog.newBuilder()
-                .setVersion(catalog.getConfig().getVersion())
-                .setFounding(catalog.getFounding())
-                .build();
     }
 
     private long offsetAt(long siteUs) {

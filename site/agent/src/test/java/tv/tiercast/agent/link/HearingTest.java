@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
-import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.simulator.World;
 
@@ -51,7 +51,7 @@ class HearingTest implements ForwarderLink.Listener {
     }
 
     @Override
-    public void onSavedCatalog(SealedCatalog catalog) {}
+    public void onSavedCatalog(SealedCatalogs catalog) {}
 
     @Override
     public void onForwarderLink(boolean up) {}

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.CatalogHistory;
 import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.LostCatalogs;
+import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SealedCatalogs;
 
 class KeptCatalogTest {
     private final KeptCatalog kept = new KeptCatalog();
@@ -37,13 +39,37 @@ class KeptCatalogTest {
 
     @Test
     void aCatalogThatAnOperatorNeverSawIsOfferedUntilItIsTakenIn() {
-        LostCatalogs.Builder lost = LostCatalogs.newBuilder().setAfter(1).setBefore(9_000);
         hear(frame(3));
-        hear(frame(9_001).setLostCatalogs(lost));
-        hear(frame(9_001).setLostCatalogs(lost));
-        hear(frame(9_002).setLostCatalogs(lost.setAfter(3)));
+        hear(appliedAfterLoss(9_001, 1));
+        hear(appliedAfterLoss(9_001, 1));
+        assertThat(versions()).as("for the forwarder's disk").containsExactly(3L, 9_001L);
+        hear(appliedAfterLoss(9_002, 3));
         assertThat(handedBack).containsExactly(3L, 3L);
-        assertThat(kept.get().getConfig().getVersion()).isEqualTo(9_002);
+        assertThat(versions()).containsExactly(9_002L);
+    }
+
+    @Test
+    void theForwardersCatalogIsOfferedThoughTheControllersWereHeardFirst() {
+        hear(appliedAfterLoss(9_001, 1));
+        kept.onSaved(SealedCatalogs.newBuilder()
+                .addCatalogs(SealedCatalog.newBuilder().setConfig(frame(3).getConfig()))
+                .build());
+        hear(appliedAfterLoss(9_001, 1));
+        assertThat(handedBack).containsExactly(3L);
+    }
+
+    private List<Long> versions() {
+        return kept.get().getCatalogsList().stream()
+                .map(catalog -> catalog.getConfig().getVersion())
+                .toList();
+    }
+
+    private static ControllerFrame.Builder appliedAfterLoss(long version, long lastKnown) {
+        return frame(version)
+                .setCatalogHistory(CatalogHistory.newBuilder()
+                        .addGaps(CatalogHistory.Gap.newBuilder()
+                                .setAfter(lastKnown)
+                                .setBefore(9_000)));
     }
 
     private void hear(ControllerFrame.Builder frame) {

@@ -93,16 +93,22 @@ final class Chores {
         repeatConfigChange();
     }
 
+    /** Has the network applied after each loss, without a wait for the sites. */
+    void applyAfterLosses() {
+        changedConfig = true;
+    }
+
     /** After a loss no disk may hold it. */
     void repeatConfigChange() {
         if (!changedConfig) {
             return;
         }
-        NetworkConfig next = network;
+        NetworkConfig wanted = network;
         insist(
                 "the change of configuration",
                 node -> {
                     Settings now = node.operator().settings();
+                    NetworkConfig next = KeptChanges.withAdditionsIn(now.getConfig(), wanted);
                     return now.getRevision() == 0
                                     || (SiteOrigins.inDoubt(now).size() == 0
                                             && now.getConfig()

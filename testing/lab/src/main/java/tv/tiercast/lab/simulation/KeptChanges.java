@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TicketKey;
@@ -21,6 +23,9 @@ final class KeptChanges {
     private static final int RETIRED_KEY = 2;
     private static final int LATER_KEY = 3;
 
+    private static final int ADDED_CHANNEL = 60_000;
+    private static final String ADDED_DEVICE = "wall";
+
     private final LongSupplier random;
     private final NetworkConfig later;
 
@@ -32,7 +37,19 @@ final class KeptChanges {
         this.later = next.build();
     }
 
-    /** The one that is applied after the backup. */
+    /** A later network lacks the channel and the device that were added after the backup, unless its operator can see them. */
+    static NetworkConfig withAdditionsIn(NetworkConfig shown, NetworkConfig wanted) {
+        NetworkConfig.Builder next = wanted.toBuilder();
+        shown.getChannelsList().stream()
+                .filter(channel -> channel.getNumber() == ADDED_CHANNEL)
+                .forEach(next::addChannels);
+        shown.getDevicesList().stream()
+                .filter(device -> device.getName().equals(ADDED_DEVICE))
+                .forEach(next::addDevices);
+        return next.build();
+    }
+
+    /** The one that is applied after the backup, without its additions. */
     NetworkConfig network() {
         return later;
     }
@@ -48,7 +65,7 @@ final class KeptChanges {
         Settings next = withKey(ruled(ruled(settings, REVOKED_EARLY, false), REVOKED_LATER, true), LATER_KEY);
         List<TicketKey> keys = new ArrayList<>(next.getTicketKeysList());
         keys.removeIf(key -> key.getId() == RETIRED_KEY);
-        return SettingsEdits.withConfig(SettingsEdits.withTicketKeys(next, keys), later);
+        return SettingsEdits.withConfig(SettingsEdits.withTicketKeys(next, keys), withAdditionsIn(additions(), later));
     }
 
     Settings afterLoss(Settings settings) {
@@ -62,7 +79,9 @@ final class KeptChanges {
         if (!config.getSitesList().equals(wanted.getSitesList())) {
             missing.add("the sites' uplinks");
         }
-        if (!config.getChannelsList().equals(wanted.getChannelsList())
+        NetworkConfig whole = withAdditionsIn(additions(), wanted);
+        if (!config.getChannelsList().equals(whole.getChannelsList())
+                || !config.getDevicesList().equals(whole.getDevicesList())
                 || !config.getPolicy().equals(wanted.getPolicy())) {
             missing.add("the catalog");
         }
@@ -76,6 +95,19 @@ final class KeptChanges {
             }
         }
         return missing.stream().map(what -> "the settings have lost " + what).toList();
+    }
+
+    private NetworkConfig additions() {
+        ChannelConfig model = BuiltIn.network(1).getChannels(0);
+        long group = 0xEFFF_FF01L;
+        return NetworkConfig.newBuilder()
+                .addChannels(model.toBuilder()
+                        .setNumber(ADDED_CHANNEL)
+                        .setName("added")
+                        .clearTiers()
+                        .addTiers(model.getTiers(0).toBuilder().setAddress(group << Short.SIZE | 5_000)))
+                .addDevices(later.getDevices(0).toBuilder().setName(ADDED_DEVICE))
+                .build();
     }
 
     private Settings withKey(Settings settings, int id) {

@@ -39,9 +39,29 @@ final class LossTraps {
                             + ", by: operator");
         }
         if (!recovers && random.nextInt(3) == 0) {
-            twists.add(new Twist(
-                    Twist.Kind.RESTORE, Script.round(backS + script.spread(0.05, 3)), RESTORE_TAKES_S, loss.pick()));
+            double againS = Script.round(backS + script.spread(0.05, 3));
+            if (random.nextBoolean()) {
+                twists.add(new Twist(Twist.Kind.BACKUP, Script.round(random.nextDouble(backS, againS) - 0.001), 0, 0));
+            }
+            twists.add(new Twist(Twist.Kind.RESTORE, againS, RESTORE_TAKES_S, loss.pick()));
+        }
+        if (random.nextInt(3) == 0) {
+            keepAllAway(loss, script);
         }
         return twists;
+    }
+
+    /** The operator acts before any site can report. Agents that restart may hear the controllers before their forwarders. */
+    private static void keepAllAway(Twist loss, Script script) {
+        boolean restart = script.random.nextBoolean();
+        for (int host = 0; host < Math.min(Plot.HOSTS, script.sites); host++) {
+            double forS = loss.forS() + script.random.nextDouble(2, 7);
+            if (restart) {
+                script.add(loss.atS(), forS, "kill, node: forwarder-of-site-" + host);
+                script.add(loss.atS(), forS * script.random.nextDouble(0.5, 1), "kill, node: agent-of-site-" + host);
+            } else {
+                script.add(loss.atS(), forS, "cut_off, sites: " + script.neighbours(host));
+            }
+        }
     }
 }

@@ -45,6 +45,9 @@ final class Losses {
         KeptChanges kept = new KeptChanges(chores.network(), pick, world.random()::nextLong);
         changes = kept;
         chores.onApplied(kept.network());
+        if (pick / 16 % 2 == 1) {
+            chores.applyAfterLosses();
+        }
         change(
                 kept::beforeBackup,
                 () -> later(() -> {

@@ -42,6 +42,29 @@ class RestoreTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNetworkThatIsAppliedWhileTheForwardersAreDownLosesNothingThatItsOperatorCouldNotSee(boolean lostAgain) {
+        String scenario = """
+                duration_s: 14
+                agents_per_site: 1
+                sites: {count: 2, viewers: 10}
+                events:
+                  - {at_s: 1, do: kill, node: agent-of-site-0, for_s: 3}
+                  - {at_s: 1, do: kill, node: agent-of-site-1, for_s: 3}
+                  - {at_s: 1, do: kill, node: forwarder-of-site-0, for_s: 10}
+                  - {at_s: 1, do: kill, node: forwarder-of-site-1, for_s: 10}
+                """;
+        List<Twist> twists = List.of(
+                new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 16),
+                new Twist(Twist.Kind.RESTORE, 1, 1, 0),
+                new Twist(Twist.Kind.BACKUP, 6, 0, 0),
+                new Twist(Twist.Kind.RESTORE, 7, 1, 0));
+        Plot plot = new Plot(1, scenario, 2, LadderShape.BUILT_IN, twists.subList(0, lostAgain ? 4 : 2));
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"forwarder-of-site-0", "agent-of-site-0"})
     void theSiteAndTheControllersEndWithOneHistory(String node) {
         IntStream.range(0, 12).parallel().forEach(seed -> {
