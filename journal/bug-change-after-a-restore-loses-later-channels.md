@@ -1,11 +1,18 @@
-# A change of the network after a restore can lose later channels, sites and devices
+# A change of the network after a restore lost later channels, sites and devices
 
-**Found by** the model tester `tester-restore-fixes`. It was not run on 0.4.0. It is open, and no fix has been tried.
+**Found by** the model tester `tester-restore-fixes`, in five scripts. It was not run on 0.4.0.
 
-**How it shows.** A network is applied after a restore, before a site has reported. What that site would have handed back is then lost in four cases, and its viewers are parked. Its agent hears a controller before its forwarder; the backup's ticket key is retired; the controllers are restored a second time; or what it holds is a device. Once a channel was also missing after a recovery, which is not traced.
+**How it showed.** A network was applied after a restore, before a site had reported. What that site would have handed back was then lost, and its viewers were parked.
 
-**Cause.** The first change ends the time in which sites may hand things back, and the exception for channels covers only the plainest path. `KeptCatalog` drops the forwarder's catalog as older. `Seals` accepts retired keys only until that change. `Generations` does not carry the exception into the next generation. `LostChannels` knows no devices.
+| Script | Cause | Test |
+|---|---|---|
+| `late-forwarder-loses-channel` | The agent heard a controller first, and dropped the forwarder's catalog as older. | `KeptCatalogTest.theForwardersCatalogIsOfferedThoughTheControllersWereHeardFirst`, `CatalogKeeperTest` |
+| `retired-key-voids-later-channel`, `added-site-stays-lost-after-apply` | `Seals` believed retired keys only until the first apply. | `OffersTest.aChannelAndASiteComeBackUnderARetiredKeyThoughAnOperatorHasAppliedANetwork` |
+| `second-loss-drops-channel` | A new generation forgot which versions were still missing. | `OffersTest.aChannelComesBackAfterAChangeOfTheNetworkAndASecondLoss` |
+| `apply-after-restore-parks-later-device` | `LostChannels` knew no devices. | `OffersTest.aDeviceThatAnOperatorCouldNotSeeComesBack` |
 
-**What to try.** These need one design, not four exceptions: what a site may hand back should depend on whether it has reported, and not on whether the operator has acted.
+**Fix.** [One design](joining-catalogs.md), in which an apply ends nothing. All five scripts then passed on real processes.
 
-**Test.** `tools/known-bugs/restore/late-forwarder-loses-channel.py` and `tools/known-bugs/restore/added-site-stays-lost-after-apply.py` and `tools/known-bugs/restore/retired-key-voids-later-channel.py` and `tools/known-bugs/restore/second-loss-drops-channel.py` and `tools/known-bugs/restore/apply-after-restore-parks-later-device.py`, which are expected to fail.
+**The test that was seen to fail** before the fix is `RestoreTest.aNetworkThatIsAppliedWhileTheForwardersAreDownLosesNothingThatItsOperatorCouldNotSee`, with one loss and with two.
+
+The tester also saw a channel missing once after a recovery. That was not traced.

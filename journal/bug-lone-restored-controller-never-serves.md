@@ -10,6 +10,6 @@
 
 A flag that says "restored alone" lost on reading. It would also cover an address that `--peer` spells differently, but an old disk of that cluster would then wait for none of its later members.
 
-**Cost.** If new controllers later get the very addresses that were left out, a disk from the time alone does not wait for them. It is then as if it had no `--peer`.
+**That cost a confirmed change,** so [only the first start now skips them](bug-lone-restored-founder-ignores-peers.md).
 
-**Test.** `OldDirectoryTest.aLoneControllerWaitsForNoPeerThatItsRestoreLeftOut`.
+**Test.** `OldDirectoryTest.onlyTheFirstStartAfterARestoreWaitsForNoPeerThatWasLeftOut`.

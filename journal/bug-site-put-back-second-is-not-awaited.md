@@ -1,11 +1,13 @@
-# A site that a second change puts back after a restore is not awaited
+# A site that a second change put back after a restore was not awaited
 
-**Found by** the model tester `tester-restore-fixes`. It was not run on 0.4.0, which hands back no overrides. It is open, and no fix has been tried.
+**Found by** the model tester `tester-restore-fixes`. It was not run on 0.4.0, which hands back no overrides.
 
-**How it shows.** A revocation there was answered `not_watching` while the site was away. The site's own overrides then replaced it, and the viewer was admitted.
+**How it showed.** A revocation there was answered `not_watching` while the site was away. The site's own overrides then replaced it, and the viewer was admitted.
 
-**Cause.** `SiteOrigins` awaits an added site only until the first change of the network.
+**Cause.** `SiteOrigins` awaited an added site only until the first change of the network.
 
-**What to try.** Await every site that is added without an origin in this generation.
+**Fix.** Every site that is added is awaited, unless it already has been in this generation. See [the design](joining-catalogs.md).
 
-**Test.** `tools/known-bugs/restore/site-put-back-second-is-not-awaited.py`, which is expected to fail.
+**Cost.** The controllers cannot tell a new site from a lost one, so after a loss a new one is `site_unreported` too until its agent connects.
+
+**Test.** `OffersTest.aSiteIsAwaitedWhicheverChangePutsItBack`.

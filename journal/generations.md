@@ -22,6 +22,8 @@ forwarder is down has no stamp to show, and an operator must be told that the si
 version of its own, or only grows, so `HandBack` can take copies again and in any order. One class, `LostSettings`, commits these, the catalog and revoked certificates. A copy that is newer than the controllers' own settings
 begins a generation by itself.
 
+Catalogs are [joined item by item](joining-catalogs.md).
+
 ## Options that lost
 
 These lost on reading, and were not built.
