@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,7 @@ class SnmpGaugeTest implements CommandResponder {
     private static final OID IF_NUMBER = new OID("1.3.6.1.2.1.2.1.0");
 
     private final NavigableMap<OID, Variable> values = new ConcurrentSkipListMap<>();
+    private final AtomicInteger askedForNext = new AtomicInteger();
     private volatile boolean walksEnd = true;
     private volatile int mostValues = Integer.MAX_VALUE;
     private DefaultUdpTransportMapping port;
@@ -122,6 +124,29 @@ class SnmpGaugeTest implements CommandResponder {
         assertThat(gauge.next().kbps()).isEqualTo(100_000);
     }
 
+    @Test
+    void aCutAmongSparseRowsDoesNotAskAfterEachOfThem() throws Exception {
+        SnmpGauge gauge = gaugeOfSparseRows();
+        row(1_024, "b", DOWN);
+        values.put(IF_NUMBER, new Integer32(1_000));
+
+        assertThat(gauge.next().kbps()).isEqualTo(100_000);
+        assertThat(askedForNext).hasValueLessThan(200);
+    }
+
+    /** In the last case another interface has gone, so the count is as it was. */
+    @ParameterizedTest
+    @CsvSource({"true, 1025, 1001", "false, 1025, 1000", "true, 1025, 0", "true, 600000, 1000"})
+    void aMemberThatMovesAmongSparseRowsIsNoCut(boolean lingers, int newIndex, int count) throws Exception {
+        SnmpGauge gauge = gaugeOfSparseRows();
+        row(1_024, "b", DOWN);
+        values.keySet().removeIf(cell -> !lingers && cell.last() == 1_024);
+        row(newIndex, "b", UP);
+        values.put(IF_NUMBER, new Integer32(count));
+
+        assertThat(gauge.next().kbps()).isEqualTo(200_000);
+    }
+
     /** In the second case the device has restarted, and may have given any name to any row. */
     @ParameterizedTest
     @CsvSource({"90000, 100000", "20, 200000"})
@@ -185,6 +210,7 @@ class SnmpGaugeTest implements CommandResponder {
         PDU answer = new PDU();
         answer.setType(PDU.RESPONSE);
         answer.setRequestID(request.getRequestID());
+        askedForNext.addAndGet(request.getType() == PDU.GETNEXT ? request.size() : 0);
         if (request.getType() == PDU.GETBULK && !walksEnd) {
             return;
         } else if (request.size() > mostValues) {
@@ -223,6 +249,18 @@ class SnmpGaugeTest implements CommandResponder {
         values.put(new OID("1.3.6.1.2.1.31.1.1.1.1." + index), new OctetString(name.getBytes(UTF_8)));
         values.put(new OID("1.3.6.1.2.1.2.2.1.8." + index), new Integer32(status));
         values.put(new OID("1.3.6.1.2.1.31.1.1.1.15." + index), new Integer32(100));
+    }
+
+    /** Of a device with 1,000 rows, 512 apart, that has been walked once and ends no further walk. */
+    private SnmpGauge gaugeOfSparseRows() throws IOException {
+        values.put(UP_TIME, new TimeTicks(8_640_000));
+        for (int port = 1; port <= 1_000; port++) {
+            row(port * 512, port == 1 ? "a" : port == 2 ? "b" : "eth" + port, UP);
+        }
+        SnmpGauge gauge = gauge("a, b");
+        assertThat(gauge.first().kbps()).isEqualTo(200_000);
+        walksEnd = false;
+        return gauge;
     }
 
     private SnmpGauge gauge(String names) throws IOException {
