@@ -1,11 +1,15 @@
 # The monitor ignores the outgoing shaper of any router port of a bridge
 
-**Found by** the model tester `tester-wire-fixes`. It came with the fix for a site that uploads more than it watches, and 0.4.0 does not have it. It is open, and no fix has been tried.
+**Found by** the model tester `tester-wire-fixes`. It came with the fix for a site that uploads more than it watches, and 0.4.0 does not have it.
 
 **How it shows.** TV left by a port with `mcast_router 2`, shaped to 2 Mbit/s, on a bridge that no forwarder steered. The budget stayed at 100 Mbit/s.
 
 **Cause.** `InterfaceGauge` takes that flag for the mark of a forwarder's uplink, and lets it overrule the counters. Operators set it too.
 
-**What to try.** Use a mark that only the forwarder makes, or refuse to guess when the flag and the counters disagree.
+**Fix.** A router port counts as an uplink only if its bridge has the `mcast_hash_max` that a forwarder sets, 21,569,536. `unbridge` already knew a steered bridge by that figure, anyone may read it, and a forwarder leaves only one router port.
 
-**Test.** `tools/known-bugs/bridge/monitor-ignores-shaper-of-a-router-port.py`, which is expected to fail.
+Three other ways lost on reading. The nftables table is a surer mark, but reading it needs a privilege that the monitor lacks. An alias on the uplink would overwrite the operator's. Refusing when the flag and the counters disagree would stop the monitor at the very site that the earlier fix was for.
+
+**Cost.** One more netlink request for each reading of a router port. Behind a forwarder of 0.4.0, or on a bridge whose table the operator made larger still, the counters decide, as they did in 0.4.0.
+
+**Tests.** `MonitorIT.whatLeavesByARouterPortCountsWhereNoForwarderSteersTheBridge`. `whatEntersABridgesUplinkCountsThoughMoreLeavesIt` imitated a forwarder by the flag alone, and now sets the size too. `RealNetworkIT`'s story `theSiteNeverPassesForARouter` checks that a real forwarder's uplink is recognised.

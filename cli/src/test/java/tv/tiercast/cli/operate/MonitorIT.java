@@ -26,6 +26,7 @@ class MonitorIT {
 
     private static final String CISCO = V3.replace("poller", "cisco") + "auth: sha1\nprivacy: aes256_cisco\n";
     private static final int ABSENT = 0;
+    private static final int A_FORWARDERS_TABLE = 21_569_536;
     private static final String SHAPED_IFB = "ip link add ifb0 up type ifb;"
             + " tc qdisc add dev ifb0 root tbf rate 100mbit burst 64k latency 20ms; tc qdisc add dev up0 ingress;"
             + " tc filter add dev up0 ingress prio 9 u32 match u32 0 0 action mirred egress redirect dev ifb0";
@@ -159,12 +160,23 @@ class MonitorIT {
         beside(monitor, "ip route add 239.0.0.0/8 dev up0");
         Path sender = Files.writeString(home.resolve("upload"), "head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004");
         beside(monitor, "bash " + sender);
-        beside(monitor, "ip link add br0 up type bridge");
+        beside(monitor, "ip link add br0 up type bridge mcast_hash_max " + A_FORWARDERS_TABLE);
         beside(monitor, "ip link set up0 master br0");
         beside(monitor, "bridge link set dev up0 mcast_router 2");
 
         beside(monitor, "tc qdisc replace dev ifb0 root tbf rate 60mbit burst 64k latency 20ms");
         monitor.says("enters up0 is shaped to 60 Mbit/s");
+    }
+
+    @Test
+    void whatLeavesByARouterPortCountsWhereNoForwarderSteersTheBridge() throws Exception {
+        String edge = "ip link add edge up type bridge; ip link set up0 master edge;"
+                + " bridge link set dev up0 mcast_router 2;"
+                + " tc qdisc add dev up0 root tbf rate 2mbit burst 16k latency 50ms";
+        Command monitor = onOwnNetwork(edge, "up0");
+        monitor.says("TV may use");
+
+        assertThat(monitor.all()).contains("leaves up0 is shaped to 2 Mbit/s");
     }
 
     @Test

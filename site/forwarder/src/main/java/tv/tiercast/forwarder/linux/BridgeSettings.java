@@ -17,8 +17,11 @@ final class BridgeSettings {
 
     private static final long KERNELS_RESPONSE_INTERVAL = 1_000;
     private static final int TV_GROUPS = 65_536;
-    /** A full table turns snooping off for all, so it must hold what every port may report. It is a limit, and takes no memory. */
-    private static final int ROOMY_TABLE = TV_GROUPS + 1_024 * NftTable.MOST_REPORTED;
+    /**
+     * A full table turns snooping off for all, so it must hold what every port may report. It is a limit, and takes no memory.
+     * {@link KernelLinks} knows a steered bridge by it.
+     */
+    static final int ROOMY_TABLE = TV_GROUPS + 1_024 * NftTable.MOST_REPORTED;
 
     private final Netlink netlink;
     private final BridgeSurvey bridge;

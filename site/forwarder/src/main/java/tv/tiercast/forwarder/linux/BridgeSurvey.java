@@ -42,7 +42,7 @@ record BridgeSurvey(
     private static final int IFINFO_BYTES = 16;
     private static final int IFF_UP = 1;
     private static final int IFLA_IFNAME = 3;
-    private static final int IFLA_MASTER = 10;
+    static final int IFLA_MASTER = 10;
     private static final int BR_VLAN_FILTERING = 7;
     private static final int BR_MCAST_IGMP_VERSION = 43;
     private static final int BRPORT_STATE = 1;

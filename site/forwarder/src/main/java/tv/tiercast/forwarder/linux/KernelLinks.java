@@ -40,7 +40,7 @@ public final class KernelLinks implements AutoCloseable {
      * An interface at one moment.
      *
      * @param speedKbps a bond's is that of the members that can send
-     * @param isBridgesUplink whether it is a bridge's port towards the multicast router, as a forwarder makes its uplink
+     * @param isBridgesUplink whether it is the uplink of a bridge that a forwarder has set up
      */
     public record State(
             int index,
@@ -76,29 +76,25 @@ public final class KernelLinks implements AutoCloseable {
 
     /** Null if there is no such interface. */
     public @Nullable State read(String name) {
-        AtomicReference<@Nullable State> state = new AtomicReference<>();
         netlink.request(RTM_GETLINK, 0).put(new byte[LINK_HEADER_BYTES]);
         netlink.put(IFLA_IFNAME, name);
-        netlink.send(link -> {
-            NetlinkAttributes has = new NetlinkAttributes(link).after(LINK_HEADER_BYTES);
-            NetlinkAttributes info = has.get(IFLA_LINKINFO);
-            ByteBuffer counters = has.get(IFLA_STATS64).bytes();
-            OptionalLong speedKbps = speedKbps(name);
-            boolean madeUp = speedKbps.equals(OptionalLong.of(MADE_UP_TUNNEL_KBPS))
-                    && info.get(IFLA_INFO_KIND).text().equals("tun");
-            state.set(new State(
-                    link.getInt(4),
-                    isUp(link),
-                    madeUp ? OptionalLong.empty() : speedKbps,
-                    counters.getLong(16),
-                    counters.getLong(24),
-                    info.get(IFLA_INFO_PORT_KIND).text().equals("bridge")
-                            && info.get(IFLA_INFO_PORT_DATA)
-                                            .get(BridgeSettings.BRPORT_MULTICAST_ROUTER)
-                                            .number()
-                                    == BridgeSettings.ALWAYS_A_ROUTER));
-        });
-        return state.get();
+        ByteBuffer link = answer();
+        if (link == null) {
+            return null;
+        }
+        NetlinkAttributes has = new NetlinkAttributes(link).after(LINK_HEADER_BYTES);
+        ByteBuffer counters = has.get(IFLA_STATS64).bytes();
+        OptionalLong speedKbps = speedKbps(name);
+        boolean madeUp = speedKbps.equals(OptionalLong.of(MADE_UP_TUNNEL_KBPS))
+                && has.get(IFLA_LINKINFO).get(IFLA_INFO_KIND).text().equals("tun");
+        return new State(
+                link.getInt(4),
+                isUp(link),
+                madeUp ? OptionalLong.empty() : speedKbps,
+                counters.getLong(16),
+                counters.getLong(24),
+                isRouterPort(has.get(IFLA_LINKINFO))
+                        && isSteered(has.get(BridgeSurvey.IFLA_MASTER).number()));
     }
 
     /** The shapers and filters of every interface, which are read as they are asked for. */
@@ -115,6 +111,33 @@ public final class KernelLinks implements AutoCloseable {
 
     static boolean isUp(ByteBuffer link) {
         return (link.getInt(8) & UP_WITH_CARRIER) == UP_WITH_CARRIER;
+    }
+
+    private static boolean isRouterPort(NetlinkAttributes info) {
+        return info.get(IFLA_INFO_PORT_KIND).text().equals("bridge")
+                && info.get(IFLA_INFO_PORT_DATA).get(BridgeSettings.BRPORT_MULTICAST_ROUTER).number()
+                        == BridgeSettings.ALWAYS_A_ROUTER;
+    }
+
+    /** Operators make router ports too, but only a forwarder chooses this size of table, and it leaves one such port. */
+    private boolean isSteered(int bridgeIndex) {
+        BridgeSurvey.link(netlink, RTM_GETLINK, 0, 0, bridgeIndex);
+        ByteBuffer bridge = answer();
+        return bridge != null
+                && new NetlinkAttributes(bridge)
+                                .after(LINK_HEADER_BYTES)
+                                .get(IFLA_LINKINFO)
+                                .get(BridgeSurvey.INFO_DATA)
+                                .get(BridgeSurvey.BR_MCAST_HASH_MAX)
+                                .number()
+                        == BridgeSettings.ROOMY_TABLE;
+    }
+
+    /** Sends the request. The answer is a copy, so it outlasts the next one. */
+    private @Nullable ByteBuffer answer() {
+        AtomicReference<@Nullable ByteBuffer> copy = new AtomicReference<>();
+        netlink.send(link -> copy.set(ByteBuffer.allocate(link.limit()).order(link.order()).put(0, link, 0, link.limit())));
+        return copy.get();
     }
 
     private OptionalLong speedKbps(String name) {

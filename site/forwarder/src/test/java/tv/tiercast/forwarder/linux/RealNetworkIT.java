@@ -73,6 +73,10 @@ class RealNetworkIT {
         static void theSiteNeverPassesForARouter(BridgedSite site) throws Exception {
             try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
                 assertThat(sh("ip -d link show br0")).contains("mcast_querier 1", "mcast_query_response_interval 10 ");
+                try (KernelLinks links = new KernelLinks()) {
+                    assertThat(links.read("up0").isBridgesUplink()).isTrue();
+                    assertThat(links.read("p0").isBridgesUplink()).isFalse();
+                }
                 // A viewer's own switch queries too, in IGMP and MLD.
                 sh("ip link add home up type bridge mcast_startup_query_interval 10; ip link set v1 master home");
                 assertThat(arrives("p1", "icmpv6 type mld-listener-query", () -> {
