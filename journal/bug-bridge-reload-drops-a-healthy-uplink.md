@@ -1,11 +1,13 @@
 # Two flushes of the firewall drop a healthy uplink
 
-**Found by** the model tester `tester-wire-fixes`. It came with the cure for a flood after a flush, and 0.4.0 does not have it. It is open, and no fix has been tried.
+**Found by** the model tester `tester-wire-fixes`. It came with the cure for a flood after a flush, and 0.4.0 does not have it.
 
 **How it shows.** Upstream sent one static group all along. The firewall was flushed twice, a second apart, and the site went dark for 0.5 s, in 3 of 4 runs.
 
 **Cause.** The round of `RouterPortCure` that reinstalls the rules sees empty counters, and forgets that a group was already arriving. The next round takes that group for a new flood.
 
-**What to try.** Keep what was known across a round that reinstalls, and count only groups that are new.
+**Fix.** The flag "a flood was there already" is gone. The cure kept the groups that the site had asked for in the last 30 s, and now adds those that arrive while no query is suspected. Only other groups count as a flood, so an empty reading forgets nothing. A real flood beside a static group is now cured too, which the flag prevented. The reading after a cure is skipped, or the flood's last packets would excuse the next flood.
 
-**Test.** `tools/known-bugs/bridge/bridge-reload-drops-a-healthy-uplink.py`, which is expected to fail.
+**What is left.** The cure still infers the query from its effect. A static group that first comes within 260 s after a flush costs one drop of the uplink.
+
+**Test.** `RouterPortCureTest`. The tester's script showed the bug before the change and passed after it.

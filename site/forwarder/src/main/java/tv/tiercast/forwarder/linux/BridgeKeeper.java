@@ -70,7 +70,9 @@ final class BridgeKeeper implements AutoCloseable {
                 faults,
                 bridge + " ignores its table, as it does for a while after hearing a new querier, and floods",
                 delivery.floodedPorts(now.ports(), entries, served));
-        cure.check(arrived);
+        if (cure.findsFlood(arrived)) {
+            cure.dropUplink();
+        }
         return faults;
     }
 
