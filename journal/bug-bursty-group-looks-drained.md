@@ -14,8 +14,8 @@ The test that showed the bug shared a limit of 15 ms without packets with the te
 
 **Cost.** About 17 more readings of the counters a second, at each site with a bridge. A swap of a bursty tier without room loses about one more picture, and a join after a cut waits one gap.
 
-**What is left.** Gaps of over 250 ms, and a leave in the forwarder's first two seconds of video. A stream above its declared rate still only raises an alarm. The site cannot mend that by dropping, as the packets have crossed the uplink by then, and planning by measured rates would be a new feature.
+**What is left.** Gaps of over 250 ms and the leave of a new group [were mended later](bug-bridge-forgets-a-draining-groups-bursts.md). A stream above its declared rate still only raises an alarm. The site cannot mend that by dropping, as the packets have crossed the uplink by then, and planning by measured rates would be a new feature.
 
 **Tests.** `MulticastPlaneTest.aGroupThatDrainsInBurstsCountsAgainstTheLink`, `aSitesFirstLeaveAllowsForBurstsToo` and `aSwapOfATierThatComesInBurstsStillMeetsItsKeyFrame`.
 
-`aGroupThatDrainsInRareBurstsCountsAgainstTheLink` and `aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget` show what is left, and are expected to fail. Each has 7,000 kbit/s on a link of 5,000.
+`aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget` shows what is left, and is expected to fail. It has 7,000 kbit/s on a link of 5,000.

@@ -34,8 +34,15 @@ final class FakeSwitch implements MulticastSwitch {
     long stalledFromMs;
 
     long stalledUntilMs;
+    /** No packet comes between these two times. */
+    long mutedFromMs;
+
+    long mutedUntilMs;
     /** How far apart a flow's packets come. */
     long burstMs = 1;
+
+    /** The channels whose packets come evenly, whatever the others do. */
+    final Set<Integer> pacedChannels = new HashSet<>();
 
     long leaveMs = 2;
     boolean losesReports;
@@ -109,7 +116,9 @@ final class FakeSwitch implements MulticastSwitch {
         flowsUntilMs.values().removeIf(untilMs -> untilMs <= world.nowMs());
         for (Flow flow : flowsUntilMs.keySet()) {
             Flow real = new Flow(flow.group(), SOURCE);
-            bytes.merge(real, world.nowMs() % burstMs == 0 ? burstMs * (kbps(flow) / 8L) : 0, Long::sum);
+            long gapMs = pacedChannels.contains(flow.group() >> 16 & 0xFF) ? 1 : burstMs;
+            boolean sends = world.nowMs() % gapMs == 0 && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
+            bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) : 0, Long::sum);
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }

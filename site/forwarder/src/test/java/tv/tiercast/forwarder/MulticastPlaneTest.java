@@ -266,8 +266,36 @@ class MulticastPlaneTest {
         aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers();
     }
 
+    /** The times cover a group that is new, and each phase of the watches that come every 5 s. */
+    @ParameterizedTest
+    @ValueSource(longs = {150, 600, 1_500, 5_500, 6_500, 7_500, 8_500, 9_500, 10_500})
+    void aBurstyGroupAmongPacedOnesCountsUntilItHasDrained(long watchedMs) {
+        device.burstMs = 40;
+        device.pacedChannels.addAll(List.of(5, 6, 8));
+        device.leaveMs = 2_000;
+        play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
+        commit(7_000, place(1, 7, 4_500, REQUESTED));
+        rig.world.runFor(ofMillis(watchedMs));
+        commit(7_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
     @Test
-    @KnownBug("no gap of over 250 ms is learnt, so a left group passes for drained between two such bursts")
+    void oneLongSilenceIsNotTakenForTheGapBetweenBursts() {
+        device.mutedFromMs = rig.world.nowMs() + 100;
+        device.mutedUntilMs = device.mutedFromMs + 900;
+        commit(5_000, place(1, 7, 4_500, REQUESTED));
+        rig.world.runFor(ofMillis(1_500));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofMillis(300));
+
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
     void aGroupThatDrainsInRareBurstsCountsAgainstTheLink() {
         device.burstMs = 400;
         aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers();

@@ -40,6 +40,7 @@ public final class MulticastPlane implements DataPlane {
     private @Nullable Holdings holdings;
     private Loop.@Nullable Timer timer;
     private boolean started;
+    private boolean pollsBursts;
     private List<Concern> concerns = List.of();
 
     /** @param ports each viewer's port, which is asked again every second */
@@ -132,6 +133,8 @@ public final class MulticastPlane implements DataPlane {
         long nextUs = switcher.finishOpenings(roomKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
+        bursts.onJoined(admitted, nowUs);
+        pollBurstsSoon();
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + BurstGaps.POLL_US) : nextUs);
     }
 
@@ -144,12 +147,19 @@ public final class MulticastPlane implements DataPlane {
                 : loop.schedule(Math.max(0, atUs - clockUs.getAsLong()), MICROSECONDS, this::step);
     }
 
-    private void watchBursts() {
+    private void pollBurstsSoon() {
+        if (bursts.isWatching() && !pollsBursts) {
+            pollsBursts = true;
+            loop.schedule(BurstGaps.POLL_US, MICROSECONDS, this::pollBursts);
+        }
+    }
+
+    private void pollBursts() {
+        pollsBursts = false;
         if (bursts.poll(clockUs.getAsLong())) {
-            loop.schedule(BurstGaps.POLL_US, MICROSECONDS, this::watchBursts);
-        } else {
             step(); // a waiting swap may now have to begin sooner
         }
+        pollBurstsSoon();
     }
 
     private void tend() {
@@ -159,9 +169,8 @@ public final class MulticastPlane implements DataPlane {
         deadlines.repeat(clockUs.getAsLong());
         switcher.tend(nowUs);
         audit.run(nowUs);
-        if (bursts.beginWatch(audit.flowing(), nowUs)) {
-            watchBursts();
-        }
+        bursts.onFlowing(audit.flowing(), nowUs);
+        pollBurstsSoon();
         List<String> faults = new ArrayList<>(device.faults());
         name(faults, "viewers have no port", tuners.withoutPort());
         name(
