@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.runtime.OperationFailedException;
@@ -26,6 +27,8 @@ final class MdbTable implements AutoCloseable {
     private static final int ENTRY_BYTES = 28;
     private static final int ENTRY_SOURCE = 4;
     private static final byte PERMANENT = 1;
+    /** A switch chip has taken the entry over. */
+    private static final int OFFLOAD = 1;
     /** The kernel's own copy of an any-source entry, beside a source-specific one. */
     private static final int STAR_EXCL = 4;
 
@@ -36,6 +39,7 @@ final class MdbTable implements AutoCloseable {
         final Set<Entry> all = new HashSet<>();
         final Set<Entry> copies = new HashSet<>();
         final Set<Entry> fleeting = new HashSet<>();
+        final Set<String> offloadedPorts = new TreeSet<>();
 
         void add(NetlinkAttributes info, BridgeSurvey bridge) {
             String port = bridge.ports().inverse().get(info.number());
@@ -46,6 +50,9 @@ final class MdbTable implements AutoCloseable {
             Entry entry = new Entry(port, new Flow((int) info.bigEndian(8, 4), source));
             boolean isCopy = (info.bytes().get(5) & STAR_EXCL) != 0;
             all.add(entry);
+            if ((info.bytes().get(5) & OFFLOAD) != 0) {
+                offloadedPorts.add(port);
+            }
             if (isCopy) {
                 copies.add(entry);
             }
@@ -55,13 +62,22 @@ final class MdbTable implements AutoCloseable {
         }
     }
 
-    private final Netlink netlink = new Netlink(Netlink.ROUTE);
+    private final Netlink netlink;
 
     /** The groups that have source-specific entries, beside which the kernel makes copies. */
     private final Set<Integer> groupsWithSources = new HashSet<>();
 
     private Set<Entry> copies = Set.of();
     private Set<Entry> fleeting = Set.of();
+    private List<String> offloadedPorts = List.of();
+
+    MdbTable() {
+        this(new Netlink(Netlink.ROUTE));
+    }
+
+    MdbTable(Netlink netlink) {
+        this.netlink = netlink;
+    }
 
     /**
      * Leaves out a copy only while its port has the any-source entry that it stands for.
@@ -84,6 +100,7 @@ final class MdbTable implements AutoCloseable {
         }
         copies = found.copies;
         fleeting = found.fleeting;
+        offloadedPorts = List.copyOf(found.offloadedPorts);
         groupsWithSources.clear();
         found.all.forEach(this::noteSource);
         found.all.removeAll(copies.stream()
@@ -95,6 +112,11 @@ final class MdbTable implements AutoCloseable {
     /** The kernel's own entries at the last reading: its copies, and those that a line's IGMP made, which expire. */
     Set<Entry> fleeting() {
         return fleeting;
+    }
+
+    /** Those for which a switch chip held an entry at the last reading. */
+    List<String> offloadedPorts() {
+        return offloadedPorts;
     }
 
     /** Errors are not reported: reading the table shows what failed, whatever the cause. */
