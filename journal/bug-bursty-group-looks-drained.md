@@ -19,3 +19,7 @@ The test that showed the bug shared a limit of 15 ms without packets with the te
 **Tests.** `MulticastPlaneTest.aGroupThatDrainsInBurstsCountsAgainstTheLink`, `aSitesFirstLeaveAllowsForBurstsToo` and `aSwapOfATierThatComesInBurstsStillMeetsItsKeyFrame`.
 
 `aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget` shows what is left, and is expected to fail. It has 7,000 kbit/s on a link of 5,000.
+
+## Why the forwarder does not shed a stream above its rate
+
+No fix was built; these were weighed on reading. A policer at the site drops packets that have already crossed the uplink. Leaving the group would pass the test, but it darkens viewers whom the ledger and the agent still call served, whatever their priority, and once it is left nothing shows when the stream is right again. Reporting the excess as a smaller link lets the planner choose who pays, but makes the forwarder a second author of the link's reading, and it swings: the cut closes the group, the excess goes, and the group is opened again. A sound fix is a measured rate for each tier in the ledger, which the planner, the fallback and the checker would all have to use. It is possible, and it is not done.

@@ -10,6 +10,4 @@
 
 **Test.** `RealNetworkIT`, story `aQueryThatLeftWhileTheRulesWereFlushedIsCured`.
 
-## A new port is still unguarded until the next survey (K57)
-
-Only `meta ibrname` ties a port that the rules have never heard of to its bridge. The tests' kernel refuses it, so a rule with it could not be tried. Guarding every unknown port would take IGMP from new ports of the host's other bridges, for good while the forwarder is stopped. `RealNetworkIT.aNewPortIsGuardedAtOnce` is expected to fail. An offloaded bridge is still not detected, and there is none here to try.
+The test for video that came before [was mended later](bug-bridge-reload-drops-a-healthy-uplink.md). [New ports](bug-new-port-is-unguarded.md) have an entry of their own.

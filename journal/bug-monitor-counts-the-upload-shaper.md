@@ -13,3 +13,7 @@ An interface whose speed became unknown while it was up also lost its reading, w
 **Tests.** `MonitorIT.whatEntersABridgesUplinkCountsThoughMoreLeavesIt` and `InterfaceGaugeTest`.
 
 Off a bridge the direction is still a guess, since the counters do not say which bytes are TV. `MonitorIT.whatEntersCountsAtASiteThatUploadsMoreThanItWatches` shows a shaper that is passed over, and is expected to fail.
+
+**Why no fix is possible there.** That test's host has an ingress shaper, has sent 3 MB of multicast, and has received none. So has a router that feeds a site and limits the site's uploads, where counting that shaper would cut TV for no reason. The kernel shows the two alike, multicast counters included, so any rule is wrong for one of them. Only the operator knows, and says so with `/in` or `/out`.
+
+The mark of a forwarder's uplink [was narrowed later](bug-monitor-ignores-shaper-of-a-router-port.md).

@@ -27,3 +27,5 @@ A device whose only named interface left its table, as a PPP link does, kept its
 **Cost and what is left.** Where no two indexes are neighbours, the search cost as much as a walk, [until it was shortened](bug-snmp-cut-waits-where-rows-are-sparse.md). A device that breaks the RFC by moving a member to a row that another had at the last walk still gives a false partial cut until the next.
 
 `SnmpGaugeTest.aMemberThatMovesToAnothersRowIsNoCutBeforeAWalkHasEnded` shows that, and is expected to fail.
+
+No fix keeps both promises. The member's old row reads as in a true cut, the count is the same, and no index is new. The only difference is the name in one of the other rows, which may be any of them. Finding it takes a walk, and a true cut must not wait for one. Devices that follow the standard get the benefit.

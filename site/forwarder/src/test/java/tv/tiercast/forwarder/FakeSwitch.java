@@ -117,7 +117,8 @@ final class FakeSwitch implements MulticastSwitch {
         for (Flow flow : flowsUntilMs.keySet()) {
             Flow real = new Flow(flow.group(), SOURCE);
             long gapMs = pacedChannels.contains(flow.group() >> 16 & 0xFF) ? 1 : burstMs;
-            boolean sends = world.nowMs() % gapMs == 0 && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
+            boolean sends =
+                    world.nowMs() % gapMs == 0 && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
             bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) : 0, Long::sum);
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);

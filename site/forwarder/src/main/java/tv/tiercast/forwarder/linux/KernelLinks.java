@@ -115,7 +115,9 @@ public final class KernelLinks implements AutoCloseable {
 
     private static boolean isRouterPort(NetlinkAttributes info) {
         return info.get(IFLA_INFO_PORT_KIND).text().equals("bridge")
-                && info.get(IFLA_INFO_PORT_DATA).get(BridgeSettings.BRPORT_MULTICAST_ROUTER).number()
+                && info.get(IFLA_INFO_PORT_DATA)
+                                .get(BridgeSettings.BRPORT_MULTICAST_ROUTER)
+                                .number()
                         == BridgeSettings.ALWAYS_A_ROUTER;
     }
 
@@ -136,7 +138,8 @@ public final class KernelLinks implements AutoCloseable {
     /** Sends the request. The answer is a copy, so it outlasts the next one. */
     private @Nullable ByteBuffer answer() {
         AtomicReference<@Nullable ByteBuffer> copy = new AtomicReference<>();
-        netlink.send(link -> copy.set(ByteBuffer.allocate(link.limit()).order(link.order()).put(0, link, 0, link.limit())));
+        netlink.send(link ->
+                copy.set(ByteBuffer.allocate(link.limit()).order(link.order()).put(0, link, 0, link.limit())));
         return copy.get();
     }
 

@@ -28,6 +28,7 @@ final class RouterPortCure {
     private final String uplink;
     /** The groups that are no sign of a flood: those asked for, and those that came while no query was suspected. */
     private final Map<Integer, Long> expectedNanos = new ConcurrentHashMap<>();
+
     private long suspectSinceNanos = System.nanoTime();
     private boolean suspect;
     private boolean justDropped;
@@ -61,7 +62,8 @@ final class RouterPortCure {
             justDropped = false; // this reading holds the flood's last packets
         } else if (suspect) {
             justDropped = arrived.entrySet().stream()
-                            .filter(each -> !expectedNanos.containsKey(each.getKey().group()))
+                            .filter(each ->
+                                    !expectedNanos.containsKey(each.getKey().group()))
                             .mapToLong(Map.Entry::getValue)
                             .sum()
                     >= VIDEO_BYTES;
@@ -74,10 +76,10 @@ final class RouterPortCure {
     }
 
     void dropUplink() {
-            LOG.warn(
-                    "the upstream switch sends every group, since the bridge sent a query while the forwarder's rules were missing;"
-                            + " dropping {} for half a second so that it stops. Leave mcast_querier out of the set-up",
-                    uplink);
-            NetworkTools.run("iproute2", "", "sh", "-c", BOUNCE, uplink);
+        LOG.warn(
+                "the upstream switch sends every group, since the bridge sent a query while the forwarder's rules were missing;"
+                        + " dropping {} for half a second so that it stops. Leave mcast_querier out of the set-up",
+                uplink);
+        NetworkTools.run("iproute2", "", "sh", "-c", BOUNCE, uplink);
     }
 }

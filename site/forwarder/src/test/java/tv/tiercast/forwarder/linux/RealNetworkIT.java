@@ -34,6 +34,7 @@ class RealNetworkIT {
                 "theSiteNeverPassesForARouter",
                 "aBridgeThatQueriedTooEarlyIsCured",
                 "aQueryThatLeftWhileTheRulesWereFlushedIsCured",
+                "aNewPortIsGuardedAtOnce",
                 "anOldSwitchIsUnderstoodAtOnceAndKeepsSharedGroups",
                 "leavingOneFlowSparesTheOthersOfItsGroup",
                 "otherMulticastPasses",
@@ -47,9 +48,9 @@ class RealNetworkIT {
     }
 
     @Test
-    @KnownBug("a port with a new name is guarded only from the next survey")
-    void aNewPortIsGuardedAtOnce() throws Exception {
-        holds("aNewPortIsGuardedAtOnce");
+    @KnownBug("the bridge hears a query from a port with a new name until the next survey, and then ignores its table")
+    void aNewPortsQueryFloodsNoLine() throws Exception {
+        holds("aNewPortsQueryFloodsNoLine");
     }
 
     @Test
@@ -120,10 +121,44 @@ class RealNetworkIT {
             try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
                 watch(bridge);
                 synchronized (bridge) {
+                    bridge.change(List.of(new Entry("p0", TIER.fromAnySource())), List.of());
                     site.plugLine(2);
                     await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
                     sh("ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
                     assertThat(gets("v2", OTHER)).isFalse();
+                    assertThat(gets("up0", OTHER)).as("its join upstream").isFalse();
+                    sh("ip addr add 239.1.1.1/32 dev v2 autojoin; sleep 0.2");
+                    assertThat(gets("v2", TIER)).as("its neighbour's group").isFalse();
+                    assertThat(arrives("v0", "ip saddr 192.0.2.12 ip daddr 239.1.1.1", () -> {
+                                BridgedSite.send("v2", "192.0.2.12", "239.1.1.1");
+                                return null;
+                            }))
+                            .as("what it sends to that group")
+                            .isFalse();
+                }
+                await(
+                        "the guard",
+                        () -> sh("nft list set bridge tiercast-br0 lines").contains("p2"));
+                await(
+                        "the end of its own entries",
+                        () -> !sh("bridge mdb show dev br0").contains("p2 grp 239."));
+                await("its admitted group", () -> {
+                    bridge.change(List.of(new Entry("p2", TIER)), List.of());
+                    return gets("v2", TIER);
+                });
+            }
+        }
+
+        static void aNewPortsQueryFloodsNoLine(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                synchronized (bridge) {
+                    site.plugLine(2);
+                    await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
+                    sh("ip link add home up type bridge mcast_query_use_ifaddr 1; ip link set v2 master home");
+                    sh(
+                            "ip addr add 10.0.0.1/32 dev home; sleep 1.2; ip link set home type bridge mcast_querier 1; sleep 0.5");
+                    assertThat(gets("v1", TIER)).isFalse();
                 }
             }
         }
