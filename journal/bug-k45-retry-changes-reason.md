@@ -11,12 +11,18 @@ A refusal that reaches an agent only inside a snapshot now keeps its reason too.
 
 The forwarder's note was rejected as a home for them. It is written after the answer has gone, and whole, which in a shortage would be up to 64 KiB for each refusal.
 
+**A second fix.** A player that still retries a join has made no later request, so its session can only have ended by expiry, or by another player's leave. `ExpiredViewers` already kept the last 100,000 viewers that expired, and now keeps a digest of each one's last admitted request.
+Its retry is `ADMITTED` again, with the assignment that says that the session has ended. The old expected-failure test had failed for the wrong reason: the agent meets the first retry of so old a request with a call for a Hello, and the test waited in vain for an answer. It now retries twice.
+
 **What stays, and why.**
 
-- A refusal that the agent makes by itself still comes back as `AGENT_CHANGED`, with the same outcome. `CUT_OFF`, `FORWARDER_DOWN` and `OVERLOAD` are given just when nothing can be saved in time, and an agent must answer within 2 s.
-- A join is refused once its ended session has left no trace. To the agent it is then the same datagram as a join that never arrived, and memory of ended sessions must end somewhere.
-  Answering `PENDING` to both would leave a web player of 0.4.0 repeating its call for ever.
+- *A refusal that the agent makes by itself* comes back from the next agent as `AGENT_CHANGED`, with the same outcome. Take a lone agent that reaches neither a controller nor its forwarder. It must refuse a join within 2 s, and it has no disk.
+  In one run it refuses, the answer is lost, and it is killed. In another the request is lost, and it is killed. Every surviving byte is the same, and so is the retry, so the next agent cannot give a reason that depends on which run it was, or on which obstacle stood.
+  Saving such refusals at the forwarder would help only while that is in reach, and would make each refusal wait for a disk. A viewer that retries has by definition not seen the first reason.
+- *A join whose session expired before this agent started*, or 100,000 expiries ago, is refused. With finite memory some admitted join is forgotten in the end, and its retry is then the same datagram as a join that never arrived. `ADMITTED` is false for the one, and `REFUSED` for the other.
+  `PENDING` is true for both, but a web player that follows 0.4.0's manual would repeat its call for ever. The ledger could keep expiries and so move the limit past a restart, for up to 1.6 MB in each site's snapshot. That was not built.
+  It takes a player that lost its answer, was silent for over 260 s, and still retries. It does hold no channel when it is refused.
 
-**Tests.** `DatagramsTest.aRetryGetsTheSameRefusalFromTheNextAgent`. `aRetryGetsTheSameRefusalThatACutOffAgentGave` and `anAdmittedJoinIsNotRefusedLongAfterItsSessionHasEnded` are expected to fail.
+**Tests.** `DatagramsTest.aRetryGetsTheSameRefusalFromTheNextAgent` and `anAdmittedJoinIsNotRefusedLongAfterItsSessionHasEnded`. `aRetryGetsTheSameRefusalThatACutOffAgentGave` and `norByAnAgentThatStartedSince` are expected to fail.
 
-**Cost.** Up to 60 KB in a site's snapshot during a shortage.
+**Cost.** Up to 60 KB in a site's snapshot during a shortage, and 2 MB more of an agent's memory for a site.

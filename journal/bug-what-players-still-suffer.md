@@ -2,9 +2,7 @@
 
 All were found by the project's own records. Each has a test that is expected to fail.
 
-**A link that is a little too narrow.** A CMCD player that keeps its tier's track on such a link is lowered only once its buffer is under 0.5 s. Each of its calls is also that of a paced stream of varying rate
-on a wide link, which must lower nobody. A buffer that shrinks over many reports would tell them apart, but within the 5 s that a decision may use it falls by about 0.4 s, and a segment moves it by several seconds.
-A player that steps down by itself, as hls.js, dash.js and Shaka do, is [lowered](bug-cmcd-raises-viewer-past-its-link.md). The test is `CmcdTest.aPlayerOnALinkALittleTooNarrowIsLoweredBeforeItStarves`.
+A link that is a little too narrow was once listed here, and [has been mended](bug-k54-narrow-link-starves-a-cmcd-player.md).
 
 **A slew behind a short delay.** The agent sees only a report's delay less its viewer's lead. A lead that grows behind a steady delay of under 1 s gives the same stamps as a path that gets quicker.
 Only a round trip bounds the lead, and at chrony's fastest slew every viewer would need one every 6 s to keep it under 0.5 s.

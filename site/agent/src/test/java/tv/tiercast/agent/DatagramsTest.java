@@ -271,14 +271,28 @@ class DatagramsTest {
     }
 
     @Test
-    @KnownBug("a session that has ended leaves no trace after 260 s, so the join that began it is then refused")
     void anAdmittedJoinIsNotRefusedLongAfterItsSessionHasEnded() {
         Answer admission = viewer.settled;
         viewer.reporting = false;
         rig.run(600_000);
         rig.homeLoop.execute(() -> viewer.session.onWake(rig.homeLoop.nowNanos() / 1_000));
 
-        assertThat(answerToRetry(admission, 5).getOutcome()).isNotEqualTo(REFUSED);
+        assertThat(answerToRetries(admission, 5)).isEqualTo(admission);
+        assertThat(answerToRetries(admission, 6).getOutcome()).isEqualTo(REFUSED);
+        assertThat(rig.holdings).doesNotContainKey(1L);
+    }
+
+    @Test
+    @KnownBug("an expired session leaves no trace in the ledger, so a later agent refuses the join that began it")
+    void norByAnAgentThatStartedSince() {
+        Answer admission = viewer.settled;
+        viewer.reporting = false;
+        rig.run(600_000);
+        rig.agent.restart();
+        rig.run(2_000);
+        rig.homeLoop.execute(() -> viewer.session.onWake(rig.homeLoop.nowNanos() / 1_000));
+
+        assertThat(answerToRetries(admission, 5).getOutcome()).isNotEqualTo(REFUSED);
     }
 
     @Test
@@ -321,7 +335,19 @@ class DatagramsTest {
     }
 
     /** Repeats a settled request, once the viewer has the present agent's clock. */
+    /** The agent may meet the first retry of a very old request with a call for a Hello. */
+    private Answer answerToRetries(Answer first, int channel) {
+        retry(first, channel);
+        return answerToRetry(first, channel);
+    }
+
     private Answer answerToRetry(Answer first, int channel) {
+        retry(first, channel);
+        rig.await("an answer", 1_000, () -> !viewer.answers.isEmpty());
+        return viewer.answers.get(0);
+    }
+
+    private void retry(Answer first, int channel) {
         rig.run(10_000);
         byte[] report = nextReport();
         viewer.answers.clear();
@@ -332,8 +358,6 @@ class DatagramsTest {
                         .setChannel(channel)
                         .setDevice("tv"))
                 .build());
-        rig.await("an answer", 1_000, () -> !viewer.answers.isEmpty());
-        return viewer.answers.get(0);
     }
 
     private void replayAndExpectNothing() {

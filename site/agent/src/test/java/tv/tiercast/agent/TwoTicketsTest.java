@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
 
@@ -53,6 +55,74 @@ class TwoTicketsTest {
 
         rig.run(20_000);
         assertThat(priority()).isEqualTo(Priority.STANDARD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12_000, 25_000, 90_000})
+    void aLowerTicketThatIsSeldomShownChangesNothing(int everyMs) {
+        Player old = rig.watching(1, 5);
+        old.reporting = false;
+        upgrade();
+        long changes = rig.controllers.ledger.throughSeq();
+
+        showSeldom(old, everyMs);
+
+        assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(changes);
+        assertThat(priority()).isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    void aHigherTicketThatIsSeldomShownCountsInBetween() {
+        rig.watching(1, 5);
+        Player upgraded = upgrade();
+        upgraded.reporting = false;
+        showSeldom(upgraded, 25_000);
+        long changes = rig.controllers.ledger.throughSeq();
+
+        showSeldom(upgraded, 25_000);
+
+        assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(changes);
+        assertThat(priority()).isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    void aRequestOfThePlayerWithTheLowerTicketKeepsThePriority() {
+        Player old = rig.watching(1, 5);
+        upgrade();
+        int asked = rig.controllers.settled.size();
+
+        old.tune(6);
+
+        assertThat(rig.controllers.settled.get(asked).getPriority()).isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    void aNewAgentWaitsForTheHigherTicketButNotForEver() {
+        rig.watching(1, 5);
+        upgrade().reporting = false;
+        rig.agent.restart();
+
+        rig.run(6_000);
+        assertThat(priority()).isEqualTo(Priority.PREMIUM);
+        rig.run(10_000);
+        assertThat(priority()).isEqualTo(Priority.STANDARD);
+    }
+
+    private Player upgrade() {
+        rig.run(12_500);
+        Player upgraded = new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, 0));
+        upgraded.tune(5);
+        rig.run(5_000);
+        return upgraded;
+    }
+
+    private void showSeldom(Player player, int everyMs) {
+        for (int i = 0; i < 4; i++) {
+            rig.run(everyMs - 2_000);
+            player.reporting = true;
+            rig.run(2_000);
+            player.reporting = false;
+        }
     }
 
     private Priority priority() {

@@ -362,6 +362,27 @@ class WebPlayersTest {
         site.await(cluster -> LinkState.isFresh(cluster.measurements.link(1)));
     }
 
+    /** An unmeasured viewer has no ceiling on a new channel, and is not raised on its own. */
+    @Test
+    void aTuneThatMayBeOldIsCappedByItsBandwidthAndRaisesNobody() throws Exception {
+        HttpClient watchers = client;
+        settled("/v1/tune", TUNE);
+        client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        ticket = site.ticket(2);
+        call("/v1/assignment", null);
+        Thread.sleep(4_500);
+
+        settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}");
+        client = watchers;
+        ticket = site.ticket(1);
+        settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 50000}");
+
+        site.script(cluster -> {
+            assertThat(LinkState.ceilingKbps(cluster.settled.get(1).getLink())).isBetween(2_000, 2_800);
+            assertThat(cluster.settled.get(2).getLink()).isEqualTo(LinkState.NONE);
+        });
+    }
+
     @Test
     void aCmcdCallOnAnIdleConnectionMayBeOldAndItsPlayerIsToldSo() throws Exception {
         settled("/v1/tune", TUNE);

@@ -1,15 +1,18 @@
 package tv.tiercast.agent.viewer;
 
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import tv.tiercast.core.ledger.Ledger;
 
-/** The viewers whose last session expired, for players that come back without saying what they hold. */
+/** The viewers whose last session expired, for players that come back without saying what they hold, or with a retry. */
 final class ExpiredViewers {
-    private final LongLinkedOpenHashSet viewers = new LongLinkedOpenHashSet(0);
+    /** Each with a digest of its last admitted request. */
+    private final Long2LongLinkedOpenHashMap viewers = new Long2LongLinkedOpenHashMap(0);
+
     private boolean complete = true;
 
-    void add(long viewer) {
-        viewers.addAndMoveToLast(viewer);
+    void add(long viewer, long requestKey, int channel) {
+        viewers.putAndMoveToLast(viewer, digest(requestKey, channel));
         if (viewers.size() > Sessions.MAX_SESSIONS) {
             viewers.removeFirstLong();
             complete = false;
@@ -26,11 +29,19 @@ final class ExpiredViewers {
     }
 
     boolean contains(long viewer) {
-        return viewers.contains(viewer);
+        return viewers.containsKey(viewer);
+    }
+
+    boolean lastAskedFor(long viewer, long requestKey, int channel) {
+        return channel != 0 && contains(viewer) && viewers.get(viewer) == digest(requestKey, channel);
     }
 
     /** Whether a viewer that is not listed has surely not expired. */
     boolean isComplete() {
         return complete;
+    }
+
+    private static long digest(long requestKey, int channel) {
+        return HashCommon.murmurHash3(requestKey) + channel;
     }
 }

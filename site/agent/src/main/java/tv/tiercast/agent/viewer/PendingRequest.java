@@ -17,6 +17,9 @@ final class PendingRequest {
     final Priority priority;
     final long arrivedMs;
 
+    /** See {@link RequestHistory#capKbps}. */
+    int capKbps = -1;
+
     long seq;
     long sentMs;
     boolean toldPending;
@@ -57,6 +60,7 @@ final class PendingRequest {
                 .build();
         PendingRequest repeat = new PendingRequest(session, request, priority, arrivedMs);
         repeat.toldPending = toldPending;
+        repeat.capKbps = capKbps;
         return repeat;
     }
 

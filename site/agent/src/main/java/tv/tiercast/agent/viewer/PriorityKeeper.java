@@ -23,6 +23,8 @@ final class PriorityKeeper {
     private final Ladders ladders;
     private @Nullable PriorityOverrides applied;
     private long checkAtMs = Long.MIN_VALUE;
+    /** Until this running time, the player whose ticket gave a viewer its priority may still be on its way to us. */
+    private long inheritedUntilMs;
 
     PriorityKeeper(Sessions sessions, AgentRequestQueue queue, Keyring keyring, Ladders ladders) {
         this.ladders = ladders;
@@ -34,6 +36,7 @@ final class PriorityKeeper {
     /** Any viewer may have shown the last owner a newer ticket than we have, so the ledger stands until it speaks here. */
     void onGained() {
         sessions.all().forEach(session -> session.setProven(false));
+        inheritedUntilMs = sessions.runningMs() + TicketRivalry.IN_USE_MS;
     }
 
     /** An earlier agent may have left some of this undone. */
@@ -72,13 +75,17 @@ final class PriorityKeeper {
         Priority noted = keyring.members.ticketPriorityOf(session.viewer);
         // An inherited ticket counts only if neither the note nor the ledger says what the viewer's own priority is.
         Credential shown = noted == null && held == override ? session.credential() : session.provenTicket();
-        Credential prevailing = session.prevailingTicket(keyring);
+        Credential prevailing = session.prevailingTicket(keyring, sessions.runningMs());
         Credential ticket = prevailing != null ? prevailing : shown;
-        Priority own = ticket != null && !keyring.expired(ticket) ? ticket.priority() : requireNonNullElse(noted, held);
+        Priority had = requireNonNullElse(noted, held);
+        Priority given = ticket != null && !keyring.expired(ticket) ? ticket.priority() : had;
+        boolean awaitsBetter =
+                override == null && given.getNumber() > had.getNumber() && sessions.runningMs() < inheritedUntilMs;
+        Priority own = awaitsBetter ? had : given;
         Priority wanted = requireNonNullElse(override, own);
         keyring.members.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
         if (wanted == held && session.strayNumber == 0) {
-            return prevailing == null; // or it is looked at again, until one of its tickets goes out of use
+            return prevailing == null && !awaitsBetter; // or it is looked at again, until one of its tickets goes out of use
         }
         if (ladders.rulesOut(ledger.channel(slot), ledger.device(slot))) {
             return false;

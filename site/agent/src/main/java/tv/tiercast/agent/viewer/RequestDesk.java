@@ -47,6 +47,12 @@ final class RequestDesk {
         return isUnseen(session, request) && !isNew(session, request, nowMs);
     }
 
+    /** Whether it was the last to be admitted in a session that has expired, however long ago. */
+    boolean beganExpiredSession(Session session, Request request) {
+        return sessions.expired.lastAskedFor(
+                session.viewer, request.getMadeUnder() ^ request.getId(), request.getChannel());
+    }
+
     private boolean isUnseen(Session session, Request request) {
         return request.getMadeUnder() == session.clock().clockId(site.clockId())
                 && request.getId() > session.requests.newestId
@@ -54,10 +60,12 @@ final class RequestDesk {
     }
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
-        Priority priority = keyring.priorityOf(session.viewer, ticket);
+        Priority priority =
+                keyring.priorityOf(session.viewer, session.ticketForRequest(ticket, keyring, sessions.runningMs()));
         PendingRequest ask =
                 new PendingRequest(session, request, requireNonNullElse(priority, ticket.priority()), nowMs);
         session.requests.newestId = ask.id;
+        ask.capKbps = session.requests.capKbps(ask.id);
         sessions.open(session.viewer); // room may have come free since its Hello
         if (ask.isLeave()) {
             queue.add(ask);
@@ -89,6 +97,8 @@ final class RequestDesk {
         Answer answer;
         if (reused) {
             answer = ask.refused(Reason.ID_IN_USE).build();
+        } else if (beganExpiredSession(session, request)) {
+            answer = ask.admitted().build();
         } else if (!ours) {
             answer = queue.inherit(ask);
         } else if (unsettled != null) {

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +23,7 @@ public final class Session extends SessionRow {
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;
+    private @Nullable BufferTrend buffer;
 
     /** That of the endpoint that it last moved from; 0 if none. */
     long formerFingerprint;
@@ -30,6 +33,8 @@ public final class Session extends SessionRow {
     int source;
     Reason reason = Reason.REASON_UNSPECIFIED;
     long raisedMs;
+    /** The key of the request that gave it its place. */
+    long requestKey;
 
     // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
     boolean away;
@@ -81,6 +86,11 @@ public final class Session extends SessionRow {
         return undatedPace;
     }
 
+    /** The request with this id says that the link carries so much, which may be too old to count as a measurement. */
+    public void capRequest(long id, int bandwidthKbps) {
+        requests.cap(id, bandwidthKbps);
+    }
+
     /** Whether it should read the site's clock again. */
     public boolean isOutOfStep() {
         return clock().needsHello();
@@ -97,10 +107,29 @@ public final class Session extends SessionRow {
         return proven() ? credential : null;
     }
 
-    /** The ticket that counts while two of its players show different ones; else null. */
+    /** A better ticket that counts in place of the one in use, since another of its players may show it; else null. */
     @Nullable
-    Credential prevailingTicket(Keyring keyring) {
-        return rivalry == null || !proven() ? null : rivalry.winner(keyring, heardAtRunningMs());
+    Credential prevailingTicket(Keyring keyring, long runningMs) {
+        Credential shown = provenTicket();
+        return rivalry == null || shown == null ? null : rivalry.winnerOver(shown, keyring, runningMs);
+    }
+
+    /** The ticket whose priority a new request gets. */
+    Credential ticketForRequest(Credential shown, Keyring keyring, long runningMs) {
+        if (rivalry != null) {
+            rivalry.onRequest();
+        }
+        return requireNonNullElse(prevailingTicket(keyring, runningMs), shown);
+    }
+
+    /** Call before {@link #settleAt}, for a message of the viewer's own. */
+    void weigh(Credential ticket, ViewerEndpoint from, Keyring keyring, long runningMs) {
+        Credential shown = provenTicket();
+        if (shown != null && !shown.equals(ticket)) {
+            boolean samePlayer = !from.isLossless() && from.fingerprint() == fingerprint();
+            rivalry = TicketRivalry.after(
+                    rivalry, new TicketRivalry.Step(shown, ticket, heardAtRunningMs(), runningMs, samePlayer), keyring);
+        }
     }
 
     /** Whether a slot keeps it, for the budget's sake, in the group that it has. */
@@ -136,9 +165,6 @@ public final class Session extends SessionRow {
             onNewTicket.accept(this);
         }
         if (newTicket) {
-            if (credential != null && !credential.equals(ticket)) {
-                rivalry = TicketRivalry.after(rivalry, credential, ticket, heardAtRunningMs());
-            }
             offered = credential;
             credential = ticket;
             port = ticket.port().isEmpty() ? null : ticket.port();
@@ -160,7 +186,8 @@ public final class Session extends SessionRow {
                         .filter(rate -> rate < kbps())
                         .boxed()
                         .toList();
-        return new TierInUse(kbps(), lowerKbps, nowMs - raisedMs);
+        buffer = buffer != null ? buffer : new BufferTrend();
+        return new TierInUse(kbps(), lowerKbps, nowMs - raisedMs, buffer);
     }
 
     Assignment assignment() {

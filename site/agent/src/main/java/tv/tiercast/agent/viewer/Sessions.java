@@ -261,6 +261,7 @@ final class Sessions {
         Session session = findOrAdd(ledger.viewer(slot));
         session.setRank(ledger.rank(slot));
         session.device = ledger.device(slot);
+        session.requestKey = ledger.requestKey(slot);
         if (session.number() == ledger.number(slot)) {
             return;
         }
@@ -297,6 +298,7 @@ final class Sessions {
     }
 
     private void end(Session session, long number, Reason reason) {
+        int channel = session.channel();
         ended.add(session.viewer);
         session.setTier(0, 0);
         session.address = 0;
@@ -305,7 +307,7 @@ final class Sessions {
         session.reason = reason;
         doubtPriority(session);
         if (reason == Reason.EXPIRED) {
-            expired.add(session.viewer);
+            expired.add(session.viewer, session.requestKey, channel);
             onExpiry.run();
         }
         announcer.owe(session);

@@ -321,7 +321,9 @@ public final class ViewerMessageHandler {
         if (datedHere && request.hasReport() && request.getReport().getMeasuredMs() <= nowMs + MAX_LEAD_MS) {
             measure(session, scratch.set(message, request.getReport()), nowMs);
         }
-        if (desk.isOverdue(session, request, nowMs)) {
+        if (desk.beganExpiredSession(session, request)) {
+            noteUnseenEnd(session, 1, false);
+        } else if (desk.isOverdue(session, request, nowMs)) {
             session.clock().doubt(nowMs);
             if (!from.isLossless() && session.clock().wasJustDoubted(nowMs)) {
                 return; // after a Hello its viewer will make it anew, which is better than a refusal
@@ -399,6 +401,7 @@ public final class ViewerMessageHandler {
     private void settle(Session session, Credential ticket, ViewerEndpoint from) {
         boolean moved = session.proven() && session.fingerprint() != from.fingerprint();
         session.formerFingerprint = moved ? session.fingerprint() : session.formerFingerprint;
+        session.weigh(ticket, from, keyring, sessions.runningMs());
         session.settleAt(ticket, from);
         if (moved && !from.isLossless()) {
             standbyAnnouncer.askForCheckIn(from);
