@@ -21,7 +21,7 @@ Its retry is `ADMITTED` again, with the assignment that says that the session ha
   Saving such refusals at the forwarder would help only while that is in reach, and would make each refusal wait for a disk. A viewer that retries has by definition not seen the first reason.
 - *A join whose session expired before this agent started*, or 100,000 expiries ago, is refused. With finite memory some admitted join is forgotten in the end, and its retry is then the same datagram as a join that never arrived. `ADMITTED` is false for the one, and `REFUSED` for the other.
   `PENDING` is true for both, but a web player that follows 0.4.0's manual would repeat its call for ever. The ledger could keep expiries and so move the limit past a restart, for up to 1.6 MB in each site's snapshot. That was not built.
-  It takes a player that lost its answer, was silent for over 260 s, and still retries. It does hold no channel when it is refused.
+  It takes a player that lost its answer, was silent for over 260 s, and still retries. It is true that it holds no channel when it is refused.
 
 **Tests.** `DatagramsTest.aRetryGetsTheSameRefusalFromTheNextAgent` and `anAdmittedJoinIsNotRefusedLongAfterItsSessionHasEnded`. `aRetryGetsTheSameRefusalThatACutOffAgentGave` and `norByAnAgentThatStartedSince` are expected to fail.
 

@@ -85,7 +85,8 @@ final class PriorityKeeper {
         Priority wanted = requireNonNullElse(override, own);
         keyring.members.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
         if (wanted == held && session.strayNumber == 0) {
-            return prevailing == null && !awaitsBetter; // or it is looked at again, until one of its tickets goes out of use
+            return prevailing == null
+                    && !awaitsBetter; // or it is looked at again, until one of its tickets goes out of use
         }
         if (ladders.rulesOut(ledger.channel(slot), ledger.device(slot))) {
             return false;

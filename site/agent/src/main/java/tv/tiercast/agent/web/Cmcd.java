@@ -96,7 +96,8 @@ final class Cmcd {
         }
         return ageMs >= MAX_AGE_MS
                 ? misdated(ageMs, "ago")
-                : new Throughput((int) kbps, number(record, "br"), number(record, "bl"), stalled, isHurrying(record), ageMs);
+                : new Throughput(
+                        (int) kbps, number(record, "br"), number(record, "bl"), stalled, isHurrying(record), ageMs);
     }
 
     private static Unmeasured misdated(long offMs, String way) {

@@ -12,7 +12,8 @@ import tv.tiercast.protocol.viewer.Report;
  * @param stalled the buffer has run dry since the last report
  * @param hurrying it plays faster than real time, to catch up
  */
-record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, boolean hurrying, long ageMs) implements Cmcd.Finding {
+record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, boolean hurrying, long ageMs)
+        implements Cmcd.Finding {
     /** A throughput within these shares of the track's rate is what a paced stream shows on any link that carries it. */
     private static final double LEAST_PACED_SHARE = 0.8;
 
@@ -43,14 +44,16 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, bool
         boolean paced = !starved && share <= MOST_PACED_SHARE && (atEdge || share >= LEAST_PACED_SHARE);
         Report.Builder report = Report.newBuilder();
         // One that keeps to a lower tier's track has failed its own, and will never show that by loss or by starving.
-        int fetchedKbps = paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS ? lowerTierFetched(tier) : 0;
-        if (drains(tier, paced && share < 1)) {
+        int limitKbps = paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS ? lowerTierFetched(tier) : 0;
+        if (drains(tier, paced && share < 1) && limitKbps == 0) {
             // In a quiet scene the throughput says too little, so it goes down by one tier at a time.
-            int nextKbps = tier.lowerKbps().isEmpty() ? 0 : tier.lowerKbps().get(tier.lowerKbps().size() - 1);
-            return report.setBandwidthKbps(fetchedKbps > 0 ? fetchedKbps : Math.max(kbps, nextKbps)).build();
+            int nextKbps = tier.lowerKbps().isEmpty()
+                    ? 0
+                    : tier.lowerKbps().get(tier.lowerKbps().size() - 1);
+            limitKbps = Math.min(tier.kbps(), Math.max(kbps, nextKbps));
         }
-        if (fetchedKbps > 0) {
-            return report.setBandwidthKbps(fetchedKbps).build();
+        if (limitKbps > 0) {
+            return report.setBandwidthKbps(limitKbps).build();
         }
         return (paced ? report.setReceivedKbps(kbps) : report.setBandwidthKbps(kbps)).build();
     }

@@ -138,8 +138,7 @@ class CmcdTest {
     void aTrackIsNotTakenForThatOfACloseTierBelowItsOwn() {
         Throughput own = (Throughput) read("mtp=6000,br=6000,bl=3000");
 
-        assertThat(own.reportOn(tier(6_270, List.of(4_703, 6_061), 60_000))
-                        .hasBandwidthKbps())
+        assertThat(own.reportOn(tier(6_270, List.of(4_703, 6_061), 60_000)).hasBandwidthKbps())
                 .isFalse();
         assertThat(own.reportOn(tier(8_151, List.of(4_703, 6_061, 6_270), 60_000))
                         .getBandwidthKbps())
