@@ -63,29 +63,34 @@ class TiercastViewer {
   }
 
   #checkIn(host) {
-    const checkIn = JSON.stringify({ type: "check_in", ticket: this.#ticket });
     const known = this.#standbys.get(host);
     if (known?.readyState === WebSocket.OPEN) {
-      known.send(checkIn);
+      this.#sendCheckIn(known);
     } else if (known?.readyState !== WebSocket.CONNECTING) {
       const socket = new WebSocket(`${this.#url.protocol}//${host}/v1/socket`);
       this.#standbys.set(host, socket);
-      socket.onopen = () => socket.send(checkIn);
+      socket.onopen = () => this.#sendCheckIn(socket);
       socket.onmessage = event => {
         const message = JSON.parse(event.data);
-        if (message.type === "standby") socket.send(checkIn);
-        else if (message.type === "redirect") this.#hearOfOwner(message, host);
+        if (message.type === "standby") this.#sendCheckIn(socket);
+        else if (message.type === "redirect") this.#hearOfOwner(message, host, socket.statedEpoch);
         else if (message.type === "assignment") this.#receive(message);
       };
     }
   }
 
+  /** A standby names any owner after this epoch. The agent that the page was given has 5 s to answer first. */
+  #sendCheckIn(socket) {
+    socket.statedEpoch = this.#epoch > 0 || this.#ticks >= 5 ? this.#epoch : undefined;
+    socket.send(JSON.stringify({ type: "check_in", ticket: this.#ticket, epoch: socket.statedEpoch }));
+  }
+
   /** An agent that has been replaced may not know it, and go on calling viewers to itself. */
-  #hearOfOwner(redirect, host) {
+  #hearOfOwner(redirect, host, statedEpoch = this.#epoch) {
     const { epoch = Infinity, stands_in: standsIn } = redirect;
     if (standsIn || epoch > this.#epoch || (epoch === this.#epoch && this.#atStandIn)) {
       this.#follow(redirect);
-    } else if (epoch === this.#epoch) {
+    } else if (epoch === this.#epoch && epoch === statedEpoch) {
       this.#standbys.delete(host); // it is another name of our own agent
     }
   }

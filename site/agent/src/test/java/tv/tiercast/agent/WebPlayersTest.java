@@ -248,6 +248,39 @@ class WebPlayersTest {
     }
 
     @Test
+    void aRedirectPassesOnHowLongAnUndatedReportMayHaveWaited() throws Exception {
+        settled("/v1/tune", TUNE);
+        Address next = site.startAgent(WebSettings.PLAIN);
+        awaitReply("/v1/assignment", reply -> reply.status == 307);
+        Thread.sleep(4_100);
+        URI onwards = URI.create(call("/v1/report", "{'bandwidth_kbps': 9000}").location);
+        origin = "http://" + next;
+
+        assertThat(call("/v1/report?" + onwards.getRawQuery(), "{'bandwidth_kbps': 9000}")
+                        .body
+                        .path("unmeasured")
+                        .asText())
+                .contains("ms old");
+        expect(400, "waited_ms", call("/v1/report?waited_ms=-1", "{}"));
+    }
+
+    @Test
+    void aStandbyNamesTheOwnerToAPlayerThatIsBehind() throws Exception {
+        long epoch = settled("/v1/tune", TUNE).body.get("epoch").asLong();
+        Address next = site.startAgent(WebSettings.PLAIN);
+        awaitReply("/v1/assignment", reply -> reply.status == 307);
+        BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        WebSocket socket = connect(inbox);
+
+        say(socket, "{'type': 'check_in', 'ticket': '" + ticket + "', 'epoch': " + (epoch + 1) + "}");
+        assertThat(awaitText(inbox, "type")).contains("checked_in");
+        say(socket, "{'type': 'check_in', 'ticket': '" + ticket + "', 'epoch': " + epoch + "}");
+        assertThat(awaitText(inbox, "type")).contains("redirect", next.toString());
+        assertThat(call("/v1/check_in?epoch=" + epoch, null).body.get("agent").asText())
+                .isEqualTo(next.toString());
+    }
+
+    @Test
     void aRenewedCertificateIsShownOnceItsKeyHasComeToo() throws Exception {
         Path keys = folder.resolve("web");
         Path renewed = folder.resolve("renewed");

@@ -5,16 +5,28 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.viewer.TierInUse;
+import tv.tiercast.agent.viewer.ViewerClock;
 import tv.tiercast.protocol.viewer.Report;
 
 /** What a web player wants, whether it came by HTTP, WebSocket or CMCD. With neither part it is a sign of life. */
-record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cmcd.@Nullable Unmeasured unmeasured) {
+record Call(
+        @Nullable Wish wish,
+        @Nullable Reading reading,
+        @Nullable Wait checkIn,
+        Cmcd.@Nullable Unmeasured unmeasured) {
     static final Call PING = new Call(null, null);
-    /** At a standby: the player waits there to hear of a takeover. */
-    static final Call CHECK_IN = new Call(null, null, true, null);
 
     Call(@Nullable Wish wish, @Nullable Reading reading) {
-        this(wish, reading, false, null);
+        this(wish, reading, null, null);
+    }
+
+    /** @param epoch the last that the player followed or was welcomed under; negative if it does not say */
+    static Call checkInUnder(long epoch) {
+        return new Call(null, null, new Wait(epoch < 0 ? 0 : ViewerClock.id(epoch, 0)), null);
+    }
+
+    boolean checksIn() {
+        return checkIn != null;
     }
 
     boolean hasUndatedReading() {
@@ -26,7 +38,7 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cm
         if (reading == null || !hasUndatedReading()) {
             return this;
         }
-        return new Call(wish, new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos), checksIn, unmeasured);
+        return new Call(wish, new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos), checkIn, unmeasured);
     }
 
     boolean leaves() {
@@ -36,8 +48,15 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cm
     static Call of(Cmcd.Finding finding) {
         return finding instanceof Throughput measured
                 ? new Call(null, new Reading(measured::reportOn, 0, measured.ageMs(), System.nanoTime()))
-                : new Call(null, null, false, (Cmcd.Unmeasured) finding);
+                : new Call(null, null, null, (Cmcd.Unmeasured) finding);
     }
+
+    /**
+     * At a standby: the player waits there to hear of a takeover.
+     *
+     * @param clockId a clock of the epoch that it knows; 0 if it names none
+     */
+    record Wait(long clockId) {}
 
     /**
      * A join, channel change or leave.
@@ -59,7 +78,12 @@ record Call(@Nullable Wish wish, @Nullable Reading reading, boolean checksIn, Cm
         }
 
         long ageNowMs() {
-            return ageMs + NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
+            return ageMs + waitedMs();
+        }
+
+        /** For how long it may have been on its way. */
+        long waitedMs() {
+            return NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
         }
     }
 }

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
@@ -25,6 +26,12 @@ import tv.tiercast.protocol.ticket.Ticket;
 final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     /** Set by a player that sends its {@code Authorization} again after a redirect. */
     private static final String KEEPS_TICKET_HEADER = "Tiercast-Keeps-Ticket";
+
+    /** In a redirect's URL: for how long its undated report may have been on its way already. */
+    private static final String WAITED = "waited_ms";
+
+    /** A longer one is of no more use, and could overflow. */
+    private static final long LONGEST_WAIT_MS = 86_400_000;
 
     private static final String BEARER = "Bearer ";
     private static final String CMCD_PATH = "/v1/cmcd";
@@ -86,7 +93,9 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
             return null;
         }
         boolean isCmcd = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/");
-        Call call = (isCmcd ? cmcd(request, query) : route(path, request)).sentAfter(idleSinceNanos);
+        long waitedMs = Math.min(LONGEST_WAIT_MS, lastNumber(query, WAITED, 0));
+        Call call = (isCmcd ? cmcd(request, query) : route(path, request, query))
+                .sentAfter(idleSinceNanos - MILLISECONDS.toNanos(waitedMs));
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Proof proof = proof(request, path, query);
@@ -101,8 +110,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 call,
                 after,
                 context.channel(),
-                (agent, passUntilS) ->
-                        scheme + "://" + agent + (keepsProof ? uri : withProof(uri, path, proof.ticket(), passUntilS)),
+                (agent, passUntilS) -> scheme + "://" + agent
+                        + withWait(keepsProof ? uri : withProof(uri, path, proof.ticket(), passUntilS), call),
                 response -> respond(context, response));
     }
 
@@ -118,18 +127,39 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     private static String withProof(String uri, String path, Ticket ticket, long passUntilS) {
-        return uri
-                + (uri.contains("?") ? "&" : "?")
-                + (passUntilS == 0 ? "ticket=" + ticket.toText() : "pass=" + Proof.toPass(ticket, passUntilS, path));
+        return with(
+                uri, passUntilS == 0 ? "ticket=" + ticket.toText() : "pass=" + Proof.toPass(ticket, passUntilS, path));
     }
 
-    private static Call route(String path, FullHttpRequest request) {
+    /** The next agent could date the report only from its new connection. */
+    private static String withWait(String uri, Call call) {
+        Call.Reading reading = call.reading();
+        return reading != null && call.hasUndatedReading() ? with(uri, WAITED + "=" + reading.waitedMs()) : uri;
+    }
+
+    private static String with(String uri, String argument) {
+        return uri + (uri.contains("?") ? "&" : "?") + argument;
+    }
+
+    private static long lastNumber(Map<String, List<String>> query, String name, long ifAbsent) {
+        List<String> given = query.get(name);
+        if (given == null) {
+            return ifAbsent;
+        }
+        Long number = Longs.tryParse(given.get(given.size() - 1));
+        if (number == null || number < 0) {
+            throw Rejection.badRequest("'" + name + "' must be a whole number, and not negative");
+        }
+        return number;
+    }
+
+    private static Call route(String path, FullHttpRequest request, Map<String, List<String>> query) {
         return switch (path) {
             case "/v1/tune" -> PlayerJson.tune(posted(request));
             case "/v1/report" -> PlayerJson.report(posted(request));
             case "/v1/leave" -> PlayerJson.leave(posted(request));
             case "/v1/assignment" -> Call.PING;
-            case "/v1/check_in" -> Call.CHECK_IN;
+            case "/v1/check_in" -> Call.checkInUnder(lastNumber(query, "epoch", -1));
             default ->
                 throw new Rejection(
                         HttpResponseStatus.NOT_FOUND,

@@ -83,6 +83,10 @@ final class PlayerJson {
         return new Call(null, reading(body));
     }
 
+    static Call checkIn(ObjectNode body) {
+        return Call.checkInUnder(body.hasNonNull("epoch") ? (long) number(body, "epoch", 0, Ticket.MAX_VIEWER) : -1);
+    }
+
     static String text(ObjectNode body, String key) {
         if (!body.path(key).isTextual()) {
             throw Rejection.badRequest("'" + key + "' must be given, as a string");

@@ -164,7 +164,7 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
         }
         Call call = switch (type) {
             case "hello" -> Call.PING;
-            case "check_in" -> Call.CHECK_IN;
+            case "check_in" -> PlayerJson.checkIn(message);
             case "tune" -> PlayerJson.tune(message);
             case "report" -> PlayerJson.report(message);
             case "leave" -> PlayerJson.leave(message);

@@ -195,9 +195,11 @@ final class WebProtocolAdapter {
             connections.onTicket(visit.channel, ticket.viewer());
         }
         long nowUs = lane.siteTimeUs();
-        if (call.checksIn()) {
+        Call.Wait wait = call.checkIn();
+        if (wait != null) {
             CheckIn checkIn = CheckIn.newBuilder().setNonce(1).build();
-            visit.deliver(reception.onCheckIn(ticket.viewer(), credential, 0, checkIn, mailbox, nowUs / 1_000));
+            visit.deliver(
+                    reception.onCheckIn(ticket.viewer(), credential, wait.clockId(), checkIn, mailbox, nowUs / 1_000));
             return;
         }
         reception.onCall(ticket.viewer(), credential, call.leaves() ? 0 : heldNumber, mailbox, nowUs / 1_000);
