@@ -1,11 +1,13 @@
-# A change of channel lands far above the viewer's link
+# A change of channel landed far above the viewer's link
 
-**Found by** the model tester `tester-decision-fixes`. 0.4.0 has it too. It is open, and no fix has been tried.
+**Found by** the model tester `tester-decision-fixes`. 0.4.0 has it too.
 
-**How it shows.** A viewer that reported 600 kbit/s left a channel whose lowest tier is 3,000, and got 3,000 on a channel that has 400. A neighbour was lowered for it. Both were right again within 2 s.
+**How it showed.** A viewer that reported 600 kbit/s left a channel whose lowest tier is 3,000, and got 3,000 on a channel that has 400. A neighbour was lowered for it. Both were right again within 2 s.
 
-**Cause.** `LinkFilter.stateForRequest` never goes below the tier of the old channel. It flags the state as unproven, which `Draft.seatFor` ignores.
+**Cause.** `LinkFilter.stateForRequest` never went below the tier of the old channel. It flagged the state as unproven, which `Draft.seatFor` ignored. A paced viewer that overflowed had the same fault, without the flag.
 
-**What to try.** For another channel, keep the present rate only as far as the reports reach it.
+**Fix.** If every fresh report is below the tier held, a request for another channel gets the state that a survey gives a starved viewer. The filter does this, and not the planner, since only the filter knows how far the reports reach.
 
-**Test.** `tools/known-bugs/site/channel-change-lands-above-the-link.py`, which is expected to fail.
+**Cost.** A survey sits out short outages, because a move is dear. A change of channel is a switch anyway, so it does not, and a viewer that changes channel in an outage starts low. No hold-down follows, so it is raised as soon as its reports allow.
+
+**Test.** `LinkFilterTest.aTierThatTheLinkDoesNotCarryIsNotTakenToAnotherChannel`. The tester's script passed on real processes, and is deleted.

@@ -313,9 +313,7 @@ public final class LinkFilter extends ReportWindow {
             return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), 0, count) | (count == 1 ? LinkState.THIN : 0);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
-            // This channel's lowest tier is no ground for a tier of the viewer's next channel.
-            return LinkState.of(
-                    snap(ladderKbps, mostKbps(count)), 0, mostKbps(count) < ladderKbps[0] ? LinkState.UNPROVEN : 0);
+            return starvedState(ladderKbps, count);
         }
         if (hasSteppedDown(count, ladderKbps[0])) {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
@@ -344,6 +342,9 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.NONE;
         }
         set(SILENT_MS, 0);
+        if (!sameChannel && isBelowTier(count)) {
+            return starvedState(ladderKbps, count);
+        }
         int lossPpm = is(DROPPED_FOR_LOSS) ? leastLossPpm(count) : 0; // any other loss may be upstream
         double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, count, nowMs);
         int allowed = sameChannel ? allowedKbps(count, nowMs) : allowedOnAnyChannelKbps(nowMs);
@@ -361,16 +362,26 @@ public final class LinkFilter extends ReportWindow {
         return isEnough(count) ? sureKbps(count) : leastKbps(count, 0) / THIN_HEADROOM;
     }
 
-    /** Whether every fresh report is below the present tier, and a move down would help. */
-    private boolean isStarved(int count, int lowestTierKbps, long nowMs) {
+    private boolean isBelowTier(int count) {
         for (int i = 0; i < count; i++) {
             if (kbps(i) >= tierKbps() || !has(i, CAPACITY | OVERFLOW)) {
                 return false;
             }
         }
+        return true;
+    }
+
+    /** This channel's lowest tier is no ground for a tier of the viewer's next channel. */
+    private int starvedState(int[] ladderKbps, int count) {
+        int mostKbps = mostKbps(count);
+        return LinkState.of(snap(ladderKbps, mostKbps), 0, mostKbps < ladderKbps[0] ? LinkState.UNPROVEN : 0);
+    }
+
+    /** Whether every fresh report is below the present tier, and a move down would help. */
+    private boolean isStarved(int count, int lowestTierKbps, long nowMs) {
         int least = leastKbps(count, 0);
         boolean outage = least < lowestTierKbps && 2 * least <= mostKbps(count);
-        return !outage || isSlow() || nowMs / 1000 % PATIENCE_S == 0;
+        return isBelowTier(count) && (!outage || isSlow() || nowMs / 1000 % PATIENCE_S == 0);
     }
 
     /** Whether the newest two reports agree on a rate below the present tier. In a passing fade they seldom do. */

@@ -152,6 +152,21 @@ class LinkFilterTest {
     }
 
     @Test
+    void aTierThatTheLinkDoesNotCarryIsNotTakenToAnotherChannel() {
+        LinkFilter paced = new LinkFilter();
+        paced.moved(0, 2500, Reason.REQUESTED, 0);
+        for (long nowMs = 1000; nowMs <= 4000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, 900, ABSENT, 0, 0);
+            paced.report(nowMs, nowMs, ABSENT, 900, 600_000, 0);
+        }
+
+        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, LADDER, 2500, 4100)))
+                .isEqualTo(800);
+        assertThat(LinkState.ceilingKbps(survey.forRequest(paced, LADDER, 2500, 4100)))
+                .isEqualTo(800);
+    }
+
+    @Test
     void aWindowThatASlowPathCutsShortStillLowers() {
         for (long nowMs = 1000; nowMs <= 5000; nowMs += 1000) {
             filter.report(nowMs, nowMs, 2000, ABSENT, 0, 0);
