@@ -55,6 +55,27 @@ class NeighboursTest {
     }
 
     @Test
+    void aRestlessSiteMeetsAClaimInTheLastPercentThatBlocksRequestsWithinItsHold() {
+        int[] steep = {400, 4000};
+        TestSite site = new TestSite(lineup(4, steep, steep, steep, steep), 4_820);
+        site.tune(2, 2, "tv", BASIC);
+        for (int second = 0; second < 12; second++) {
+            site.tune(3, 3, "tv", BASIC);
+            site.run(1_000);
+        }
+        site.tune(1, 1, "tv", CRITICAL);
+        assertThat(rates(site, 3)).containsExactly(400, 4000, 400);
+
+        for (int second = 0; second <= 7; second++) {
+            site.tune(3, 3, "tv", BASIC);
+            assertThat(site.tune(4, 4, "tv", STANDARD).getRefusalsList()).hasSize(1);
+            site.run(1_000);
+        }
+
+        assertThat(rates(site, 3)).containsExactly(4000, 400, 400);
+    }
+
+    @Test
     void nobodyIsLoweredToRaiseAnEqual() {
         TestSite site = new TestSite(lineup(4, new int[] {600, 1800, 4000, 6000}), 1_800);
         site.join(1, 1, STANDARD, 1800);
@@ -95,6 +116,27 @@ class NeighboursTest {
 
         site.leave(1);
         assertThat(site.kbps(2)).isEqualTo(600);
+    }
+
+    /** The asker's lowest tier would suit the weak link too, but the tablet cannot play it. */
+    @ParameterizedTest
+    @CsvSource({"100000", "1600"})
+    void aViewerAboveItsLinkBlocksNoJoin(long budgetKbps) {
+        NetworkConfig.Builder network = lineup(1, new int[] {300, 500, 1500}).config().toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilder(1).setCodec("h264");
+        network.getChannelsBuilder(0).getTiersBuilder(2).setCodec("h264");
+        network.getDevicesBuilder(1).addCodecs("h264");
+        TestSite site = new TestSite(Lineup.of(network.build()), budgetKbps);
+        site.tune(1, 1, "tablet", BASIC);
+        site.tune(2, 1, "tv", BASIC);
+        site.run(6_000);
+        site.report(2, LinkState.of(300, 0));
+        site.run(6_000);
+        assertThat(rates(site, 2)).containsExactly(1500, 1500);
+
+        assertThat(site.join(3, 1, CRITICAL, 500).getRefusalsList()).isEmpty();
+
+        assertThat(rates(site, 3)).containsOnly(500);
     }
 
     @Test

@@ -9,6 +9,7 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.MenuPosition;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -68,14 +69,13 @@ final class Admission {
 
         ChannelSurvey entered = site.surveyOf(seat.channel);
         Obstacle obstacle;
-        if (!entered.menu.parksNobody(entered.menu.last())
-                || entered.position.beats(entered.menu.last(), Levels.ABOVE_LINK)) {
+        if (!entered.menu.parksNobody(entered.menu.last())) {
             // Its device shares no tier with the others', and the channel may have no more groups.
             obstacle = new Obstacle(
                     RequestScreening.refusal(request, Reason.CONSOLIDATION).build(), 0);
         } else if (lackedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
-        } else if (ofReservedKbps > 0 || (binds && entered.position.beats(entered.menu.last(), level))) {
+        } else if (ofReservedKbps > 0 || (binds && regroupingLoses(entered, level))) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofReservedKbps), 0);
         } else if (ofClaimedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofClaimedKbps), takenKbps + reservedKbps);
@@ -112,6 +112,20 @@ final class Admission {
             site.fit(Math.max(leastKbps, loadKbps - overKbps), SiteSurvey.Fit.AS_THEY_STAND);
         }
         return draft.loadKbps() < loadKbps;
+    }
+
+    /**
+     * Whether keeping to max_groups gives up anything in the levels through this one. The yardstick is where viewers are. A
+     * survey would count one that is above its link as being in the group too many, which it can never have.
+     */
+    private boolean regroupingLoses(ChannelSurvey channel, int level) {
+        if (!channel.crowded) {
+            return false;
+        }
+        ChannelAudience audience = site.audience(channel.ladder);
+        long[] vector = new long[Levels.COUNT];
+        audience.seats.forEach(seat -> seat.preference().addTo(vector, audience.tierOf(seat), 1));
+        return new MenuPosition(channel.menu, vector).beats(channel.menu.last(), level);
     }
 
     /** How far a cost that has grown is past its limit. */

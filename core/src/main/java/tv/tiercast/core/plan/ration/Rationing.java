@@ -166,7 +166,7 @@ public final class Rationing {
             }
             return true;
         }
-        if (obstacle.takenKbps() > 0 && !holds.isRestless()) {
+        if (obstacle.takenKbps() > 0) {
             raiseClaimants(seat.rank, obstacle.takenKbps());
             raiseClaimants(seat.rank, 0);
             if (draft.movesAnyone()) {
@@ -192,8 +192,7 @@ public final class Rationing {
         }
         for (int rank = 0; rank < Priorities.COUNT && holds.isRestless(); rank++) {
             IntList channels = new IntArrayList();
-            (leavesMoreThanMargin(budgetKbps) ? claims.passedOver(rank, budgetKbps) : passedOver(rank))
-                    .forEach(channel -> channels.add(channel.ladder.number()));
+            claims.passedOver(rank, budgetKbps).forEach(channel -> channels.add(channel.ladder.number()));
             holds.notePassedOver(rank, channels, offered);
         }
         site.survey.outdated.clear();
@@ -218,10 +217,13 @@ public final class Rationing {
         return claims.passedOver(rank, budgetKbps - budgetKbps / 100);
     }
 
-    /** Raises those above a rank at once, into the whole budget but for {@code sparedKbps}, unless the uplink is held. */
+    /**
+     * Raises those above a rank at once, into the whole budget but for {@code sparedKbps}, unless the uplink is held or their
+     * timers still run.
+     */
     private void raiseClaimants(int rank, long sparedKbps) {
         for (int higher = 0; higher < rank && !isHeld(higher); higher++) {
-            List<ChannelSurvey> channels = claims.passedOver(higher, budgetKbps - sparedKbps);
+            List<ChannelSurvey> channels = wanting(claims.passedOver(higher, budgetKbps - sparedKbps), higher);
             if (!channels.isEmpty()) {
                 long roomKbps = roomAsItStandsKbps(higher, channels, budgetKbps - sparedKbps);
                 UplinkOffer offer = offer(higher, channels, seat -> true, claims.above(higher), Long.MAX_VALUE);
