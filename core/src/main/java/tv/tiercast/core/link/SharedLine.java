@@ -49,8 +49,8 @@ public final class SharedLine {
     }
 
     /**
-     * The state for the request of a screen that is not among this line's. It gets only what the others leave, or a group
-     * that one of them has. If its priority gives it more, the next survey makes room first.
+     * The state for the request of a screen that is not among this line's. It gets only what the others leave, a group
+     * that one of them has, or what it holds of the channel already. If its priority gives it more, the next survey makes room first.
      */
     public int forRequest(LineScreen asker) {
         if (!asker.isMeasured() || screens.isEmpty()) {
@@ -60,7 +60,7 @@ public final class SharedLine {
         for (LineScreen screen : screens) {
             lineKbps = Math.max(lineKbps, screen.filter.bestGuessKbps(nowMs));
         }
-        long limitKbps = lineKbps == 0 ? UNKNOWN_KBPS : lineKbps - loadKbps;
+        long limitKbps = lineKbps == 0 ? UNKNOWN_KBPS : Math.max(asker.heldKbps, lineKbps - loadKbps);
         int goalKbps = asker.goalKbps(LinkState.ceilingKbps(asker.state));
         for (LineScreen screen : screens) {
             boolean shareable = screen.ladder.number() == asker.ladder.number() && screen.heldKbps <= goalKbps;

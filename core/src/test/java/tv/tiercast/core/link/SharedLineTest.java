@@ -125,6 +125,18 @@ class SharedLineTest {
         assertThat(LinkState.ceilingKbps(screens.get(1).state())).isGreaterThanOrEqualTo(4500);
     }
 
+    /** The line carries both, but without the headroom that a newcomer needs. */
+    @Test
+    void aScreenThatAsksAgainKeepsWhatItHolds() {
+        Lineup lineup = threeLikeChannels();
+        SharedLine others = new SharedLine(List.of(thin(lineup, 1, 0, 9000)), 2000);
+
+        assertThat(LinkState.ceilingKbps(others.forRequest(thin(lineup, 2, 0, 4500))))
+                .isEqualTo(4500);
+        assertThat(LinkState.ceilingKbps(others.forRequest(thin(lineup, 2, 0, 0))))
+                .isEqualTo(2500);
+    }
+
     private static LineScreen thin(Lineup lineup, int channel, int rank, int kbps) {
         LinkFilter filter = new LinkFilter();
         filter.report(1000, 1000, 15_000, LinkFilter.ABSENT, 0, 0);

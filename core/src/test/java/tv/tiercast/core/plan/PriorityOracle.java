@@ -186,6 +186,7 @@ final class PriorityOracle {
             }
             if (admitted.contains(viewer.id())) {
                 require(viewer.kbps() > 0, "admitted to the slate", viewer);
+                judgeRepeatedChannel(after, viewer, held.find(viewer.id()), requests);
                 lostKbps.remove(viewer.id());
             } else if (before != null && viewer.kbps() != before.kbps()) {
                 anyFell |= judgeMove(after, viewer, before, committed, admitted);
@@ -219,6 +220,24 @@ final class PriorityOracle {
         }
         record.getRefusalsList()
                 .forEach(refusal -> judgeRefusal(after.withStuckLinks(), asker(after, refusal, requests), refusal));
+    }
+
+    /** A request for the channel that a viewer has is no excuse for lowering it from a tier that is still an option. */
+    private static void judgeRepeatedChannel(
+            SiteState after, Watcher viewer, Watcher before, List<SiteRequest> requests) {
+        if (before == null || before.channel() != viewer.channel()) {
+            return;
+        }
+        int link = requests.stream()
+                .filter(request -> request.getViewer() == viewer.id())
+                .findFirst()
+                .orElseThrow()
+                .getLink();
+        Watcher judged = viewer.withLink(LinkState.isFresh(link) ? link : LinkState.of(before.kbps(), 0));
+        if ((after.options(judged) & after.ladder(viewer).bitOf(before.kbps())) != 0
+                && after.shortfall(judged, viewer.kbps()) > after.shortfall(judged, before.kbps())) {
+            require(after.passedOverFor(judged, 0) == 0, "lowered for asking again", viewer);
+        }
     }
 
     /** Without a cut, only a higher priority's resumption parks anyone. */

@@ -136,28 +136,42 @@ public final class Draft {
 
     /** The seat that a request asks for. One on a new channel is on the slate until it is moved. */
     public Seat seatFor(SiteRequest request) {
-        Seat seat = Seat.absent(request.getViewer());
-        if (request.getChannel() != 0) {
-            Seat present = keepsPlace(request) ? seatOf(request.getViewer()) : null;
-            int link = links.isUsable(request.getOldestMeasurementMs()) ? request.getLink() : LinkState.NONE;
-            seat = new Seat(
-                    request.getViewer(),
-                    request.getChannel(),
-                    Priorities.rank(request.getPriority()),
-                    lineup.device(request.getDevice()),
-                    present == null ? link : present.link,
-                    present == null ? Seat.ARRIVING : present.heldKbps);
-            if (present != null) {
-                seat.slot = present.slot;
-                seat.kbps = present.kbps;
-                seat.ceilingKbps = present.ceilingKbps;
-                seat.entitledKbps = present.entitledKbps;
-            } else {
-                seat.ceilingKbps = Math.min(seat.ceilingKbps, mostForAskerKbps(seat));
-            }
-        }
+        Seat seat = request.getChannel() == 0
+                ? Seat.absent(request.getViewer())
+                : keepsPlace(request) ? renewedSeat(request) : askedSeat(request);
         seat.request = request;
         return seat;
+    }
+
+    private Seat renewedSeat(SiteRequest request) {
+        Seat present = seatOf(request.getViewer());
+        Seat seat = newSeat(request, present.link, present.heldKbps);
+        seat.slot = present.slot;
+        seat.kbps = present.kbps;
+        seat.ceilingKbps = present.ceilingKbps;
+        seat.entitledKbps = present.entitledKbps;
+        return seat;
+    }
+
+    /** A viewer that asks for the channel that it has starts on its tier, if that is still an option. */
+    private Seat askedSeat(SiteRequest request) {
+        int link = links.isUsable(request.getOldestMeasurementMs()) ? request.getLink() : LinkState.NONE;
+        Seat seat = newSeat(request, link, Seat.ARRIVING);
+        int ceilingKbps = Math.min(seat.ceilingKbps, mostForAskerKbps(seat));
+        int slot = slotOnChannel(seat);
+        Ladder ladder = slot == Ledger.NONE || seat.device < 0 ? null : lineup.ladder(seat.channel);
+        if (ladder != null && (ladder.options(seat.device, ceilingKbps) & ladder.bitOf(ledger.kbps(slot))) != 0) {
+            seat = newSeat(request, link, ledger.kbps(slot));
+            seat.slot = slot;
+        }
+        seat.ceilingKbps = ceilingKbps;
+        return seat;
+    }
+
+    private Seat newSeat(SiteRequest request, int link, int heldKbps) {
+        int rank = Priorities.rank(request.getPriority());
+        return new Seat(
+                request.getViewer(), request.getChannel(), rank, lineup.device(request.getDevice()), link, heldKbps);
     }
 
     /** The slot of a seat's viewer if the ledger has it on that channel, or else {@link Ledger#NONE}. */
@@ -167,11 +181,12 @@ public final class Draft {
     }
 
     /**
-     * Asking for its own channel is no way up for an unmeasured viewer. And while the whole site is unmeasured, regrouping can
-     * only lower viewers, so an asker makes do with the groups of a channel that may have no more.
+     * Asking for its own channel is no way up for a viewer whose reports show no room. And while the whole site is unmeasured,
+     * regrouping can only lower viewers, so an asker makes do with the groups of a channel that may have no more.
      */
     private int mostForAskerKbps(Seat asker) {
-        int slot = asker.isMeasured() ? Ledger.NONE : slotOnChannel(asker);
+        boolean proven = asker.isMeasured() && !LinkState.has(asker.link, LinkState.UNPROVEN);
+        int slot = proven ? Ledger.NONE : slotOnChannel(asker);
         if (slot != Ledger.NONE) {
             return ledger.kbps(slot);
         }

@@ -55,7 +55,7 @@ public final class RecordWriter {
                     .setPriority(request.getPriority())
                     .setDevice(request.getDevice()));
             if (seat.isMeasured()) {
-                boolean ownLink = seat.heldKbps == Seat.ARRIVING;
+                boolean ownLink = !draft.keepsPlace(request);
                 oldestMs = Math.min(oldestMs, ownLink ? request.getOldestMeasurementMs() : draft.links.oldestMs());
             }
         } else if (ledger.contains(seat.viewer)) {

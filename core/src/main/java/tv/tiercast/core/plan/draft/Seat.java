@@ -14,7 +14,7 @@ import tv.tiercast.protocol.site.SiteRequest;
  * all reach the solver as one {@link #preference}.
  */
 public final class Seat {
-    /** In place of a held rate: the viewer does not have this channel yet. */
+    /** In place of a held rate: the viewer has no tier of this channel that it could keep. */
     public static final int ARRIVING = -1;
 
     /** What decided the viewer's place in the draft. */
@@ -36,7 +36,7 @@ public final class Seat {
     /** What the viewer receives now: a rate, 0 on the slate, or {@link #ARRIVING}. */
     public final int heldKbps;
 
-    /** In the ledger; {@link Ledger#NONE} for a seat that a request asks for. */
+    /** In the ledger; {@link Ledger#NONE} for a seat that a request asks for, unless it starts on its present tier. */
     int slot = Ledger.NONE;
 
     @Nullable

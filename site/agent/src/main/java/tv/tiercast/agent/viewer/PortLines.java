@@ -57,9 +57,10 @@ final class PortLines {
     /** The state for a request, given the one for a line of its own. Until it is settled, the room stays taken. */
     int forRequest(PendingRequest ask, int link, long nowMs) {
         Session session = ask.session;
+        int heldKbps = ask.channel == session.channel() ? session.kbps() : 0;
         LineScreen asker = session.port == null
                 ? null
-                : screen(session, ask.channel, ask.device, Priorities.rank(ask.priority), 0, link);
+                : screen(session, ask.channel, ask.device, Priorities.rank(ask.priority), heldKbps, link);
         session.askedKbps = 0;
         if (session.port == null || asker == null) {
             return link;
