@@ -25,7 +25,7 @@ REASONS.update(enumerate(
 REASONS.update({40: "no_address", 41: "id_in_use"})
 MOST_STANDBYS = 4
 RESYNC_S, LOOK_UP_EVERY_S, LOST_S = 120, 20, 2
-HELLO_EVERY_S = 0.1
+HELLO_EVERY_S, POLL_S = 0.1, 0.02
 CHECK_IN_EVERY_S, CHECK_IN_RETRY_S, OVERDUE_PAUSE_S = 22, 2, 0.1
 
 
@@ -50,10 +50,12 @@ class Viewer:
     def __init__(self, ticket, agent, device, bandwidth_kbps, on_assignment, standby=None):
         self.ticket, self.device, self.bandwidth_kbps = ticket, device, bandwidth_kbps
         self.on_assignment = on_assignment
-        self.agent, self.standbys = address(agent), [address(standby)] if standby else []
+        self.book = {name: addresses(name) for name in (agent, standby) if name}  # as each name was last found
+        self.agent, self.standby_names = self.book[agent][0], [standby] if standby else []
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
         self.agent_name, self.look_up_at = agent, now() + LOOK_UP_EVERY_S
-        self.found: list[tuple[str, list[tuple[str, int]]]] = []  # names and their addresses, from look_up
+        self.look_ups: dict[str, threading.Thread] = {}  # those under way
+        self.redirected = False  # until the agent of that name has welcomed us
         self.moved_to: list[tuple[str, int]] = []  # the name's addresses, while the agent's is not among them
         self.at_stand_in = False
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
@@ -76,6 +78,7 @@ class Viewer:
         while not done() and now() < until:
             self.send_what_is_due()
             dues = [until] + [retry.due for retry in (self.hello, self.request) if retry]
+            dues += [now() + POLL_S] if self.look_ups else []
             wait = min(dues + ([self.report_at] if self.clock_id is not None else [])) - now()
             if select.select([self.socket], [], [], max(0, wait))[0]:
                 try:
@@ -84,16 +87,12 @@ class Viewer:
                     pass  # a malformed datagram is dropped, like a lost one
 
     def send_what_is_due(self):
-        if now() >= self.look_up_at:  # reports get no reply, so nothing else would show that the name has moved
-            self.look_up_at = now() + LOOK_UP_EVERY_S
-            threading.Thread(target=self.look_up, args=(self.agent_name,), daemon=True).start()
-        while self.found:
-            name, agents = self.found.pop(0)
+        if now() >= self.look_up_at:  # reports get no reply, so nothing else would show that a name has moved
+            self.look_up(self.agent_name, *self.standby_names)
+        for name in [name for name, thread in self.look_ups.items() if not thread.is_alive()]:
+            del self.look_ups[name]
             if name == self.agent_name:
-                # It may name standbys too, in any order. One of those calls us when it has the site.
-                self.moved_to = [] if self.agent in agents else [one for one in agents if one not in self.standbys]
-                if self.moved_to:
-                    self.greet()  # the name may have moved ahead of the site, so see whether the agent has gone
+                self.follow_name()
         if self.moved_to and self.hello and now() - self.hello.since >= LOST_S:
             self.agent, self.moved_to = self.moved_to[0], []
         if self.clock_id is None or now() - self.welcomed_at > RESYNC_S:
@@ -111,26 +110,45 @@ class Viewer:
         if self.clock_id is not None and now() >= self.check_in_at:
             self.check_in()
 
-    def look_up(self, name):
-        """Runs on a thread of its own, because a silent name server blocks it for seconds."""
-        with contextlib.suppress(OSError):
-            self.found.append((name, addresses(name)))
+    def look_up(self, *names):
+        """Each runs on a thread of its own, because a silent name server blocks it for seconds. A failure changes nothing."""
+        def find(name):
+            with contextlib.suppress(OSError, ValueError):
+                self.book[name] = addresses(name)
+        for name in set(names) - set(self.look_ups):
+            self.look_ups[name] = threading.Thread(target=find, args=(name,), daemon=True)
+            self.look_ups[name].start()
+        self.look_up_at = now() + (LOOK_UP_EVERY_S if all(name in self.book for name in names) else LOST_S)
+
+    def follow_name(self):
+        agents = self.book.get(self.agent_name)
+        if agents and self.redirected:
+            self.agent = agents[0]
+        elif agents:
+            # It may name standbys too, in any order. One of those calls us when it has the site.
+            self.moved_to = [] if self.agent in agents else [one for one in agents if one not in self.standbys()]
+            if self.moved_to:
+                self.greet()  # the name may have moved ahead of the site, so see whether the agent has gone
+
+    def standbys(self):
+        found = [self.book[name][0] for name in self.standby_names if name in self.book]
+        return [agent for agent in dict.fromkeys(found) if agent != self.agent][:MOST_STANDBYS]
 
     def check_in(self):
         """Tells each standby where we are, which also keeps a NAT open for it."""
-        if self.standbys:
+        if self.standbys():
             self.checked_in.clear()
             self.check_in_nonce, self.check_in_at = secrets.randbits(64) | 1, now() + CHECK_IN_RETRY_S
             sent_ms = self.site_us() // 1000 if self.clock_id else 0
             body = nested(1, self.ticket.claims) + fixed64(2, self.check_in_nonce) + number(3, sent_ms)
-            for standby in self.standbys:
+            for standby in self.standbys():
                 self.send_to(standby, fixed64(1, self.clock_id or 0) + nested(CHECK_IN, body))
 
     def greet(self):
         if not self.hello:
             self.nonce = secrets.randbits(64)
             body = nested(HELLO, nested(1, self.ticket.claims) + fixed64(2, self.nonce))
-            self.hello = Retry(lambda: self.send_to(self.agent, body), due=self.welcomed_at + HELLO_EVERY_S)
+            self.hello = Retry(lambda: self.send_to_agent(body), due=self.welcomed_at + HELLO_EVERY_S)
 
     def make_request(self):
         self.request_id = max(self.site_us(), self.request_id + 1 if self.made_under == self.clock_id else 1)
@@ -149,7 +167,7 @@ class Viewer:
         welcome = message.get(WELCOME)
         welcomed = welcome is not None and self.hello and welcome.get(1, 0) == self.nonce
         if welcomed:
-            self.hello = None
+            self.hello, self.redirected = None, False
             if welcome.get(10):  # its epoch, so that an agent that it has replaced cannot call us back
                 self.epoch, self.at_stand_in = welcome[10], False
             self.clock_id, self.welcome_ms, self.welcomed_at = welcome.get(2, 0), welcome.get(3, 0), now()
@@ -169,23 +187,24 @@ class Viewer:
     def hear_standby(self, standby, others):
         where, nonce = standby.get(1, b"").decode(), standby.get(3, 0)
         if not nonce and standby.get(2) != self.standby_id:
-            self.stand_by_at([address(where)] + [address(other.decode()) for other in others], standby.get(2))
+            self.stand_by_at([where] + [other.decode() for other in others], standby.get(2))
         elif nonce and nonce == self.check_in_nonce:
             self.checked_in.add(standby.get(2, 0))
-            if len(self.checked_in) >= len(self.standbys):
+            if len(self.checked_in) >= len(self.standbys()):
                 self.check_in_nonce, self.check_in_at = 0, now() + CHECK_IN_EVERY_S
             if standby.get(4):  # it stands in for an agent that failed while the site was cut off
                 self.move_to(where, self.epoch, stand_in=True)
 
-    def stand_by_at(self, agents: list[tuple[str, int]], notice_id: int) -> None:
-        self.standbys = [agent for agent in agents if agent != self.agent][:MOST_STANDBYS]
+    def stand_by_at(self, names: list[str], notice_id: int) -> None:
+        self.standby_names = [name for name in dict.fromkeys(names) if name != self.agent_name]
         self.standby_id, self.check_in_nonce, self.check_in_at = notice_id, 0, 0
+        self.look_up(self.agent_name, *self.standby_names)
 
     def move_to(self, name, epoch, stand_in=False):
-        agent, self.agent_name, self.moved_to = address(name), name, []
-        left, self.agent, self.epoch, self.at_stand_in, self.hello = self.agent, agent, epoch, stand_in, None
-        if left != agent:
-            self.stand_by_at(self.standbys + [left], 0)  # it may come back as a standby
+        left, self.agent_name, self.moved_to, self.redirected = self.agent_name, name, [], True
+        self.epoch, self.at_stand_in, self.hello = epoch, stand_in, None
+        self.stand_by_at(self.standby_names + [left], 0)  # it may come back as a standby
+        self.follow_name()
         self.greet()
 
     def settle(self, answer):
@@ -203,15 +222,15 @@ class Viewer:
 
     def send(self, field, body):
         message = fixed64(1, self.clock_id) + number(2, self.held_number) + nested(field, body)
-        self.send_to(self.agent, message)
+        self.send_to_agent(message)
+
+    def send_to_agent(self, message):
+        if self.agent in self.book.get(self.agent_name, []) or not self.redirected:  # not to one that we have left
+            self.send_to(self.agent, message)
 
     def send_to(self, agent, message):
         with contextlib.suppress(OSError):  # a box may have no address for a while; the datagram is as good as lost
             self.socket.sendto(self.ticket.seal(message), agent)
-
-
-def address(text):
-    return addresses(text)[0]
 
 
 def addresses(text):

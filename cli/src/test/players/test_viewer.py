@@ -110,7 +110,24 @@ class ExampleTest(unittest.TestCase):
             reports = len(self.network.recipients(example.REPORT))
             self.run_for(1)
         self.assertGreaterEqual(reports, 29)
-        self.assertEqual([asker is threading.main_thread() for asker in askers], [False])
+        self.assertEqual([asker is threading.main_thread() for asker in askers], [False, False])  # once for each name
+
+    def test_it_looks_up_no_standby_or_redirect_on_its_own_thread(self):
+        askers = []
+        with mock.patch.object(example, "addresses", lambda name: askers.append(threading.current_thread()) or [ELSEWHERE]):
+            self.network.inbox.append(nested(example.STANDBY, nested(1, b"second:7500") + fixed64(2, 2)))
+            self.network.inbox.append(nested(example.REDIRECT, nested(1, b"third:7500") + number(2, 2)))
+            self.assertEqual(self.run_for(4)[-1], ELSEWHERE)
+        self.assertNotIn(threading.main_thread(), askers)
+
+    def test_it_follows_a_redirect_whose_first_look_up_failed(self):
+        self.network.alive = {OWNER, ELSEWHERE}
+        with mock.patch.object(example.socket, "getaddrinfo", side_effect=OSError(errno.EAGAIN, "no answer")):
+            self.network.inbox.append(nested(example.REDIRECT, nested(1, b"third:7500") + number(2, 2)))
+            self.run_for(3)
+        self.assertEqual(self.network.recipients(example.HELLO), [])
+        self.names["third"] = [ELSEWHERE]
+        self.assertEqual(self.run_for(6)[-1], ELSEWHERE)
 
     def test_it_leaves_after_a_join_that_was_not_settled(self):
         with mock.patch.object(sys, "argv", ["viewer.py", "agent:7500", TICKET]), self.assertRaisesRegex(SystemExit, "did not settle"):

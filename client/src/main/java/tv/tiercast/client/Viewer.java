@@ -3,13 +3,9 @@ package tv.tiercast.client;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.net.InetAddresses;
 import java.net.Inet6Address;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -50,20 +46,17 @@ public final class Viewer {
     /** The open request, then at most one that waits for it. */
     private final List<Wish> wishes = new ArrayList<>();
 
-    /** Gives all the addresses of a name, and none if it is not known. */
-    private final Function<Address, List<InetSocketAddress>> resolver;
+    private final AddressBook book;
 
     /** All that have no answer yet, even those that have not reached the loop. */
     private final Queue<Wish> owed = new ConcurrentLinkedQueue<>();
 
     private volatile boolean stopped;
     private Address agentName;
-    /** Made when first needed. A look-up may block for seconds. */
-    private @Nullable Loop lookUps;
-
-    private boolean lookingUp;
-    private KnownAgents agents;
     /** As the agent last named them. */
+    private List<Address> standbyNames;
+
+    private KnownAgents agents;
     private List<InetSocketAddress> standbys = List.of();
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
@@ -81,7 +74,7 @@ public final class Viewer {
             Ticket ticket,
             String device,
             ViewerListener listener) {
-        this(platform, agent, standby, ticket, device, listener, Viewer::addressesOf);
+        this(platform, agent, standby, ticket, device, listener, AddressBook::askTheSystem);
     }
 
     Viewer(
@@ -95,25 +88,27 @@ public final class Viewer {
         if (device.length() > MAX_DEVICE_CHARS) {
             throw new BadInputException("a device's name has at most " + MAX_DEVICE_CHARS + " characters");
         }
-        this.resolver = resolver;
-        InetSocketAddress first = firstAddressOf(agent);
-        if (first.isUnresolved()) {
+        List<InetSocketAddress> found = resolver.apply(agent);
+        if (found.isEmpty()) {
             throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
         }
-        this.agents = standby == null
-                ? new KnownAgents(first)
-                : new KnownAgents(first).withStandbys(List.of(firstAddressOf(standby)));
+        InetSocketAddress first = found.get(0);
+        this.agents = new KnownAgents(first);
         this.agentName = agent;
+        this.standbyNames = standby == null ? List.of() : List.of(standby);
         this.platform = platform;
         this.listener = new GuardedListener(listener);
         this.loop = platform.newLoop("viewer");
+        this.book = new AddressBook(platform, loop, resolver, this::onFound);
+        book.note(agent, found);
         this.sleepWatch = new SleepWatch(platform, loop);
         this.session = new ViewerSession(ticket, device, new Host());
         this.port = platform.network()
                 .bind(localAddressFor(first), loop, (from, data, length) -> session.onDatagram(data, length, nowUs()));
+        loop.execute(this::followStandbys);
         loop.execute(this::report);
         loop.every(1, SECONDS, this::report);
-        loop.every(LOOK_UP_EVERY_S, SECONDS, this::lookUpAgent);
+        loop.every(LOOK_UP_EVERY_S, SECONDS, this::lookUpNames);
         platform.onStop(this::abandon);
     }
 
@@ -193,45 +188,65 @@ public final class Viewer {
         session.measured(nowUs(), link.bandwidthKbps(), link.receivedKbps(), link.lossPpm(), link.burstPackets());
         int length = session.writeReport(buffer);
         if (length > 0) {
+            sendToAgent(length);
+        }
+    }
+
+    /** While a redirect's name has no address, the agent that was left must not answer in its place. */
+    private void sendToAgent(int length) {
+        if (!book.addressesOf(agentName).isEmpty()) {
             port.send(agents.agent(), buffer, length);
         }
     }
 
-    /**
-     * Reports get no reply, so nothing else would show that the agent's name has moved to another address. The name may
-     * have moved ahead of the site, so the viewer follows only if its agent no longer answers.
-     */
-    private void lookUpAgent() {
-        Address name = agentName;
-        if (lookingUp || InetAddresses.isInetAddress(name.host())) {
-            return;
-        }
-        lookingUp = true;
-        lookUps = lookUps != null ? lookUps : platform.newLoop("look-ups");
-        lookUps.execute(() -> {
-            List<InetSocketAddress> found = resolver.apply(name);
-            loop.execute(() -> {
-                lookingUp = false;
-                if (name.equals(agentName) && !found.isEmpty() && !found.contains(agents.agent())) {
-                    session.doubtAgent(nowUs());
-                }
-            });
-        });
+    /** Reports get no reply, so nothing else would show that a name has moved to another address. */
+    private void lookUpNames() {
+        book.lookUp(agentName);
+        standbyNames.forEach(book::lookUp);
     }
 
-    private InetSocketAddress firstAddressOf(Address name) {
-        List<InetSocketAddress> found = resolver.apply(name);
-        return found.isEmpty() ? InetSocketAddress.createUnresolved(name.host(), name.port()) : found.get(0);
+    /** The name may have moved ahead of the site, so an unredirected viewer follows only if its agent no longer answers. */
+    private void onFound(Address name) {
+        if (name.equals(agentName) && !book.addressesOf(name).contains(agents.agent())) {
+            InetSocketAddress before = agents.agent();
+            if (session.isMoving()) {
+                followRedirect();
+            } else if (session.hasLostAgent(nowUs())) {
+                followName();
+            }
+            if (agents.agent().equals(before)) {
+                session.doubtAgent(nowUs());
+            } else {
+                session.onAgentFound(nowUs());
+            }
+        }
+        if (standbyNames.contains(name) && !addressesOfStandbys().equals(standbys)) {
+            placeStandbys();
+        }
     }
 
-    private static List<InetSocketAddress> addressesOf(Address name) {
-        try {
-            return Arrays.stream(InetAddress.getAllByName(name.host()))
-                    .map(host -> new InetSocketAddress(host, name.port()))
-                    .toList();
-        } catch (UnknownHostException unknown) {
-            return List.of();
-        }
+    private void followRedirect() {
+        book.addressesOf(agentName).stream().findFirst().ifPresent(next -> agents = agents.movedTo(next));
+    }
+
+    private void followName() {
+        agents = agents.foundAt(book.addressesOf(agentName), standbys);
+    }
+
+    private void followStandbys() {
+        placeStandbys();
+        standbyNames.forEach(book::lookUp);
+    }
+
+    private void placeStandbys() {
+        standbys = addressesOfStandbys();
+        agents = agents.withStandbys(standbys);
+    }
+
+    private List<InetSocketAddress> addressesOfStandbys() {
+        return standbyNames.stream()
+                .flatMap(name -> book.addressesOf(name).stream().limit(1))
+                .toList();
     }
 
     private long nowUs() {
@@ -246,7 +261,7 @@ public final class Viewer {
 
         @Override
         public void send(int length) {
-            port.send(agents.agent(), buffer, length);
+            sendToAgent(length);
         }
 
         @Override
@@ -274,12 +289,14 @@ public final class Viewer {
         @Override
         public void onRedirect(Address next) {
             agentName = next;
-            agents = agents.movedTo(firstAddressOf(next));
+            followRedirect();
+            book.lookUp(next);
         }
 
         @Override
         public void onAgentLost() {
-            agents = agents.foundAt(resolver.apply(agentName), standbys);
+            followName();
+            book.lookUp(agentName);
         }
 
         @Override
@@ -289,8 +306,8 @@ public final class Viewer {
 
         @Override
         public void onStandbys(List<Address> named) {
-            standbys = named.stream().map(Viewer.this::firstAddressOf).toList();
-            agents = agents.withStandbys(standbys);
+            standbyNames = named;
+            followStandbys();
         }
 
         @Override

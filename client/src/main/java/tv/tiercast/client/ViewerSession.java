@@ -121,6 +121,22 @@ public final class ViewerSession {
         return wantedChannel != NO_REQUEST;
     }
 
+    /** Whether it has been redirected, and the new agent has not yet welcomed it. */
+    boolean isMoving() {
+        return moving;
+    }
+
+    /** Whether the agent has not replied for so long that its name may be followed elsewhere. */
+    boolean hasLostAgent(long nowUs) {
+        return helloIsLost(nowUs) || requestIsLost(nowUs);
+    }
+
+    /** The host has found the agent at another address, so no pause need be sat out. */
+    void onAgentFound(long nowUs) {
+        helloAtUs = NEVER;
+        greet(nowUs);
+    }
+
     /** The number of the newest assignment heard, or 0. */
     public long heldNumber() {
         return heldNumber;
@@ -197,13 +213,13 @@ public final class ViewerSession {
             checkIn(overdue && busy(), nowUs);
         }
         if (nowUs >= helloAtUs) {
-            if (nowUs - helloSinceUs >= LOST_US) {
+            if (helloIsLost(nowUs)) {
                 host.onAgentLost();
             }
             sendHello(nowUs);
         }
         if (nowUs >= requestAtUs) {
-            if (!heardPending && nowUs - requestSinceUs >= LOST_US) {
+            if (requestIsLost(nowUs)) {
                 host.onAgentLost();
             }
             sendRequest(nowUs);
@@ -361,6 +377,14 @@ public final class ViewerSession {
         } catch (BadInputException e) {
             return Optional.empty();
         }
+    }
+
+    private boolean helloIsLost(long nowUs) {
+        return helloAtUs != NEVER && nowUs - helloSinceUs >= LOST_US;
+    }
+
+    private boolean requestIsLost(long nowUs) {
+        return requestAtUs != NEVER && !heardPending && nowUs - requestSinceUs >= LOST_US;
     }
 
     private boolean suspectsTakeover(long sinceUs, long nowUs) {

@@ -11,8 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
@@ -40,7 +43,10 @@ class ViewerTest {
     private final List<FromViewer> heard = new ArrayList<>();
     private final Viewer viewer =
             new Viewer(device.boot(), AGENT, TICKET, "tv", place -> channelsHeard.add(place.getChannel()));
+    private final Map<Address, InetSocketAddress> names = new HashMap<>();
     private int reports;
+    private int lookUpsBelowTheSession;
+    private InetSocketAddress joiner;
     private Address standby;
 
     @Test
@@ -121,6 +127,60 @@ class ViewerTest {
     }
 
     @Test
+    void aRedirectWhoseLookUpFailsIsFollowedOnceTheNameIsKnown() {
+        standby = new Address("next.example", 7501);
+        names.put(standby, Address.loopback(7501).resolve());
+        watcherByName(AGENT.resolve());
+        names.clear();
+        Address alias = new Address("alias.example", 7501);
+        redirectTo(alias);
+        heard.clear();
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(heard).noneMatch(FromViewer::hasHello);
+
+        names.put(alias, Address.loopback(7501).resolve());
+        List<FromViewer> atStandby = listenAt(7501);
+        world.runFor(Duration.ofSeconds(6));
+        assertThat(atStandby).anyMatch(FromViewer::hasHello);
+    }
+
+    @Test
+    void aTakeoverByAKnownStandbyNeedsNoNameServer() {
+        standby = new Address("next.example", 7501);
+        names.put(standby, Address.loopback(7501).resolve());
+        watcherByName(AGENT.resolve());
+        world.runFor(Duration.ofSeconds(1));
+        names.clear();
+        List<FromViewer> atNext = listenAt(7501);
+        redirectTo(standby);
+        world.runFor(Duration.ofMillis(20));
+
+        assertThat(atNext).anyMatch(FromViewer::hasHello);
+    }
+
+    @Test
+    void aStandbyWhoseLookUpFailedIsCheckedInWithOnceTheNameIsKnown() {
+        standby = new Address("next.example", 7501);
+        watcherByName(AGENT.resolve());
+        List<FromViewer> atNext = listenAt(7501);
+        world.runFor(Duration.ofSeconds(3));
+        names.put(standby, Address.loopback(7501).resolve());
+        world.runFor(Duration.ofSeconds(8));
+
+        assertThat(atNext).anyMatch(FromViewer::hasCheckIn);
+    }
+
+    @Test
+    void noNameIsLookedUpWhileADatagramIsHandled() {
+        standby = new Address("next.example", 7501);
+        watcherByName(AGENT.resolve());
+        redirectTo(standby);
+        world.runFor(Duration.ofSeconds(6));
+
+        assertThat(lookUpsBelowTheSession).isZero();
+    }
+
+    @Test
     void aSurferCostsTwoRequestsAndEndsOnItsLastChannelDespiteLoss() {
         world.network().setDatagramFaults(new DatagramFaults(0.3, 0.2, 0.2, Duration.ofMillis(200)));
         List<CompletableFuture<Answer>> answers = new ArrayList<>();
@@ -195,7 +255,7 @@ class ViewerTest {
     }
 
     /** A viewer that has joined through a name with these addresses, which may change. */
-    private Viewer watcherByName(InetSocketAddress[] named) {
+    private Viewer watcherByName(InetSocketAddress... named) {
         Viewer watcher = new Viewer(
                 world.machine("box").boot(),
                 new Address("agent.example", 7500),
@@ -203,9 +263,41 @@ class ViewerTest {
                 TICKET,
                 "tv",
                 place -> {},
-                name -> name.host().equals("agent.example") ? List.of(named) : List.of(name.resolve()));
+                name -> name.host().equals("agent.example") ? List.of(named) : lookUp(name));
         world.runUntil("the join", Duration.ofSeconds(1), watcher.tune(5)::isDone);
         return watcher;
+    }
+
+    private List<InetSocketAddress> lookUp(Address name) {
+        if (!name.host().endsWith(".example")) {
+            return List.of(name.resolve());
+        }
+        if (StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(ViewerSession.class.getName())))) {
+            lookUpsBelowTheSession++;
+        }
+        return Stream.ofNullable(names.get(name)).toList();
+    }
+
+    private List<FromViewer> listenAt(int number) {
+        List<FromViewer> got = new ArrayList<>();
+        agent.network()
+                .bind(
+                        Address.loopback(number),
+                        agent.newLoop("other"),
+                        (from, data, length) -> got.add(Datagrams.readFromViewer(data, length)));
+        return got;
+    }
+
+    private void redirectTo(Address name) {
+        ToViewer.Builder call = ToViewer.newBuilder();
+        call.getRedirectBuilder().setAddress(name.toString()).setEpoch(2);
+        send(joiner, call);
+    }
+
+    private void send(InetSocketAddress to, ToViewer.Builder message) {
+        byte[] out = new byte[Datagrams.MAX_BYTES];
+        port.send(to, out, Datagrams.write(out, TICKET.site(), TICKET.viewer(), message.build(), TICKET.key()));
     }
 
     private void admitAnything(InetSocketAddress from, byte[] data, int length) {
@@ -221,6 +313,7 @@ class ViewerTest {
                 reply.getStandbyBuilder().setId(1).setAddress(standby.toString());
             }
         } else if (message.hasRequest()) {
+            joiner = from;
             reply.setAnswer(Answer.newBuilder()
                             .setMadeUnder(1)
                             .setId(message.getRequest().getId())
@@ -232,7 +325,6 @@ class ViewerTest {
             reports += message.hasReport() ? 1 : 0;
             return;
         }
-        byte[] out = new byte[Datagrams.MAX_BYTES];
-        port.send(from, out, Datagrams.write(out, TICKET.site(), TICKET.viewer(), reply.build(), TICKET.key()));
+        send(from, reply);
     }
 }
