@@ -16,4 +16,6 @@ The tester proposed to carry `replaced` itself over. The agent and the leader bo
 
 A restarted agent at first still waited the 60 s that a new site gets before `no_standby`. It now reads the same note, and waits the 10 s that any standby gets to restart (`LoneAgentTest.aRestartedAgentDoesNotWaitAMinuteForAStandbyThatTheSiteHasLost`).
 
-**Left.** A standby that never owned the site is written down only with the next claim, so it is forgotten if the leader restarts after the standby's death and before that claim.
+**A rolling restart still forgot it,** as the model tester `desk3` showed (`no-standby-becomes-advice.py`). A standby that never owned the site is written down only with the next claim, and restarted controllers had not heard it. They now learn of it from the owner's own alarm (`StatusDataTest.controllersThatNeverHeardAStandbyLearnOfItFromTheOwner`).
+
+**Left.** If the standby is dead, and the owner and all the shard's controllers stop at once before any such claim, nobody remembers it. The alarm is then advice.

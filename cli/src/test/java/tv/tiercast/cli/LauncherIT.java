@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.runtime.Release;
 
 class LauncherIT {
@@ -45,9 +47,10 @@ class LauncherIT {
                 .contains("Using Serial");
     }
 
-    @Test
-    void argumentsKeepTheirLettersWhereNoLocaleIsSet() throws Exception {
-        String asFromCron = "unset LANG LC_ALL LC_CTYPE; exec \"$0\" \"$(printf 'S\\303\\274d')\"";
+    @ParameterizedTest
+    @ValueSource(strings = {"", "LANG=xx_XX.UTF-8", "LC_CTYPE=UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8"})
+    void argumentsKeepTheirLettersWhereNoLocaleIsSetOrInstalled(String setting) throws Exception {
+        String asFromCron = "unset LANG LC_ALL LC_CTYPE; exec env " + setting + " \"$0\" \"$(printf 'S\\303\\274d')\"";
         try (Distribution tiercast = new Distribution(home)) {
             assertThat(tiercast.startProgram(List.of("sh", "-c", asFromCron, Distribution.LAUNCHER.toString()))
                             .ends(2)

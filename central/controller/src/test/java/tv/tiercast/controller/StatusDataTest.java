@@ -18,6 +18,7 @@ import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Digest;
@@ -105,6 +106,22 @@ class StatusDataTest {
         agent = agent.restarted();
         cluster.await("the claim", agent::owns);
         assertThat(agent.ledger.owner().getHadSecondAgent()).isTrue();
+    }
+
+    @Test
+    void controllersThatNeverHeardAStandbyLearnOfItFromTheOwner() {
+        TestAgent agent = cluster.audience(0, 1);
+        for (boolean onlyAdvice : List.of(true, false)) {
+            agent.vitals = NodeVitals.newBuilder()
+                    .setRole("agent")
+                    .addConcerns(
+                            Concern.newBuilder().setName(Concerns.NO_STANDBY).setAdvice(onlyAdvice))
+                    .build();
+            cluster.run(2000);
+            agent = agent.restarted();
+            cluster.await("the claim", agent::owns);
+            assertThat(agent.ledger.owner().getHadSecondAgent()).isEqualTo(!onlyAdvice);
+        }
     }
 
     @Test

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import tv.tiercast.config.field.Fields;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.config.table.Headings;
@@ -20,7 +20,6 @@ import tv.tiercast.runtime.SiteSet;
 
 /** A network file's sites: a list, or the name of a table. */
 final class SiteSection {
-    private static final Pattern DITTO = Pattern.compile("-?[\"'\\u201C-\\u201E\\u2033\\u3003]+-?");
     private static final List<String> FIELDS = List.of("site", "name", "region", "uplink_mbps", "tv_share");
     private static final double MAX_UPLINK_MBPS = NetworkCheck.MAX_UPLINK_KBPS / 1000.0;
     private static final double LEAST = 0.001;
@@ -56,20 +55,28 @@ final class SiteSection {
         if (rows.isEmpty()) {
             throw table.error("the table has no sites");
         }
-        List<Row> withoutShare =
-                rows.stream().filter(row -> !row.has("tv_share")).toList();
-        if (!withoutShare.isEmpty() && withoutShare.size() < rows.size()) {
-            throw withoutShare
-                    .get(0)
-                    .error("tv_share is empty here"
-                            + (withoutShare.size() == 1 ? "" : " and in " + (withoutShare.size() - 1) + " more rows")
-                            + ", while other sites have one; write 1 where TV may use the whole uplink");
-        }
-        if (!withoutShare.isEmpty() && table.columns().contains("tv_share")) {
+        gap(rows, "tv_share", "write 1 where TV may use the whole uplink").ifPresent(error -> {
+            throw error;
+        });
+        gap(rows, "region", "no region's budget will reach them, so undo any merged cells, or write - for no region")
+                .ifPresent(error -> warnings.accept(String.valueOf(error.getMessage())));
+        if (!rows.get(0).has("tv_share") && table.columns().contains("tv_share")) {
             warnings.accept(
                     String.valueOf(table.error("tv_share is empty in every row, so TV may use each whole uplink")
                             .getMessage()));
         }
+    }
+
+    /** Says where a column is empty, if it is filled elsewhere. A spreadsheet saves merged cells that way. */
+    private static Optional<BadInputException> gap(List<Row> rows, String column, String advice) {
+        List<Row> empty = rows.stream().filter(row -> !row.has(column)).toList();
+        if (empty.isEmpty() || empty.size() == rows.size()) {
+            return Optional.empty();
+        }
+        return Optional.of(empty.get(0)
+                .error(column + " is empty here"
+                        + (empty.size() == 1 ? "" : " and in " + (empty.size() - 1) + " more rows")
+                        + ", while other sites have one; " + advice));
     }
 
     private static SiteSet numbers(String text) {
@@ -82,12 +89,10 @@ final class SiteSection {
 
     private SiteConfig.Builder site(Fields fields) {
         String region = fields.text("region", "");
-        if (DITTO.matcher(region).matches()) {
-            throw fields.error("a ditto mark is no region; write the region's name");
-        }
+        String key = Regions.key(region);
         return SiteConfig.newBuilder()
                 .setName(fields.text("name", ""))
-                .setRegion(firstSpellings.computeIfAbsent(Regions.key(region), key -> region))
+                .setRegion(key.isEmpty() ? region : firstSpellings.computeIfAbsent(key, unseen -> region))
                 .setUplinkKbps(Math.round(fields.quantity("uplink_mbps", LEAST, MAX_UPLINK_MBPS) * 1000))
                 .setTvShare(fields.number("tv_share", 1, LEAST, 1));
     }

@@ -17,6 +17,10 @@ public final class Row implements Fields {
 
     private static final Pattern GROUPED_BY_SPACES = Pattern.compile("\\d{1,3}(\\h\\d{3}){1,5}([.,]\\d+)?");
 
+    /** Quotation marks, strokes or their look-alikes, with nothing beside them but dashes and spaces. */
+    private static final Pattern DITTO = Pattern.compile(
+            "[\\p{Pd}\\h]*+[\"'`/\\p{Pi}\\p{Pf}\\u00B4\\u201A\\u201E\\u2032\\u2033\\u3003][\\p{P}\\p{Sk}\\h]*+");
+
     private final Path file;
     private final long line;
     private final char separator;
@@ -58,12 +62,12 @@ public final class Row implements Fields {
         if (cell(column).chars().anyMatch(Character::isISOControl)) {
             throw error(column + " has a line break, tab or other control character in it");
         }
-        return cell(column);
+        return written(column);
     }
 
     @Override
     public String text(String column, String otherwise) {
-        return has(column) ? cell(column) : otherwise;
+        return has(column) ? written(column) : otherwise;
     }
 
     /** The choice that the cell names, in any letter case. */
@@ -137,6 +141,13 @@ public final class Row implements Fields {
     /** The cell in quotes, cut short if it is long. */
     public String quoted(String column) {
         return Written.quoted(cell(column));
+    }
+
+    private String written(String column) {
+        if (DITTO.matcher(cell(column)).matches()) {
+            throw error("a ditto mark is no " + column + "; write it out in every row");
+        }
+        return cell(column);
     }
 
     private String cell(String column) {

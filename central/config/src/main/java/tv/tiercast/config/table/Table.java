@@ -29,7 +29,7 @@ public final class Table {
     private static final CharMatcher BLANKS = CharMatcher.anyOf(" \u00A0");
     private static final Pattern NUMBER = Pattern.compile("\\d[\\d.,-]*");
 
-    private record Header(char separator, long line, List<String> columns, List<String> missing) {}
+    private record Header(char separator, boolean spaced, long line, List<String> columns, List<String> missing) {}
 
     private final Path file;
     private final String text;
@@ -110,14 +110,18 @@ public final class Table {
                         record.getStartingLineNumber(),
                         "a quotation mark in column " + (column + 1) + " makes one cell of "
                                 + (lines.size() == 1 ? "several" : "this row and the next " + (lines.size() - 1))
-                                + "; remove it, or write it as \"\"\"\"");
+                                + "; remove it, or write it as \"\"\"\", or put a note of several lines on one");
             }
         }
     }
 
-    /** Every kind of table has at least two required columns of numbers, which no note has in just those places. */
+    /**
+     * Every kind of table has at least two required columns of numbers. A list of numbers in a note has spaces after its
+     * commas, which a row has only if the header does.
+     */
     private boolean looksLikeARow(String line) {
-        List<String> cells = Splitter.on(header.separator()).trimResults().splitToList(line);
+        Splitter splitter = Splitter.on(header.separator());
+        List<String> cells = (header.spaced() ? splitter.trimResults() : splitter).splitToList(line);
         return required.stream()
                         .mapToInt(columns()::indexOf)
                         .filter(column -> column < cells.size()
@@ -127,7 +131,7 @@ public final class Table {
     }
 
     private Header findHeader(Headings headings) {
-        Header best = new Header(',', 1, List.of(), required);
+        Header best = new Header(',', false, 1, List.of(), required);
         for (char separator : SEPARATORS) {
             for (CsvRecord record : firstRecords(separator)) {
                 List<String> columns = record.getFields().stream()
@@ -138,7 +142,8 @@ public final class Table {
                         .filter(name -> !columns.contains(name))
                         .toList();
                 if (missing.size() < best.missing().size()) {
-                    best = new Header(separator, record.getStartingLineNumber(), columns, missing);
+                    boolean spaced = record.getFields().stream().anyMatch(cell -> !cell.equals(trim(cell)));
+                    best = new Header(separator, spaced, record.getStartingLineNumber(), columns, missing);
                 }
             }
         }

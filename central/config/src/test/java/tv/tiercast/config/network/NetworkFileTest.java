@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -209,6 +210,33 @@ class NetworkFileTest extends NetworkFolder {
 
         assertThatThrownBy(() -> NetworkFile.read(file, warning -> {}))
                 .hasMessageContaining("sites.csv:4: a ditto mark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"- \" -", "\u2013\"\u2013", "\u2019\u2019", "-//-", "\u00BB", "\u3003"})
+    void noDittoMarkOfAnyFormIsAName(String mark, @TempDir Path folder) throws IOException {
+        String cell = '"' + mark.replace("\"", "\"\"") + '"';
+        Path file = Files.writeString(folder.resolve("network.yaml"), "sites: sites.csv\ncatalog: tiers.csv\n");
+        Files.writeString(folder.resolve("sites.csv"), "site,uplink_mbps,region\n0,9,North\n");
+        String tiers = "channel,kbps,height,fps,codec\nNews,800,540,25,hevc\n";
+        Files.writeString(folder.resolve("tiers.csv"), tiers + cell + ",400,360,25,hevc\n");
+        assertThatThrownBy(() -> NetworkFile.read(file, warning -> {}))
+                .hasMessageContaining("tiers.csv:3: a ditto mark is no channel");
+
+        Files.writeString(folder.resolve("tiers.csv"), tiers);
+        Files.writeString(folder.resolve("sites.csv"), "site,uplink_mbps,region\n0,9,North\n1,9," + cell + "\n");
+        assertThatThrownBy(() -> NetworkFile.read(file, warning -> {}))
+                .hasMessageContaining("sites.csv:3: a ditto mark is no region");
+    }
+
+    @Test
+    void sitesWithoutARegionBesideOthersArePointedOut(@TempDir Path folder) throws IOException {
+        Files.writeString(folder.resolve("sites.csv"), "site,uplink_mbps,region\n0,9,North\n1,9,-\n2,9,\n3,9,\n");
+        Path file = Files.writeString(folder.resolve("network.yaml"), "sites: sites.csv\ncatalog: built-in\n");
+        List<String> warned = new ArrayList<>();
+
+        assertThat(NetworkFile.read(file, warned::add).getSites(2).getRegion()).isEmpty();
+        assertThat(warned).anyMatch(warning -> warning.contains("sites.csv:4: region is empty here and in 1 more"));
     }
 
     @Test

@@ -119,6 +119,8 @@ class TableTest {
                 "0,1,',4,7,',Bo\n",
                 "0,1,'Leeds,\nUK,'\n",
                 "0,1,''\n",
+                "0,1,'TV VLANs:\n100, 101, 102'\n",
+                "0,1,'12 Main St\n52.3702, 4.8952'\n",
                 "0,1,'Hotel\n12, High Street, Leeds, UK\nLS1'\n"
             })
     void aNoteThatBeginsOrEndsOddlyIsNoDittoMark(String rows) throws IOException {

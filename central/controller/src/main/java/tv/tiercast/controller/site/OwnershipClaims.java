@@ -7,11 +7,13 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.operator.Takeover;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.CountLimit;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Agents that want to own a site. */
 final class OwnershipClaims {
@@ -41,7 +43,12 @@ final class OwnershipClaims {
         this.host = host;
     }
 
-    void onOwner(ReplicatedSite.Origin origin) {
+    void onOwner(ReplicatedSite.Origin origin, FromSite message) {
+        // The owner may know of a standby that died before this controller started.
+        for (NodeVitals node : message.getDigest().getVitalsList()) {
+            heardSecondAgent |= node.getConcernsList().stream()
+                    .anyMatch(concern -> concern.getName().equals(Concerns.NO_STANDBY) && !concern.getAdvice());
+        }
         AgentLink link = origin.link();
         if (link != null) {
             ownerIsOfEarlierRelease = link.isOfEarlierRelease();

@@ -73,7 +73,7 @@ public final class ReplicatedSite implements SiteView {
             if (isUnreported() || log.lineage.isLeftBy(message.getHaveVersion(), message.getStamp(), ledger())) {
                 return;
             }
-            claims.onOwner(origin);
+            claims.onOwner(origin, message);
             session.onMessage(origin, message, withStates);
             reports.onMessage(message, host.node().wallMs().getAsLong());
             noteAppliedBudget();
