@@ -1,18 +1,22 @@
 package tv.tiercast.core.lineup;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.runtime.BadInputException;
 
 /** A network's channels, devices and policy, with every score worked out. Immutable, so threads share it. */
@@ -26,8 +30,17 @@ public final class Lineup {
     private final Map<String, Integer> deviceByName = new HashMap<>();
     private final Map<Class<?>, Object> caches = new ConcurrentHashMap<>();
 
-    private Lineup(NetworkConfig config) {
+    /** The lineup that this one is a part of, if it lacks the tiers with invented addresses. */
+    private final @Nullable Lineup whole;
+
+    private final Supplier<Lineup> realPart;
+    private final boolean hasInventedAddresses;
+
+    private Lineup(NetworkConfig config, @Nullable Lineup whole) {
         this.config = config;
+        this.whole = whole;
+        realPart = Suppliers.memoize(() -> new Lineup(InventedAddresses.leftOutOf(config), this));
+        hasInventedAddresses = !InventedAddresses.of(config).namesByChannel().isEmpty();
         checkPolicy(config.getPolicy());
         require(config.getDevicesCount() <= MAX_DEVICES, "there can be at most " + MAX_DEVICES + " devices");
         for (DeviceConfig device : config.getDevicesList()) {
@@ -60,12 +73,44 @@ public final class Lineup {
 
     /** Compiles a configuration, whose sites play no part. Throws {@link BadInputException} for a wrong one. */
     public static Lineup of(NetworkConfig config) {
-        return new Lineup(config);
+        return new Lineup(config, null);
     }
 
     /** The built-in catalog of 400 channels. */
     public static Lineup builtIn() {
         return of(BuiltIn.network(BuiltIn.CHANNELS));
+    }
+
+    /** What a site with this budget is planned with. See {@code Budget.real_addresses_only}. */
+    public Lineup under(Budget budget) {
+        if (whole != null) {
+            return budget.getRealAddressesOnly() ? this : whole;
+        }
+        return budget.getRealAddressesOnly() ? realPart.get() : this;
+    }
+
+    /** Whether the ledger was last planned with this lineup. A leader of 0.4.0 keeps the budget's mark and ignores it. */
+    public boolean isThatOf(Ledger ledger) {
+        return ledger.configVersion() == version()
+                && ledger.budget().getRealAddressesOnly() == (whole != null)
+                && (whole == null || hasAllTiersOf(ledger));
+    }
+
+    public boolean hasAllTiersOf(Ledger ledger) {
+        Groups groups = ledger.groups();
+        for (int group = 0; group < groups.limit(); group++) {
+            if (groups.isOpen(group) && groups.kbps(group) > 0) {
+                Ladder ladder = ladder(groups.channel(group));
+                if (ladder == null || ladder.tierOf(groups.kbps(group)) < 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    public boolean hasInventedAddresses() {
+        return hasInventedAddresses;
     }
 
     public NetworkConfig config() {

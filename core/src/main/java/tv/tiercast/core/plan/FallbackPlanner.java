@@ -58,22 +58,14 @@ public final class FallbackPlanner {
                 .setSite(table.site())
                 .setVersion(table.version() + 1)
                 .setBudget(budget)
-                .setCohorts(new FallbackPlanner(table, lineup).fit(Budgets.effectiveKbps(budget)))
+                .setCohorts(new FallbackPlanner(table, lineup.under(table.budget())).fit(Budgets.effectiveKbps(budget)))
                 .build();
     }
 
     /** Whether the table can have been planned under this lineup. A cluster that has lost a catalog may use its number again. */
     public static boolean knows(Ledger table, Lineup lineup) {
-        Groups groups = table.groups();
-        for (int group = 0; group < groups.limit(); group++) {
-            if (groups.isOpen(group) && groups.kbps(group) > 0) {
-                Ladder ladder = lineup.ladder(groups.channel(group));
-                if (ladder == null || ladder.tierOf(groups.kbps(group)) < 0) {
-                    return false;
-                }
-            }
-        }
-        return lineup.version() == table.configVersion();
+        return lineup.version() == table.configVersion()
+                && lineup.under(table.budget()).hasAllTiersOf(table);
     }
 
     private CohortRules fit(long budgetKbps) {

@@ -92,7 +92,8 @@ public final class SitePlanner {
      * record, but not every record settles requests: the caller applies it and asks again.
      */
     public SiteRecord.@Nullable Builder plan(
-            Ledger ledger, Lineup lineup, Measurements measurements, Work work, long siteNowMs) {
+            Ledger ledger, Lineup catalog, Measurements measurements, Work work, long siteNowMs) {
+        Lineup lineup = catalog.under(work.budget() == null ? ledger.budget() : work.budget());
         long budgetKbps = work.budget() == null ? ledger.budgetKbps() : Budgets.effectiveKbps(work.budget());
         boolean asExpected = basisOf(ledger, lineup).equals(expected);
         SiteHolds holds = holdsFor(ledger, asExpected);
@@ -120,7 +121,7 @@ public final class SitePlanner {
         }
         SiteRecord.Builder record = RecordWriter.write(draft, decision.reasons(), wasTight);
         Work done = work.withFirstRequests(decision.settled());
-        boolean newLineup = ledger.configVersion() != lineup.version();
+        boolean newLineup = draft.hasNewLineup();
         boolean silent = record.getChangesCount() == 0 && done.isEmpty() && !newLineup && !holds.mustSave(ledger);
         expected = new Basis(
                 ledger.version() + (silent ? 0 : 1), draft.loadKbps(), draft.size(), budgetKbps, lineup.version());

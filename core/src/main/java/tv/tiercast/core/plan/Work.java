@@ -50,7 +50,7 @@ public record Work(
 
     /** Whether the ledger no longer tells the whole truth of who has what. */
     boolean upsets(Ledger ledger, Lineup lineup) {
-        return mend != null || ledger.configVersion() != lineup.version();
+        return mend != null || !lineup.isThatOf(ledger);
     }
 
     /** Whether a mend starts from a table that this budget cuts. */

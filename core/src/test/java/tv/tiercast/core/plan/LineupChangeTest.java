@@ -8,13 +8,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
 
 /** Viewer 1 is a TV on channel 1 at 4,500 kbit/s, and viewer 2 a phone on channel 4 at 2,500. */
@@ -134,6 +138,36 @@ class LineupChangeTest {
         change(network -> network.getPolicyBuilder().setMaxGroups(1));
 
         assertThat(List.of(site.kbps(1), site.kbps(3))).containsOnly(800);
+    }
+
+    @Test
+    void aFallbackOpensNoTierThatTheSiteDoesWithout() {
+        change(network -> network.getChannelsBuilder(0).getTiersBuilder(3).setInvented(true));
+        site.leave(2);
+        site.commit(Work.of(realOnly(100_000)));
+
+        assertThat(FallbackPlanner.knows(site.ledger, site.lineup)).isTrue();
+        assertThat(new FallbackOverlay(site.ledger, FallbackPlanner.plan(site.ledger, site.lineup, realOnly(3_000)))
+                        .delivered()
+                        .loadKbps())
+                .isEqualTo(1500);
+    }
+
+    @Test
+    void aViewerThatAnOlderLeaderLeftOnAnInventedAddressIsMoved() {
+        change(network -> network.getChannelsBuilder(0).getTiersBuilder(4).setInvented(true));
+        site.ledger.apply(SiteRecord.newBuilder()
+                .setVersion(site.ledger.version() + 1)
+                .setBudget(realOnly(100_000))
+                .build());
+        site.takeOver(false);
+        site.run(1);
+
+        assertThat(site.kbps(1)).isEqualTo(9000);
+    }
+
+    private static Budget realOnly(long kbps) {
+        return Budgets.of(kbps).toBuilder().setRealAddressesOnly(true).build();
     }
 
     private void assertMoves(Consumer<NetworkConfig.Builder> edit, long viewer, int kbps) {

@@ -168,6 +168,17 @@ final class ScriptedControllers {
         send(linkOfClock.get(clockId), message);
     }
 
+    void publish(NetworkConfig next) {
+        network = next;
+        replicaOf.keySet().forEach(this::sendCatalog);
+    }
+
+    private void sendCatalog(Link link) {
+        ControllerFrame.Builder frame = ControllerFrame.newBuilder().setConfig(network);
+        frame.getConfigBuilder().getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
+        send(link, frame);
+    }
+
     void announce() {
         replicaOf.keySet().forEach(link -> send(link, ControllerFrame.newBuilder()));
     }
@@ -355,9 +366,7 @@ final class ScriptedControllers {
         @Override
         public void onOpen(Link link) {
             replicaOf.put(link, id);
-            ControllerFrame.Builder frame = ControllerFrame.newBuilder().setConfig(network);
-            frame.getConfigBuilder().getChannelsBuilder(119).getTiersBuilder(0).setInvented(true);
-            send(link, frame);
+            sendCatalog(link);
         }
 
         @Override

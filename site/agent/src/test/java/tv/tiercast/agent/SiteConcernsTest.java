@@ -4,21 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.SharedLoss;
-import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
-import tv.tiercast.testing.KnownBug;
 
 class SiteConcernsTest {
     private AgentRig rig = new AgentRig();
@@ -80,7 +79,7 @@ class SiteConcernsTest {
     }
 
     @Test
-    void aChannelWithAnInventedAddressIsRefusedOnlyWhereVideoIsReal() {
+    void aChannelWithAnInventedAddressIsRefusedWhereVideoIsRealUntilTheLeaderLeavesItOut() {
         rig.watching(1, 120);
         assertThat(concerns("no_address")).isEmpty();
 
@@ -96,27 +95,28 @@ class SiteConcernsTest {
     }
 
     @Test
-    @KnownBug("one tier without an address costs a site that steers video the whole channel")
     void aChannelIsServedOnTheTiersThatHaveAddresses() {
-        rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
+        Player viewer = atASitePlannedWithRealAddresses();
 
-        assertThat(rig.watching(1, 119).tune(120).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        assertThat(viewer.tune(120).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        assertThat(concerns("no_address")).hasSize(1);
     }
 
     @Test
-    @KnownBug("viewers stay on a channel with invented addresses when their forwarder begins to steer video")
-    void aViewerOfARefusedChannelIsToldWhenVideoBecomesReal() {
-        AtomicBoolean real = new AtomicBoolean();
-        rig = new AgentRig(
-                1,
-                (site, loop, clockUs) -> real.get() ? new RealVideo() : ByteCounters.FACTORY.open(site, loop, clockUs));
-        rig.watching(1, 120);
-        real.set(true);
-        rig.forwarder.kill();
-        rig.forwarder.restart();
-        rig.run(10_000);
+    void aChannelWithNoAddressAtAllIsStillRefused() {
+        assertThat(atASitePlannedWithRealAddresses().tune(118).getReason()).isEqualTo(Reason.NO_ADDRESS);
+    }
 
-        assertThat(rig.holdings.get(1L)).matches(place -> place == null || place.getKbps() == 0);
+    private Player atASitePlannedWithRealAddresses() {
+        rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
+        Player viewer = rig.watching(1, 119);
+        NetworkConfig.Builder network = rig.controllers.network.toBuilder();
+        network.getChannelsBuilder(117).getTiersBuilderList().forEach(tier -> tier.setInvented(true));
+        rig.controllers.publish(network.setVersion(network.getVersion() + 1).build());
+        rig.controllers.commit(SiteRecord.newBuilder()
+                .setBudget(rig.controllers.ledger.budget().toBuilder().setRealAddressesOnly(true)));
+        rig.run(2_000);
+        return viewer;
     }
 
     private List<Player> gather(int... channels) {

@@ -139,7 +139,7 @@ public final class ConfigCalls {
         return next;
     }
 
-    /** A channel that lacks an address already is being refused at those sites, and holds up no other change. */
+    /** A channel that lacks an address already is shown without that tier at those sites, and holds up no other change. */
     private void requireRealAddresses(NetworkConfig next, NetworkConfig running) {
         Map<Integer, String> lacking = InventedAddresses.of(next).namesByChannel();
         lacking.keySet()

@@ -82,12 +82,18 @@ public final class ViewerCalls {
                 ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
                 : "";
         return viewer.setPlace(place)
-                .setExplanation(
-                        new PlaceExplanation(index.lineup(), ledger, slot, link, backend.wallMs(), blame, loweredWallMs)
-                                        .words()
-                                + pending
-                                + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
-                                + context)
+                .setExplanation(new PlaceExplanation(
+                                        index.lineup().under(ledger.budget()),
+                                        ledger,
+                                        slot,
+                                        link,
+                                        backend.wallMs(),
+                                        blame,
+                                        loweredWallMs)
+                                .words()
+                        + pending
+                        + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
+                        + context)
                 .build();
     }
 
@@ -138,7 +144,7 @@ public final class ViewerCalls {
     }
 
     private static Place.Builder place(SiteIndex index, Ledger ledger, int slot, int link) {
-        Lineup lineup = index.lineup();
+        Lineup lineup = index.lineup().under(ledger.budget());
         ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
         Place.Builder place = Place.newBuilder()
                 .setChannel(ledger.channel(slot))

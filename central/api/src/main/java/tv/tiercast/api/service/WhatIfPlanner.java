@@ -36,7 +36,11 @@ final class WhatIfPlanner {
                         .addAllLink(copy.getLinksList())
                         .build());
         SitePlanner planner = new SitePlanner();
-        Work work = budgetKbps == ledger.budgetKbps() ? Work.NONE : Work.of(Budgets.of(budgetKbps));
+        Work work = budgetKbps == ledger.budgetKbps()
+                ? Work.NONE
+                : Work.of(Budgets.of(budgetKbps).toBuilder()
+                        .setRealAddressesOnly(ledger.budget().getRealAddressesOnly())
+                        .build());
         long nowMs = copy.getSiteNowMs();
         for (int plans = 0; plans < MOST_PLANS; plans++) {
             SiteRecord.Builder record = planner.plan(ledger, lineup, measurements, work, nowMs);

@@ -30,7 +30,8 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         DELAY
     }
 
-    public static ViewerFit of(Lineup lineup, Ledger ledger, int slot, int link) {
+    public static ViewerFit of(Lineup catalog, Ledger ledger, int slot, int link) {
+        Lineup lineup = catalog.under(ledger.budget());
         Ladder ladder = lineup.ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));
         double minScore = lineup.minScore(ledger.rank(slot));
@@ -68,7 +69,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
     }
 
     static boolean hasTier(Lineup lineup, Ledger ledger, int slot) {
-        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        Ladder ladder = lineup.under(ledger.budget()).ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));
         return ladder != null && device >= 0 && ladder.playable(device) != 0;
     }

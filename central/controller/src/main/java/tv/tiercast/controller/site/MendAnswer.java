@@ -46,7 +46,8 @@ final class MendAnswer {
         budget = withReading(wanted);
         boolean surelyUndelivered = question.getWitnessed() && question.getUnconfirmedVersion() == 0;
         withdrawals = table != null && question.getFallen() && surelyUndelivered
-                ? Withdrawals.of(newest, table, question.getTableVersion(), lineup, Budgets.effectiveKbps(budget))
+                ? Withdrawals.of(
+                        newest, table, question.getTableVersion(), lineup.under(budget), Budgets.effectiveKbps(budget))
                 : List.of();
         ledger = withdrawals.isEmpty() ? newest : newest.amendedBy(withdrawals);
     }

@@ -12,6 +12,7 @@ import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
@@ -295,7 +296,7 @@ public final class SiteLead {
             budget = AdoptedBudget.of(budget, fleet.restoredDeclarations(site.id()));
         }
         if (fleet.lineup().version() >= ledger.configVersion()) {
-            budget = Budgets.withBase(budget, fleet.baseKbps(site.id()));
+            budget = withRealAddresses(Budgets.withBase(budget, fleet.baseKbps(site.id())), fleet.lineup());
         }
         budget = withSitesReading(budget);
         budget = Budgets.expire(
@@ -310,6 +311,14 @@ public final class SiteLead {
         // Settings that trail the ledger's may name the wrong uplink, but a new declaration must not go without one.
         boolean mayCap = fleet.lineup().version() >= ledger.configVersion() || !budget.equals(ledger.budget());
         return mayCap ? Budgets.withUplink(budget, fleet.uplinkKbps(site.id())) : budget;
+    }
+
+    /** Until the site has said what its forwarder does, as after a restart, the ledger's word stands. */
+    private Budget withRealAddresses(Budget budget, Lineup lineup) {
+        boolean only = lineup.hasInventedAddresses() && site.steersVideo().orElse(budget.getRealAddressesOnly());
+        return only == budget.getRealAddressesOnly()
+                ? budget
+                : budget.toBuilder().setRealAddressesOnly(only).build();
     }
 
     private Budget withSitesReading(Budget budget) {

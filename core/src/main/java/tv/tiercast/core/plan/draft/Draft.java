@@ -29,6 +29,7 @@ public final class Draft {
     private final int[] deviceByLedgerIndex;
     private final Long2ObjectLinkedOpenHashMap<Seat> edited;
     private final Int2ObjectLinkedOpenHashMap<GroupSizes> sizesByChannel;
+    private final boolean newLineup;
     private boolean prefetched;
     private boolean reseatedParked;
     private long loadKbps;
@@ -41,6 +42,7 @@ public final class Draft {
                 new Int2ObjectLinkedOpenHashMap<>(sweeping ? ledger.groups().carried() : 2);
         this.ledger = ledger;
         this.lineup = lineup;
+        this.newLineup = !lineup.isThatOf(ledger);
         this.links = links;
         this.cache = MenuCache.of(lineup);
         this.loadKbps = ledger.loadKbps();
@@ -68,7 +70,7 @@ public final class Draft {
     }
 
     public boolean hasNewLineup() {
-        return ledger.configVersion() != lineup.version();
+        return newLineup;
     }
 
     /** Whether anyone began on the slate, by the ledger or by a mend. */

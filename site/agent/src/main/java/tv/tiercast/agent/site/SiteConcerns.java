@@ -81,13 +81,13 @@ final class SiteConcerns {
         if (!spells.isEmpty()) {
             concerns.add(sharedLoss(spells, nowMs));
         }
-        Map<Integer, String> refused = audience.addresses().refused();
-        if (!refused.isEmpty()) {
+        Map<Integer, String> lacking = audience.addresses().lacking();
+        if (!lacking.isEmpty()) {
             concerns.add(concern(
                     "no_address",
                     true,
-                    "it steers real video, and refuses the channels that have a tier without an address: "
-                            + Concerns.few(List.copyOf(refused.values()))));
+                    "it steers real video, and cannot show the tiers that have no address: "
+                            + Concerns.few(List.copyOf(lacking.values()))));
         }
         for (Concern concern : concerns) {
             if (raised.stream().noneMatch(old -> old.getName().equals(concern.getName()))) {

@@ -222,7 +222,7 @@ final class AgentRequestQueue {
     /** Returns whether the request has stopped waiting. A leave is never refused: its viewer may not ask twice. */
     private boolean dispose(PendingRequest ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
-        if (open && !ask.isOurs() && addresses.refused().containsKey(ask.channel)) {
+        if (open && !ask.isOurs() && addresses.refuses(ask.channel)) {
             settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
         } else if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
             history.waiting = null;

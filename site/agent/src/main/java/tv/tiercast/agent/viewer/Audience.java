@@ -29,8 +29,8 @@ public final class Audience {
         sessions = new Sessions(announcer);
         fallback = new FallbackTelling(sessions, announcer, lane.bursts());
         loss = new LossWatch(sessions.table);
-        ladders = lane.ladders();
-        addresses = new AddressGuard(ladders);
+        ladders = lane.ladders().viewForSite();
+        addresses = new AddressGuard(lane.ladders(), ladders);
         queue = new AgentRequestQueue(announcer, site, addresses);
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, site.whereabouts(), lane.notices());
         briefs = new ViewerBriefs(id, sessions, lane);
@@ -43,8 +43,8 @@ public final class Audience {
                 standbyAnnouncer,
                 keyring,
                 site);
-        priorities = new PriorityKeeper(sessions, queue, keyring, lane.ladders());
-        surveyor = new Surveyor(lane, new LapsingClaims(site, keyring.members), briefs::repeat);
+        priorities = new PriorityKeeper(sessions, queue, keyring, ladders);
+        surveyor = new Surveyor(lane, ladders, new LapsingClaims(site, keyring.members), briefs::repeat);
     }
 
     public ViewerMessageHandler reception() {
@@ -73,6 +73,7 @@ public final class Audience {
      * @param fromDisk the ledger before came from a disk that may be old, so these need not be moves that anyone makes now
      */
     public void onInstalled(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
+        ladders.follow(ledger.budget());
         SealedMoves told = fallback.onDelivered(ledger, nowMs);
         reception.onInstalled(ledger.version());
         sessions.follow(ledger, records, whole, fromDisk, nowMs);

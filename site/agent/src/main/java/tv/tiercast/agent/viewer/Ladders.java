@@ -1,57 +1,62 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.Budget;
 
-/** A lane's copy of the catalog: the rates of every channel's tiers for the link filter, and the lineup for fallbacks. */
+/**
+ * A lane's copy of the catalog: the rates of every channel's tiers for the link filter, and the lineup for fallbacks. Each
+ * site has a view of it, which lacks what the site is planned without.
+ */
 public final class Ladders {
-    private int[][] kbpsByChannel = {};
-
-    /** For each channel on which some device must skip a tier, the rates that each device plays. */
-    private int[][][] kbpsByChannelAndDevice = {};
-
+    private final @Nullable Ladders lane;
+    private Budget budget = Budget.getDefaultInstance();
+    private @Nullable Lineup catalog;
     private @Nullable Lineup lineup;
+    private Rates rates = new Rates(List.of(), 0);
+
+    public Ladders() {
+        this(null);
+    }
+
+    private Ladders(@Nullable Ladders lane) {
+        this.lane = lane;
+    }
+
+    Ladders viewForSite() {
+        return new Ladders(this);
+    }
+
+    /** Takes the budget of the site's installed ledger. */
+    void follow(Budget installed) {
+        budget = installed;
+    }
 
     /** Null until a controller has sent the catalog. */
+    @SuppressWarnings("ReferenceEquality") // a lineup is replaced only when it changes
     public @Nullable Lineup lineup() {
-        return lineup;
+        Lineup whole = lane == null ? catalog : lane.catalog;
+        Lineup now = whole == null ? null : whole.under(budget);
+        if (now != null && now != lineup) {
+            lineup = now;
+            rates = now.cache(Rates.class, same -> new Rates(same.ladders(), same.deviceCount()));
+        }
+        return now;
     }
 
     public void set(NetworkConfig config) {
-        if (lineup != null && lineup.config().equals(config)) {
-            return; // each controller sends it, and the lineup has caches to keep
-        }
-        lineup = Lineup.of(config);
-        int highest = config.getChannelsList().stream()
-                .mapToInt(ChannelConfig::getNumber)
-                .max()
-                .orElse(0);
-        kbpsByChannel = new int[Math.min(highest, Ledger.MAX_CHANNEL) + 1][];
-        for (ChannelConfig channel : config.getChannelsList()) {
-            if (channel.getTiersCount() > 0 && known(channel.getNumber())) {
-                kbpsByChannel[channel.getNumber()] = channel.getTiersList().stream()
-                        .mapToInt(TierConfig::getKbps)
-                        .toArray();
-            }
-        }
-        kbpsByChannelAndDevice = new int[kbpsByChannel.length][][];
-        for (Ladder ladder : lineup.ladders()) {
-            if (ladder.hasGaps() && known(ladder.number())) {
-                kbpsByChannelAndDevice[ladder.number()] = IntStream.range(0, config.getDevicesCount())
-                        .mapToObj(ladder::playableKbps)
-                        .toArray(int[][]::new);
-            }
+        // Each controller sends it, and the lineup has caches to keep.
+        if (catalog == null || !catalog.config().equals(config)) {
+            catalog = Lineup.of(config);
         }
     }
 
     int @Nullable [] of(int channel) {
-        return known(channel) ? kbpsByChannel[channel] : null;
+        return known(channel) ? rates.kbpsByChannel[channel] : null;
     }
 
     /** 0 for an unknown channel. */
@@ -62,26 +67,50 @@ public final class Ladders {
 
     /** The rates that a member's link filter steps through, which leave out those that its device must skip. */
     int @Nullable [] stepsOf(int channel, Session member) {
-        if (lineup == null || !known(channel) || kbpsByChannelAndDevice[channel] == null) {
+        if (!known(channel) || lineup == null || rates.kbpsByChannelAndDevice[channel] == null) {
             return of(channel);
         }
         int device = lineup.device(member.device);
-        return device < 0 || kbpsByChannelAndDevice[channel][device].length == 0
+        return device < 0 || rates.kbpsByChannelAndDevice[channel][device].length == 0
                 ? of(channel)
-                : kbpsByChannelAndDevice[channel][device];
+                : rates.kbpsByChannelAndDevice[channel][device];
     }
 
     /** Whether the catalog has no tier of this channel for this device, so that any request would be refused. */
     boolean rulesOut(int channel, String deviceName) {
-        if (lineup == null) {
+        Lineup now = lineup();
+        if (now == null) {
             return false;
         }
-        Ladder ladder = lineup.ladder(channel);
-        int device = lineup.device(deviceName);
+        Ladder ladder = now.ladder(channel);
+        int device = now.device(deviceName);
         return ladder == null || device < 0 || ladder.playable(device) == 0;
     }
 
     private boolean known(int channel) {
-        return channel >= 0 && channel < kbpsByChannel.length;
+        return lineup() != null && channel >= 0 && channel < rates.kbpsByChannel.length;
+    }
+
+    /** Worked out once for each lineup. */
+    private static final class Rates {
+        final int[][] kbpsByChannel;
+
+        /** For each channel on which some device must skip a tier, the rates that each device plays. */
+        final int[][][] kbpsByChannelAndDevice;
+
+        Rates(List<Ladder> ladders, int devices) {
+            int highest = ladders.stream().mapToInt(Ladder::number).max().orElse(0);
+            kbpsByChannel = new int[highest + 1][];
+            kbpsByChannelAndDevice = new int[highest + 1][][];
+            for (Ladder ladder : ladders) {
+                kbpsByChannel[ladder.number()] =
+                        IntStream.range(0, ladder.size()).map(ladder::kbps).toArray();
+                if (ladder.hasGaps()) {
+                    kbpsByChannelAndDevice[ladder.number()] = IntStream.range(0, devices)
+                            .mapToObj(ladder::playableKbps)
+                            .toArray(int[][]::new);
+                }
+            }
+        }
     }
 }

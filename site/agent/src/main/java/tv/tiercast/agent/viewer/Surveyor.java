@@ -22,10 +22,10 @@ final class Surveyor {
     private final LapsingClaims claims;
     private long forgottenBeforeMs;
 
-    Surveyor(ViewerLane lane, LapsingClaims claims, Consumer<Session> briefAgain) {
+    Surveyor(ViewerLane lane, Ladders ladders, LapsingClaims claims, Consumer<Session> briefAgain) {
         this.claims = claims;
         this.briefAgain = briefAgain;
-        this.ladders = lane.ladders();
+        this.ladders = ladders;
         this.sleptUntilMs = lane.sleptUntilMs();
         this.lines = new PortLines(ladders);
     }
