@@ -11,6 +11,7 @@ import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.TokenRuns;
 import tv.tiercast.runtime.BadInputException;
 
 /** Who may call the API. */
@@ -53,16 +54,7 @@ public final class TokenCalls {
                 who,
                 "token add",
                 name + " as " + JsonWriter.label(request.getRole()),
-                settings -> SettingsWriter.withAccess(settings, access -> {
-                    if (access.getTokensList().stream()
-                            .anyMatch(known -> known.getName().equals(name))) {
-                        throw ApiException.conflict("there is already a token named '" + name + "'");
-                    }
-                    if (access.getTokensCount() >= MAX_TOKENS) {
-                        throw ApiException.conflict("there are already " + MAX_TOKENS + " tokens; revoke one first");
-                    }
-                    access.addTokens(BearerTokens.record(name, request.getRole(), token));
-                }));
+                settings -> with(BearerTokens.record(name, request.getRole(), token), settings));
         return request.toBuilder().setToken(token).build();
     }
 
@@ -82,12 +74,26 @@ public final class TokenCalls {
         return list(Backend.accessOf(after));
     }
 
+    /** A generation numbers its tokens past any that a lost cluster has granted. */
+    static Settings with(TokenHash token, Settings settings) {
+        return SettingsWriter.withAccess(settings, access -> {
+            if (access.getTokensList().stream()
+                    .anyMatch(known -> known.getName().equals(token.getName()))) {
+                throw ApiException.conflict("there is already a token named '" + token.getName() + "'");
+            }
+            if (access.getTokensCount() >= MAX_TOKENS) {
+                throw ApiException.conflict("there are already " + MAX_TOKENS + " tokens; revoke one first");
+            }
+            long number = Math.max(access.getLastTokenNumber() + 1, settings.getGeneration());
+            access.setLastTokenNumber(number).addTokens(token.toBuilder().setNumber(number));
+        });
+    }
+
     static Settings without(TokenHash token, Settings settings) {
         // A backup from before it was kept has it under its first mark.
-        Settings marked = SettingsEdits.withRevokedToken(
-                settings, BearerTokens.mark(token.toBuilder().clearKeptWallMs().build()));
+        Settings marked = markRevoked(token.toBuilder().clearKeptWallMs().build(), settings);
         if (token.getKeptWallMs() != 0) {
-            marked = SettingsEdits.withRevokedToken(marked, BearerTokens.mark(token));
+            marked = markRevoked(token, marked);
         }
         return SettingsWriter.withAccess(marked, access -> {
             List<TokenHash> others = access.getTokensList().stream()
@@ -95,6 +101,12 @@ public final class TokenCalls {
                     .toList();
             access.clearTokens().addAllTokens(others);
         });
+    }
+
+    /** Release 0.4.0 hands back only marks. */
+    private static Settings markRevoked(TokenHash token, Settings settings) {
+        return TokenRuns.with(
+                SettingsEdits.withRevokedToken(settings, BearerTokens.mark(token)), BearerTokens.number(token));
     }
 
     private static TokenList list(Access access) {

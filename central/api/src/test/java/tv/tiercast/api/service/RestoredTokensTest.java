@@ -9,6 +9,7 @@ import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.TokenRuns;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -33,6 +34,31 @@ class RestoredTokensTest {
         assertThat(names(RestoredTokens.revised(both, FIRST_REVOKED, 1))).containsExactly("second");
         Settings alone = with(FIRST).toBuilder().setRecovered(true).build();
         assertThat(names(RestoredTokens.revised(alone, FIRST_REVOKED, 1))).containsExactly("first");
+    }
+
+    @Test
+    void aTokenStaysRevokedHoweverManyWereRevokedAfterIt() {
+        Settings backup = TokenCalls.with(poller("live"), TokenCalls.with(SECOND, with(FIRST)));
+        Settings lost = backup;
+        for (TokenHash token : Backend.accessOf(backup).getTokensList().subList(0, 2)) {
+            lost = TokenCalls.without(token, lost);
+        }
+        for (int count = 0; count < 2_000; count++) {
+            lost = TokenCalls.with(poller("shift-" + count), lost);
+            lost = TokenCalls.without(Backend.accessOf(lost).getTokens(1), lost);
+        }
+        Settings told = TokenRuns.with(backup, TokenRuns.numbersIn(lost.getRevokedTokenRunsList()));
+        Set<Long> marks = Set.copyOf(lost.getRevokedTokensList());
+
+        assertThat(names(restore(told, marks))).containsExactly("live");
+        assertThat(names(restore(restore(told, marks, "second"), marks))).containsExactly("second", "live");
+        Settings granted = TokenCalls.with(
+                poller("new"), told.toBuilder().setGeneration(1_000_000).build());
+        assertThat(names(RestoredTokens.revised(granted, marks, 2))).containsExactly("live", "new");
+    }
+
+    private static TokenHash poller(String name) {
+        return BearerTokens.record(name, Role.POLLER, name);
     }
 
     private static Settings restore(Settings backedUp, Set<Long> revokedAtSites, String... kept) {
