@@ -14,6 +14,10 @@ Dating a socket's report by the arrival of the one before it was rejected: after
 
 **What stays.** The agent cannot see a wait in front of a proxy, the delay of a socket that answers no ping, or the age of the samples behind a CMCD player's `mtp`. Nothing that reaches it differs between a prompt call and a late one.
 
+No fix is possible for that. In one run a player measures at 0 s, and a proxy holds its call until 8 s. In the other it measures at 8 s, and the proxy is prompt. The agent accepts a connection at 8 s, and reads the same bytes, in both.
+The manual of 0.4.0 promises that the second player is raised, and the 5 s rule forbids raising the first. Earlier calls do not help: a queue that delays all of them alike keeps their spacing.
+Only something in the call that the agent has lately issued could bound its age, and that is what `clock` and `measured_ms` are. The same two runs, with the wait inside the player, cover `mtp`.
+
 **Test.** `UndatedReportsTest`, and a script that holds reports up in a relay.
 
 **Cost.** An undated report on a reused connection counts as a period older. A tune over HTTP after a silence of 4 s on one is placed without its undated measurement.
