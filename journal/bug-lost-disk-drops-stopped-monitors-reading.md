@@ -12,8 +12,14 @@ We weighed putting the monitor's name in the ledger. Every digest, fallback and 
 
 **Cost.** Agents also hear when a reading changes that is not the lowest. Both the agent and the forwarder must be of this release.
 
-**What is left.** If every agent restarts as well, nobody has the names, and the first monitor to report replaces the ledger's reading.
+**The rest.** If every agent restarted as well, nobody had the names, and the first monitor to report replaced the ledger's reading. So the ledger now names that reading's monitor after all. Only digests carry the name: a fallback or a mend leaves it as it is, and the next digest corrects it. A forwarder that is given a table with a monitor of which it knows nothing keeps that reading under its name, unless there has been a withdrawal since it started.
+
+The forwarder alone is too late. A new agent reports the running monitor's figure before it has installed the ledger, and the controllers would commit that. So until then the agent counts the ledger's reading too.
+
+That costs one record for each site with a monitor after the upgrade, and one after a fallback that another monitor caused.
+
+**What is left.** The ledger keeps only the lowest reading, so a second stopped monitor's higher one is lost with the disk and all agents. So is the newest reading of a monitor of which an old disk has an earlier one.
 
 **Tests.** `LinkReadingsTest.anAgentHandsAStoppedMonitorsReadingBackToAnEmptyDisk` and `whatAnAgentHandsBackUndoesNothingLater`.
 
-`aStoppedMonitorsReadingOutlastsTheDiskAndAllAgents` shows what is left, and is expected to fail.
+On real processes the budget rose from 4,000 to 50,000 kbit/s before, and stays now. Tests of the rest: `aStoppedMonitorsReadingOutlastsTheDiskAndAllAgents`, whose ledger now has the name, `theLedgersReadingYieldsToItsOwnMonitorAndToAWithdrawal`, `RestartsTest.aNewAgentDoesNotReportALinkAboveTheReadingOfAMonitorThatTheForwarderHasLost` and `SiteProtocolTest.notesWhoseReadingItHas`.

@@ -179,6 +179,19 @@ class SiteProtocolTest {
     }
 
     @Test
+    void notesWhoseReadingItHas() {
+        agent.capacityKbps = 9000L;
+        for (String name : new String[] {"near", "far"}) {
+            agent.aboutLink = Digest.newBuilder().setLinkMonitor(name).build();
+            cluster.await(
+                    "the name", () -> agent.ledger.budget().getLinkMonitor().equals(name));
+        }
+        agent.capacityKbps = null;
+        cluster.await(
+                "the withdrawal", () -> agent.ledger.budget().getLinkMonitor().isEmpty());
+    }
+
+    @Test
     void leavesANewShareOfAKnownReadingToTheSite() {
         agent.capacityKbps = 9000L;
         agent.aboutLink = Digest.newBuilder().setLinkShare(0.9).build();

@@ -271,7 +271,11 @@ public final class Budgets {
     public static Budget withLink(Budget budget, OptionalLong linkKbps) {
         if (linkKbps.isEmpty()) {
             return budget.hasLinkKbps()
-                    ? budget.toBuilder().clearLinkKbps().clearLinkShare().build()
+                    ? budget.toBuilder()
+                            .clearLinkKbps()
+                            .clearLinkShare()
+                            .clearLinkMonitor()
+                            .build()
                     : budget;
         }
         return budget.hasLinkKbps() && budget.getLinkKbps() == linkKbps.getAsLong()
@@ -284,6 +288,13 @@ public final class Budgets {
         boolean known = budget.hasLinkKbps() && share > 0 && share <= 1;
         return known && share != budget.getLinkShare()
                 ? budget.toBuilder().setLinkShare(share).build()
+                : budget;
+    }
+
+    /** Notes whose reading it has. */
+    public static Budget withLinkMonitor(Budget budget, String name) {
+        return budget.hasLinkKbps() && !name.equals(budget.getLinkMonitor())
+                ? budget.toBuilder().setLinkMonitor(name).build()
                 : budget;
     }
 

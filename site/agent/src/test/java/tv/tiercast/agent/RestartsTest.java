@@ -7,6 +7,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.ToSite;
@@ -51,6 +52,29 @@ class RestartsTest {
         Player rebooted = rig.player(1);
         assertThat(rebooted.tune(7).getReason()).isEqualTo(Reason.CUT_OFF);
         assertThat(rebooted.assignment).isEqualTo(viewer.assignment);
+    }
+
+    @Test
+    void aNewAgentDoesNotReportALinkAboveTheReadingOfAMonitorThatTheForwarderHasLost() {
+        Budget budget = rig.controllers.ledger.budget().toBuilder()
+                .setLinkKbps(3_000)
+                .setLinkMonitor("stopped")
+                .build();
+        rig.controllers.commit(SiteRecord.newBuilder().setBudget(budget));
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.forwarder.disk().erase();
+        rig.forwarder.restart();
+        rig.run(1_000);
+        rig.setCapacity(9_000);
+        rig.agent.restart();
+
+        for (int looks = 0; looks < 1_000; looks++) {
+            rig.run(5);
+            assertThat(rig.controllers.lastDigest.getLinkCapacityKbps()).isLessThanOrEqualTo(3_000);
+        }
+        assertThat(rig.controllers.mends).isNotEmpty().allMatch(mend -> mend.getLinkKbps() <= 3_000);
+        assertThat(rig.controllers.lastDigest.getLinkMonitor()).isEqualTo("stopped");
     }
 
     @Test

@@ -117,13 +117,27 @@ final class SiteReadings {
             long kbps = tableKbps.orElse(Long.MAX_VALUE);
             sources.removeIf(
                     source -> source.link == null && (source.name.equals(TABLE) || tvKbps(source.reading) < kbps));
-            if (spoken.isEmpty()
+            if (tableKbps.isPresent() && isForgotten(table.getLinkMonitor())) {
+                sources.add(new Source(
+                        table.getLinkMonitor(),
+                        LinkCapacity.newBuilder().setKbps(kbps).build(),
+                        null));
+                changedWallMs += changedWallMs == 0 ? 0 : 1; // so that an agent prefers it to a higher one
+            } else if (spoken.isEmpty()
                     && sources.stream().allMatch(source -> tvKbps(source.reading) > kbps)
                     && tableKbps.isPresent()) {
                 sources.add(new Source(
                         TABLE, LinkCapacity.newBuilder().setKbps(kbps).build(), null));
             }
         }
+    }
+
+    /** Whether nothing is known of this monitor, not even that its reading has been withdrawn since the start. */
+    private boolean isForgotten(String monitor) {
+        return !monitor.equals(TABLE)
+                && !spoken.contains(monitor)
+                && inheritedWallMs != Long.MAX_VALUE
+                && sources.stream().noneMatch(source -> source.name.equals(monitor));
     }
 
     /**
@@ -186,13 +200,14 @@ final class SiteReadings {
     private LinkCapacity lowest() {
         Source lowest = sources.stream()
                 .min(Comparator.<Source>comparingLong(source -> tvKbps(source.reading))
-                        .thenComparing(source -> source.link == null))
+                        .thenComparing(source -> source.link == null)
+                        .thenComparing(source -> source.name))
                 .orElse(null);
         LinkCapacity.Builder capacity = LinkCapacity.newBuilder()
                 .setChangedWallMs(changedWallMs)
                 .setAssumed(lowest == null ? spoken.isEmpty() : lowest.link == null);
         if (lowest != null) {
-            capacity.setKbps(tvKbps(lowest.reading));
+            capacity.setKbps(tvKbps(lowest.reading)).setMonitor(lowest.name);
             sources.stream()
                     .mapToLong(source -> source.reading.getUplinkKbps())
                     .filter(kbps -> kbps > 0)

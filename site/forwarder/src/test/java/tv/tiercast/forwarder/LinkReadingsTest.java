@@ -14,7 +14,6 @@ import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.KnownBug;
 
 /** What agents are told of a site's link, whatever its monitors and the forwarder go through. */
 class LinkReadingsTest {
@@ -191,18 +190,34 @@ class LinkReadingsTest {
     }
 
     @Test
-    @KnownBug("the ledger does not say whose reading it holds, so any monitor's first word replaces it")
     void aStoppedMonitorsReadingOutlastsTheDiskAndAllAgents() {
         say(near, kbps(2_000));
         commitReading(1, 2_000);
         near.link.close();
         loseDisk();
         SiteSnapshot.Builder ledger = SiteSnapshot.newBuilder().setVersion(9);
-        ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(2_000);
+        ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(2_000).setLinkMonitor("near");
         agent.install(ForwarderRig.install(1).setSnapshot(ledger).setRestores(true));
         say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
 
         assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    void theLedgersReadingYieldsToItsOwnMonitorAndToAWithdrawal() {
+        SiteSnapshot.Builder ledger = SiteSnapshot.newBuilder().setVersion(9);
+        ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(2_000).setLinkMonitor("near");
+        loseDisk();
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
+        agent.install(ForwarderRig.install(1).setSnapshot(ledger));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(5_000));
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(5_000);
+
+        loseDisk();
+        withdraw();
+        agent.install(ForwarderRig.install(1).setSnapshot(ledger));
+        assertThat(agent.open(0).getCapacity().hasKbps()).isFalse();
     }
 
     @Test

@@ -9,6 +9,8 @@ import tv.tiercast.protocol.site.FromSite;
 
 /** What one replica has heard from a site's present owner, directly or through another replica. */
 final class SiteContact {
+    private static final int MAX_NAME_CHARS = 255;
+
     /** A site that has been silent for longer counts as cut off. */
     static final long SILENCE_MS = 1500;
 
@@ -37,6 +39,7 @@ final class SiteContact {
     private long digestSeq;
     private @Nullable OptionalLong capacityKbps;
     private double linkShare;
+    private String linkMonitor = "";
     private long doubtedBelowVersion;
     private boolean forwarderDown;
     private long sentBytes;
@@ -87,6 +90,7 @@ final class SiteContact {
             capacityKbps = null;
         } else if (digest.hasLinkCapacityKbps() && digest.getLinkCapacityKbps() >= 0) {
             capacityKbps = OptionalLong.of(digest.getLinkCapacityKbps());
+            linkMonitor = digest.getLinkMonitor().length() <= MAX_NAME_CHARS ? digest.getLinkMonitor() : "";
         } else if (!forwarderDown) {
             capacityKbps = OptionalLong.empty();
         }
@@ -98,6 +102,11 @@ final class SiteContact {
         TableReading before = digest.getLinkReplaces();
         return digest.hasLinkReplaces()
                 && committedKbps.equals(before.hasKbps() ? OptionalLong.of(before.getKbps()) : OptionalLong.empty());
+    }
+
+    /** Whose reading {@link #capacityKbps} is; empty if unknown. */
+    String linkMonitor() {
+        return linkMonitor;
     }
 
     /** The part of the whole link that {@link #capacityKbps} is; 0 if unknown. */

@@ -323,9 +323,11 @@ public final class SiteLead {
 
     private Budget withSitesReading(Budget budget) {
         OptionalLong capacity = site.session.contact.capacityKbps();
-        return capacity == null
-                ? budget
-                : Budgets.withLinkShare(Budgets.withLink(budget, capacity), site.session.contact.linkShare());
+        if (capacity == null) {
+            return budget;
+        }
+        Budget read = Budgets.withLinkShare(Budgets.withLink(budget, capacity), site.session.contact.linkShare());
+        return Budgets.withLinkMonitor(read, site.session.contact.linkMonitor());
     }
 
     /** For a site that has not reported. What is declared for it waits in our ledger, and is then added to its own. */

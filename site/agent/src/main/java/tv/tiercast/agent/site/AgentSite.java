@@ -222,6 +222,7 @@ public final class AgentSite implements Standing {
             wasCutOff = shard.cutOff(nowMs);
             forwarderWasDown = forwarderDown;
         }
+        digests.followLedger();
         fallback.advance(shard, digests.capacityKbps(), nowMs);
         installer.advance(
                 ownership.epoch(),

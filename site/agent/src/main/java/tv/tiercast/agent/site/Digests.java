@@ -9,8 +9,10 @@ import tv.tiercast.agent.gate.InstallBacklog;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.Audience;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.protocol.vitals.Concern;
@@ -70,8 +72,22 @@ final class Digests {
 
     /** Returns whether the capacity that counts has changed. */
     boolean onCapacity(LinkCapacity reading) {
-        long beforeKbps = capacity.kbps();
         known.take(reading);
+        return followKnown();
+    }
+
+    /** Call it before the capacity is used, since the ledger or the table may have changed. */
+    void followLedger() {
+        boolean unseen = backlog.trust().restsOnDisk()
+                && !Budgets.link(backlog.budget())
+                        .equals(Budgets.link(backlog.installed().budget()));
+        if (known.takeUnseen(unseen ? backlog.budget() : Budget.getDefaultInstance())) {
+            followKnown();
+        }
+    }
+
+    private boolean followKnown() {
+        long beforeKbps = capacity.kbps();
         capacity.onReading(known.measuredKbps());
         boolean changed = capacity.kbps() != beforeKbps;
         repeatDue |= changed;

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.site;
 
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.Digest;
 
 /**
@@ -9,6 +10,20 @@ import tv.tiercast.protocol.site.Digest;
  */
 final class KnownReading {
     private LinkCapacity reading = LinkCapacity.newBuilder().setAssumed(true).build();
+
+    private Budget unseen = Budget.getDefaultInstance();
+
+    /**
+     * The ledger's reading stands in for a monitor that the forwarder has lost with its disk, until it gets the ledger.
+     *
+     * @param budget the ledger's, if the forwarder's table may be an old one and has another reading; otherwise empty
+     * @return whether that is news
+     */
+    boolean takeUnseen(Budget budget) {
+        boolean news = !budget.equals(unseen);
+        unseen = budget;
+        return news;
+    }
 
     /** An assumed reading replaces a measured one only if a monitor has changed it since. */
     void take(LinkCapacity next) {
@@ -23,7 +38,18 @@ final class KnownReading {
 
     /** {@link Long#MAX_VALUE} unless a monitor has measured a limit. */
     long measuredKbps() {
+        return isUnseenLowest() ? unseen.getLinkKbps() : ownKbps();
+    }
+
+    private long ownKbps() {
         return reading.hasKbps() && !isAssumed() ? reading.getKbps() : Long.MAX_VALUE;
+    }
+
+    private boolean isUnseenLowest() {
+        return !isAssumed()
+                && !unseen.getLinkMonitor().isEmpty()
+                && unseen.getLinkKbps() < ownKbps()
+                && !reading.getAll().getMonitorList().contains(unseen.getLinkMonitor());
     }
 
     /** @param countedKbps what the site makes of the measured readings */
@@ -32,7 +58,8 @@ final class KnownReading {
         if (kbps != Long.MAX_VALUE) {
             digest.setLinkCapacityKbps(kbps);
         }
-        if (reading.getUplinkKbps() > 0) {
+        digest.setLinkMonitor(isUnseenLowest() ? unseen.getLinkMonitor() : reading.getMonitor());
+        if (reading.getUplinkKbps() > 0 && !isUnseenLowest()) {
             digest.setLinkShare((double) reading.getKbps() / reading.getUplinkKbps());
         }
         digest.setLinkAssumed(isAssumed());
