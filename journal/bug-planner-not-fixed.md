@@ -4,6 +4,8 @@ All are from the project's own records. The `record` tester, a model, showed the
 
 **A screen that the budget keeps low keeps its share of its line** (`low-screen-keeps-its-share.py`). The agent could lend that share to the other screens. But the low screen's ceiling must stay high, or it would lose its claim,
 and the planner does not know of lines. So each recovery would overfill the line until the next survey, which starves the higher priority and starts a hold-down for the lower. A right fix needs the planner to know lines.
+A second look, with no code written, weighed the other way round: lend the share, and lower the low screen's ceiling until the agent sees room in its copy of the ledger. The line then never overfills.
+But the screen has no claim until the next survey, so a lower priority's request can take room that has just come free, which breaks `priority`. The agent would also be a second judge of who could be raised, and each return of the share would start the mate's hold-down. That is worse than a line left partly unused.
 
 **A silent viewer's claim outlasted its 15 s** after a change of agent. That [has been fixed](bug-new-agent-prolongs-a-claim.md).
 
