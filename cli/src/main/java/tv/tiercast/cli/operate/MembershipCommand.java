@@ -1,7 +1,6 @@
 package tv.tiercast.cli.operate;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -85,7 +84,7 @@ abstract class MembershipCommand extends ClientCommand {
         Member member = living.stream()
                 .filter(listed -> listed.equals(MemberAddresses.parse(listed.id(), newcomer.addresses)))
                 .findFirst()
-                .orElseGet(() -> MemberAddresses.parse(unusedId(members, keys), newcomer.addresses));
+                .orElseGet(() -> MemberAddresses.parse(keys.unusedId(members), newcomer.addresses));
         if (!members.contains(member)) {
             client.call(Endpoints.CONTROLLER_ADD, MemberAddresses.toMessage(member));
         }
@@ -160,15 +159,6 @@ abstract class MembershipCommand extends ClientCommand {
                 .filter(controller -> controller.getId() == id)
                 .findFirst()
                 .orElseThrow(() -> new BadInputException("the cluster has no controller " + id));
-    }
-
-    /** A removed controller's number is not given again, as its certificate is still valid. */
-    private static int unusedId(List<Member> members, ClusterKeys keys) {
-        int id = members.stream().mapToInt(Member::id).max().orElse(-1) + 1;
-        while (Files.exists(keys.controllerKeys(id))) {
-            id++;
-        }
-        return id;
     }
 
     private Status updateProfile(OperatorClient client) {

@@ -109,6 +109,15 @@ public final class ClusterKeys {
                         DEFAULT_DAYS));
     }
 
+    /** A removed controller's number is not given again, as its certificate is still valid. */
+    public int unusedId(List<Member> members) {
+        int id = members.stream().mapToInt(Member::id).max().orElse(-1) + 1;
+        while (Files.exists(controllerKeys(id)) || Files.exists(issueMark(controllerName(id)))) {
+            id++;
+        }
+        return id;
+    }
+
     /** Returns the folder to give that node as {@code --keys}. */
     public Path enrol(Identity.Role role, String name, SiteSet sites, List<String> hosts) {
         return enrol(new Identity(role, name, sites), hosts, DEFAULT_DAYS);
@@ -224,7 +233,19 @@ public final class ClusterKeys {
     private Path issue(Identity identity, List<String> hosts, int days) {
         Path out = folder.resolve(identity.name());
         pki.issue(identity, hosts, days, out);
+        if (identity.role() == Identity.Role.CONTROLLER) {
+            try {
+                Files.write(issueMark(identity.name()), new byte[0]);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
         return out;
+    }
+
+    /** It outlasts the node's own folder, which an operator may tidy away. */
+    private Path issueMark(String name) {
+        return folder.resolve(AUTHORITY).resolve(name + ".issued");
     }
 
     /** Two writers at once could leave the key of one beside the certificate of the other. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,15 @@ class KeyFoldersTest {
     @BeforeEach
     void create() {
         keys = ClusterKeys.create(folder, List.of(FIRST));
+    }
+
+    @Test
+    void aRemovedControllersNumberIsNotGivenAgainOnceItsFolderIsGone() throws IOException {
+        Path second = keys.enrolController(MemberAddresses.parse(keys.unusedId(List.of(FIRST)), "b:7400"));
+        MoreFiles.deleteRecursively(second);
+
+        assertThat(second).hasFileName("controller-1");
+        assertThat(keys.unusedId(List.of(FIRST))).isEqualTo(2);
     }
 
     @Test
