@@ -59,6 +59,20 @@ class StrandedViewersTest {
     }
 
     @Test
+    void oneReportThatGetsThroughDoesNotEndTheOutageOfAnAudience() {
+        fourMore().forEach(other -> other.reporting = false);
+        viewer.reporting = false;
+        for (int blips = 0; blips < 2; blips++) {
+            rig.run(60_000);
+            viewer.reporting = true;
+            rig.run(1_100);
+            viewer.reporting = false;
+        }
+        rig.run(400_000);
+        assertThat(rig.holdings).hasSize(5);
+    }
+
+    @Test
     void viewersThatAreSwitchedOffOneByOneAllExpire() {
         for (Player other : fourMore()) {
             other.reporting = false;

@@ -28,6 +28,11 @@ final class Absence {
         inReachMs += inReach ? periodMs : 0;
     }
 
+    /** Nobody is heard, or nobody any more. */
+    void goOn() {
+        inReachMs = 0;
+    }
+
     long uncountedMs() {
         return uncountedMs;
     }

@@ -30,6 +30,9 @@ public final class SilenceWatch {
     private @Nullable String lastOwner;
     private @Nullable Absence absence;
     private long gainedAtMs;
+    /** Members that were last heard by then have been silent ever since an absence. */
+    private long absentSinceMs = Long.MIN_VALUE;
+
     private long countInMs;
     private int members;
     private int silent;
@@ -67,6 +70,7 @@ public final class SilenceWatch {
         countInMs = 0;
         silent = 0;
         absence = null;
+        absentSinceMs = Long.MIN_VALUE;
     }
 
     /** As the new owner: goes on from the last owner's brief or, for a member that we know nothing of, from its note. */
@@ -114,7 +118,11 @@ public final class SilenceWatch {
             retiredKeys.count(sessions.all());
             if (silent >= MANY && isOutOfReach(nowMs)) {
                 owedMs = SILENT_AFTER_MS + COUNT_EVERY_MS;
-                absence = absence == null || absence.hasEnded() ? beginAbsence(siteMs) : absence;
+                if (absence == null || (absence.hasEnded() && fellSilentLast(Long.MIN_VALUE) >= MANY)) {
+                    absence = beginAbsence(siteMs);
+                }
+                absence.goOn();
+                absentSinceMs = nowMs - SILENT_AFTER_MS;
             }
         }
         return elapsedMs;
@@ -152,12 +160,20 @@ public final class SilenceWatch {
     }
 
     private boolean isOutOfReach(long nowMs) {
-        long newestMs = sessions.all().stream().mapToLong(this::heardMs).max().orElse(nowMs);
-        return nowMs - newestMs >= SILENT_AFTER_MS
-                && sessions.all().stream()
-                                .filter(session -> session.isMember() && newestMs - heardMs(session) < SILENT_AFTER_MS)
-                                .count()
-                        >= MANY;
+        return nowMs - newestMs() >= SILENT_AFTER_MS && fellSilentLast(absentSinceMs) >= MANY;
+    }
+
+    /** How many members fell silent together with the last viewer that was heard, or else by this time. */
+    private long fellSilentLast(long orByMs) {
+        long newestMs = newestMs();
+        return sessions.all().stream()
+                .filter(Session::isMember)
+                .filter(member -> newestMs - heardMs(member) < SILENT_AFTER_MS || heardMs(member) <= orByMs)
+                .count();
+    }
+
+    private long newestMs() {
+        return sessions.all().stream().mapToLong(this::heardMs).max().orElse(sessions.runningMs());
     }
 
     private long heardMs(Session session) {
