@@ -147,6 +147,7 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 - [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
 - [forced-choices](forced-choices.md): Three known issues that the requirements ask for.
 - [generations](generations.md): One design for restore and recovery.
+- [joining-catalogs](joining-catalogs.md): What sites hand back, in any order.
 - [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
 - [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Stricter checks that were not in use.
@@ -160,7 +161,7 @@ The bugs, by name:
 - [bug-address-text-ignored](bug-address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
 - [bug-arguments-garbled-without-locale](bug-arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
-- [bug-asking-again-lowers-the-asker](bug-asking-again-lowers-the-asker.md): A viewer that asks for the channel that it has is lowered.
+- [bug-asking-again-lowers-the-asker](bug-asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
 - [bug-audit-forgets-budgets-of-removed-site](bug-audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [bug-backup-lacks-confirmed-budgets](bug-backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
 - [bug-bad-last-batch-passes-for-torn](bug-bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
@@ -178,12 +179,14 @@ The bugs, by name:
 - [bug-browser-deaf-after-address-change](bug-browser-deaf-after-address-change.md): The browser example was deaf after its machine changed address.
 - [bug-browser-redirect-loop-on-443](bug-browser-redirect-loop-on-443.md): The browser example looped after a takeover on port 443.
 - [bug-browser-two-requests-one-id](bug-browser-two-requests-one-id.md): Two requests had one id, and the second was called admitted.
+- [bug-budget-pending-after-restart](bug-budget-pending-after-restart.md): `budget_pending` for a cut-off site whose budget has not changed.
 - [bug-budget-reported-failed-but-applied](bug-budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
 - [bug-bursty-group-looks-drained](bug-bursty-group-looks-drained.md): A group that came in bursts looked drained.
-- [bug-change-after-a-restore-loses-later-channels](bug-change-after-a-restore-loses-later-channels.md): A change of the network after a restore can lose later channels, sites and devices.
-- [bug-channel-change-lands-above-the-link](bug-channel-change-lands-above-the-link.md): A change of channel lands far above the viewer's link.
+- [bug-change-after-a-restore-loses-later-channels](bug-change-after-a-restore-loses-later-channels.md): A change of the network after a restore lost later channels, sites and devices.
+- [bug-channel-change-lands-above-the-link](bug-channel-change-lands-above-the-link.md): A change of channel landed far above the viewer's link.
 - [bug-checker-misdates-slow-records](bug-checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [bug-claim-in-the-margin-blocks](bug-claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
+- [bug-claimants-read-as-retired-keys](bug-claimants-read-as-retired-keys.md): A note's claimants were read as retired ticket keys.
 - [bug-cleared-override-stays](bug-cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
 - [bug-client-keeps-dead-address-of-name](bug-client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
 - [bug-clock-decides-cut-after-restore](bug-clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
@@ -207,6 +210,7 @@ The bugs, by name:
 - [bug-departed-viewers-fill-the-site](bug-departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [bug-directories-queue-behind-a-slow-disk](bug-directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
 - [bug-disk-of-earlier-restore](bug-disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
+- [bug-ditto-marks-as-names](bug-ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
 - [bug-dual-stack-standby-loses-viewer](bug-dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [bug-earlier-mend-disarms-number-skip](bug-earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
 - [bug-error-prints-terminal-escapes](bug-error-prints-terminal-escapes.md): Errors printed a file's terminal escapes.
@@ -215,6 +219,7 @@ The bugs, by name:
 - [bug-expired-ticket-401-after-site-reboot](bug-expired-ticket-401-after-site-reboot.md): An agent without its table told web players that their sessions were gone.
 - [bug-export-to-full-disk-succeeds](bug-export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [bug-failed-sync-read-as-saved](bug-failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
+- [bug-fallback-reuses-a-lost-number](bug-fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [bug-fenced-standbys-ledger-adopted](bug-fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [bug-first-swap-guesses-the-skew](bug-first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
 - [bug-flood-locks-out-api-callers](bug-flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
@@ -249,19 +254,24 @@ The bugs, by name:
 - [bug-k48-sampled-preview-parks-viewer](bug-k48-sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
 - [bug-k5-restore-after-agents-restart](bug-k5-restore-after-agents-restart.md): A restore lost newer channels and sites.
 - [bug-k50-retired-key-and-restart](bug-k50-retired-key-and-restart.md): A restart ended the sessions of members on a retired key.
+- [bug-k54-narrow-link-starves-a-cmcd-player](bug-k54-narrow-link-starves-a-cmcd-player.md): A CMCD player on a link a little too narrow was lowered only once it starved.
 - [bug-k6-restore-revives-keys-and-viewers](bug-k6-restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
 - [bug-k61-raced-copy](bug-k61-raced-copy.md): A raced copy of a datagram drew a viewer's assignments away.
 - [bug-k9-roll-back-skips-fallback](bug-k9-roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
+- [bug-large-agent-on-the-default-heap](bug-large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [bug-large-backup-cannot-be-restored](bug-large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [bug-large-lane-unmeasured-after-takeover](bug-large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
 - [bug-late-reporter-never-lowered](bug-late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [bug-late-web-report-raises](bug-late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [bug-later-restore-revokes-kept-token](bug-later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
+- [bug-leaver-rejoins-a-full-site](bug-leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
 - [bug-left-above-its-link](bug-left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
 - [bug-listed-controller-stops-expiries](bug-listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [bug-listener-throw-hangs-every-viewer](bug-listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
+- [bug-locale-named-but-not-installed](bug-locale-named-but-not-installed.md): Arguments were garbled under a locale that is not installed.
 - [bug-lone-restored-controller-never-serves](bug-lone-restored-controller-never-serves.md): A controller restored without all others waited for them.
-- [bug-lone-restored-founder-ignores-peers](bug-lone-restored-founder-ignores-peers.md): A controller that was restored alone trusts an old disk, whatever its `--peer`.
+- [bug-lone-restored-founder-ignores-peers](bug-lone-restored-founder-ignores-peers.md): A controller that was restored alone trusted an old disk, whatever its `--peer`.
+- [bug-look-ups-strand-and-stall-viewers](bug-look-ups-strand-and-stall-viewers.md): A name server's fault stranded viewers, or stalled them.
 - [bug-lost-answer-sends-change-twice](bug-lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
 - [bug-lost-disk-drops-stopped-monitors-reading](bug-lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
 - [bug-lost-fallback-number-reused](bug-lost-fallback-number-reused.md): A record reused the number of a lost fallback.
@@ -279,15 +289,18 @@ The bugs, by name:
 - [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [bug-name-of-two-agents-strands-viewers](bug-name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
 - [bug-nat-hides-the-new-owner](bug-nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
+- [bug-new-agent-prolongs-a-claim](bug-new-agent-prolongs-a-claim.md): A change of agent prolonged a silent viewer's claim.
 - [bug-new-key-ticket-is-not-genuine](bug-new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
+- [bug-new-port-is-unguarded](bug-new-port-is-unguarded.md): A new port was unguarded until the next survey.
 - [bug-odd-address-kills-every-controller](bug-odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
-- [bug-offloaded-bridge-goes-unnoticed](bug-offloaded-bridge-goes-unnoticed.md): An offloaded bridge is not detected.
+- [bug-offloaded-bridge-goes-unnoticed](bug-offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
 - [bug-old-disk-drops-stopped-monitors-reading](bug-old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
 - [bug-old-disk-ended-reading](bug-old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [bug-old-disk-never-catches-up](bug-old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
 - [bug-old-disk-revives-replaced-monitor](bug-old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
 - [bug-old-forwarder-disk-overspends](bug-old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
 - [bug-old-rotation-voids-hand-back](bug-old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
+- [bug-one-datagram-expires-an-audience](bug-one-datagram-expires-an-audience.md): One datagram in an outage made a whole audience expire.
 - [bug-one-fast-controller-expires-tickets](bug-one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
 - [bug-one-lost-report-behind-a-slow-path](bug-one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
 - [bug-open-gop-h264-splice](bug-open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
@@ -315,11 +328,13 @@ The bugs, by name:
 - [bug-recover-forks-ledger](bug-recover-forks-ledger.md): A recovery forked a site's ledger.
 - [bug-recover-parks-viewers](bug-recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
 - [bug-recovery-forgets-its-generation](bug-recovery-forgets-its-generation.md): A recovery's generation was lost if every controller died.
+- [bug-redirect-makes-an-old-report-fresh](bug-redirect-makes-an-old-report-fresh.md): A redirect made an old undated report fresh.
 - [bug-redundancy-alert-blames-healthy-controllers](bug-redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.
 - [bug-refused-budget-takes-effect](bug-refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
 - [bug-refused-withdrawal-takes-effect](bug-refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [bug-region-cut-misses-sites](bug-region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
 - [bug-remove-leaves-two-controllers](bug-remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
+- [bug-removed-controllers-number-given-again](bug-removed-controllers-number-given-again.md): A removed controller's number was given again.
 - [bug-removed-device-wedges-fallen-site](bug-removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
 - [bug-removed-sites-overrides-take-room](bug-removed-sites-overrides-take-room.md): The overrides of a removed site took room for good.
 - [bug-renewal-fails-over-to-the-standby](bug-renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
@@ -328,7 +343,7 @@ The bugs, by name:
 - [bug-repeated-report-is-no-sign-of-life](bug-repeated-report-is-no-sign-of-life.md): A web player that reported every second was expired.
 - [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
-- [bug-restless-site-refuses-for-an-unmet-claim](bug-restless-site-refuses-for-an-unmet-claim.md): A restless site refuses joins for a claim that it never meets.
+- [bug-restless-site-refuses-for-an-unmet-claim](bug-restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [bug-restore-drops-repeated-revocation](bug-restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [bug-restore-loses-confirmed-withdrawal](bug-restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
@@ -358,8 +373,8 @@ The bugs, by name:
 - [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
 - [bug-seldom-old-ticket-demotes-a-viewer](bug-seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
 - [bug-shared-loss-blamed-on-viewers](bug-shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
-- [bug-site-put-back-second-is-not-awaited](bug-site-put-back-second-is-not-awaited.md): A site that a second change puts back after a restore is not awaited.
-- [bug-sites-forget-old-revocations](bug-sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
+- [bug-site-put-back-second-is-not-awaited](bug-site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
+- [bug-sites-forget-old-revocations](bug-sites-forget-old-revocations.md): A restore revived a token that was revoked over 500 revocations ago.
 - [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [bug-slow-disks-block-withdrawals](bug-slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [bug-slow-follower-probed](bug-slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
@@ -379,12 +394,14 @@ The bugs, by name:
 - [bug-stand-in-names-no-standby](bug-stand-in-names-no-standby.md): A stand-in named no standby.
 - [bug-standby-doubts-a-vouched-table](bug-standby-doubts-a-vouched-table.md): After a forwarder's restart, a quiet site's standby made no fallback.
 - [bug-standby-lost-after-partition](bug-standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
+- [bug-standby-never-names-the-owner-to-a-browser](bug-standby-never-names-the-owner-to-a-browser.md): A standby never named the owner to a web player.
 - [bug-starved-controllers](bug-starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [bug-step-to-an-unplayable-tier](bug-step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [bug-stranded-viewer-expires](bug-stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [bug-superseded-cut-falls-back](bug-superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [bug-surfing-reversals](bug-surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
 - [bug-swinging-link-keeps-viewers-low](bug-swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.
+- [bug-switched-off-audience-keeps-its-room](bug-switched-off-audience-keeps-its-room.md): An audience that was switched off kept its room, and the next join was refused.
 - [bug-takeover-calls-old-address](bug-takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [bug-takeover-crowns-the-old-ticket](bug-takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
 - [bug-takeover-undoes-renewal](bug-takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
@@ -414,7 +431,7 @@ The bugs, by name:
 - [bug-unsettled-join-is-never-called-off](bug-unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
 - [bug-unspent-claim-blocks-all](bug-unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
 - [bug-upgrade-counted-as-recovery](bug-upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
-- [bug-viewer-above-its-link-blocks-a-join](bug-viewer-above-its-link-blocks-a-join.md): A basic viewer above its link gets a critical join refused.
+- [bug-viewer-above-its-link-blocks-a-join](bug-viewer-above-its-link-blocks-a-join.md): A basic viewer above its link got a critical join refused.
 - [bug-viewer-bounces-off-a-lone-owner](bug-viewer-bounces-off-a-lone-owner.md): A viewer went to and fro between a stand-in and an owner that heard nobody.
 - [bug-viewer-message-stops-agent](bug-viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
 - [bug-viewers-cannot-reach-their-agent](bug-viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.

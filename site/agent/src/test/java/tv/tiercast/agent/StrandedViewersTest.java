@@ -159,6 +159,15 @@ class StrandedViewersTest {
         assertThat(rig.holdings).containsKey(1L);
     }
 
+    @Test
+    @KnownBug("an audience that was switched off together looks like one that cannot reach its agent, and is kept")
+    void anAudienceThatWasSwitchedOffTogetherExpires() {
+        fourMore().forEach(player -> player.reporting = false);
+        viewer.reporting = false;
+        rig.run(300_000);
+        assertThat(rig.holdings).isEmpty();
+    }
+
     /** Five viewers of two channels, which is all that the budget holds. */
     private List<Player> fillTheSite() {
         List<Player> audience = new ArrayList<>();

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.testing.KnownBug;
 
 class TwoTicketsTest {
     private final AgentRig rig = new AgentRig();
@@ -89,6 +90,20 @@ class TwoTicketsTest {
     void aRequestOfThePlayerWithTheLowerTicketKeepsThePriority() {
         Player old = rig.watching(1, 5);
         upgrade();
+        int asked = rig.controllers.settled.size();
+
+        old.tune(6);
+
+        assertThat(rig.controllers.settled.get(asked).getPriority()).isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    @KnownBug("the first call of a second player, if it is a request, is the very message of an honest downgrade")
+    void norDoesItsFirstRequestAfterASilenceLowerIt() {
+        Player old = rig.watching(1, 5);
+        old.reporting = false;
+        upgrade();
+        rig.run(40_000);
         int asked = rig.controllers.settled.size();
 
         old.tune(6);

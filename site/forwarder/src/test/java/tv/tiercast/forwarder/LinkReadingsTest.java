@@ -14,6 +14,7 @@ import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.KnownBug;
 
 /** What agents are told of a site's link, whatever its monitors and the forwarder go through. */
 class LinkReadingsTest {
@@ -201,6 +202,24 @@ class LinkReadingsTest {
         say(rig.connect(Role.MONITOR, "far", "0"), kbps(9_000));
 
         assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    @KnownBug("the ledger holds only the lowest reading, so a higher one is lost with the disk and all agents")
+    void soDoesTheReadingOfASecondStoppedMonitor() {
+        var far = rig.connect(Role.MONITOR, "far", "0");
+        say(far, kbps(4_000));
+        say(near, kbps(2_000));
+        commitReading(1, 2_000);
+        far.link.close();
+        near.link.close();
+        loseDisk();
+        SiteSnapshot.Builder ledger = SiteSnapshot.newBuilder().setVersion(9);
+        ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(2_000).setLinkMonitor("near");
+        agent.install(ForwarderRig.install(1).setSnapshot(ledger).setRestores(true));
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000));
+
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(4_000);
     }
 
     @Test
