@@ -6,7 +6,7 @@ import tv.tiercast.protocol.ledger.Reason;
  * One viewer's recent reports and hold-downs, as docs/damping.md describes. The agent keeps one for each viewer, feeds
  * it reports and moves, and reads it through its site's {@link LinkSurvey}. It allocates nothing. Times are site time.
  */
-public final class LinkFilter extends ReportWindow {
+public final class LinkFilter extends LossWindow {
     /** For a rate that a report leaves out. */
     public static final int ABSENT = -1;
 
@@ -55,10 +55,6 @@ public final class LinkFilter extends ReportWindow {
     /** A paced viewer tries one tier at a time for this long after a hold-down, and its goal at once otherwise. */
     private static final long CAUTION_MS = 300_000;
 
-    /** The second before a report, and what its date may be off by. */
-    private static final long REPORT_COVERS_MS = 1_200;
-
-    private static final int OVERFLOW_LOSS_PPM = 20_000;
     private static final int HEAVY_LOSS_PPM = 4_000;
     private static final int MAX_SPARE_TWENTIETHS = 16;
     private static final int SAVED_LENGTH = 8;
@@ -135,22 +131,18 @@ public final class LinkFilter extends ReportWindow {
         if (measuredMs > nowMs || measuredMs < nowMs - MAX_AGE_MS || (bandwidthKbps < 0 && receivedKbps < 0)) {
             return false;
         }
-        // What a stream loses by not fitting its link says nothing about how a lower tier would fare.
-        int eventsPpm = Math.min(1_000_000, Math.max(0, lossPpm)) / Math.max(1, burstPackets);
+        int lostPpm = Math.min(1_000_000, Math.max(0, lossPpm));
         if (bandwidthKbps >= 0) {
-            return add(
-                    measuredMs,
-                    nowMs,
-                    CAPACITY,
-                    bandwidthKbps,
-                    bandwidthKbps < Math.max(tierKbps(), get(LINE_LOAD_KBPS)) ? 0 : eventsPpm);
+            // Loss on a link that it knows to be too narrow says nothing of a lower tier, nor of what is upstream.
+            boolean narrow = bandwidthKbps < Math.max(tierKbps(), get(LINE_LOAD_KBPS));
+            return add(measuredMs, nowMs, CAPACITY, bandwidthKbps, narrow ? 0 : lostPpm, burstPackets);
         }
         if (receivedKbps == 0) {
-            return add(measuredMs, nowMs, 0, 0, 0); // the stream has stopped, and no tier would mend that
+            return add(measuredMs, nowMs, 0, 0, 0, 0); // the stream has stopped, and no tier would mend that
         }
         // A low rate without loss is a quiet scene.
-        boolean overflow = receivedKbps < tierKbps() && lossPpm >= OVERFLOW_LOSS_PPM;
-        return add(measuredMs, nowMs, overflow ? OVERFLOW : 0, receivedKbps, overflow ? 0 : eventsPpm);
+        boolean overflow = receivedKbps < tierKbps() && lostPpm >= OVERFLOW_LOSS_PPM;
+        return add(measuredMs, nowMs, overflow ? OVERFLOW : 0, receivedKbps, lostPpm, burstPackets);
     }
 
     /** Call when the viewer has come to another channel, as well as {@link #moved}. */
@@ -272,41 +264,18 @@ public final class LinkFilter extends ReportWindow {
         return count == 0 ? nowMs : measuredMs(count - 1);
     }
 
-    /** Whether one of the newest {@code reports} shows loss that a narrow link of its own does not explain. */
-    boolean showsLoss(int reports) {
-        for (int i = 0; i < reports; i++) {
-            if (lossPpm(i) >= LinkState.LEAST_LOSS_PPM || (has(i, OVERFLOW) && kbps(i) >= tierKbps() * 0.75)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    boolean showsOverflow(int reports) {
-        return anyHas(reports, OVERFLOW);
-    }
-
-    /** Whether fewer than two reports, which is too few to judge by, cover a second outside this period. */
-    boolean liesWithin(long fromMs, long untilMs, int count) {
-        int outside = 0;
-        for (int i = 0; i < count; i++) {
-            outside += measuredMs(i) < fromMs || measuredMs(i) - REPORT_COVERS_MS > untilMs ? 1 : 0;
-        }
-        return outside < Math.min(2, count);
-    }
-
-    /** The state for a digest. With {@code upstream}, whatever the viewer loses is not its own link's doing. */
-    int state(int[] ladderKbps, int presentKbps, boolean upstream, int count, long nowMs) {
+    /** The state for a digest. */
+    int state(int[] ladderKbps, int presentKbps, int count, long nowMs) {
         set(TIER_KBPS, presentKbps);
         set(LINE_LOAD_KBPS, 0);
-        int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, upstream, count, nowMs);
+        int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, count, nowMs);
         set(LOSS_LEVEL, LinkState.isFresh(state) ? LinkState.lossLevel(state) : get(LOSS_LEVEL));
         return state;
     }
 
-    private int freshState(int[] ladderKbps, boolean upstream, int count, long nowMs) {
-        if (!has(0, CAPACITY) && (upstream || !isEnough(count))) {
-            return LinkState.of(keepOrRise(ladderKbps, 0), 0, upstream ? 0 : LinkState.THIN);
+    private int freshState(int[] ladderKbps, int count, long nowMs) {
+        if (!has(0, CAPACITY) && (!isEnough(count) || mayOverflow(count))) {
+            return LinkState.of(keepOrRise(ladderKbps, 0), 0, LinkState.THIN);
         }
         if (!isEnough(count)) {
             double offerKbps = corroborated(ladderKbps, offerKbps(count), count);
@@ -319,7 +288,7 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
         }
         boolean onFormerTier = measuredMs(0) < cell(DROPPED_MS) + 1000;
-        int lossPpm = upstream || onFormerTier ? 0 : leastLossPpm(count);
+        int lossPpm = onFormerTier ? 0 : ownEventsPpm(count);
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
             return LinkState.of(snap(ladderKbps, tierKbps() - 1), 0, LinkState.LOSSY);
         }
@@ -334,6 +303,11 @@ public final class LinkFilter extends ReportWindow {
         return isStep ? state | LinkState.THIN : state;
     }
 
+    /** Whether its stream is short of packets, and it is too soon to say whether its own line is the cause. */
+    private boolean mayOverflow(int count) {
+        return isLossInDoubt() && anyHas(count, OVERFLOW) && !anyOverflowsOwnLine(count);
+    }
+
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
     int stateForRequest(int[] ladderKbps, int presentKbps, boolean sameChannel, long nowMs) {
         set(TIER_KBPS, presentKbps);
@@ -342,10 +316,11 @@ public final class LinkFilter extends ReportWindow {
             return LinkState.NONE;
         }
         set(SILENT_MS, 0);
+        endDoubt();
         if (!sameChannel && isBelowTier(count)) {
             return starvedState(ladderKbps, count);
         }
-        int lossPpm = is(DROPPED_FOR_LOSS) ? leastLossPpm(count) : 0; // any other loss may be upstream
+        int lossPpm = is(DROPPED_FOR_LOSS) ? ownEventsPpm(count) : 0; // any other loss may be upstream
         double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, count, nowMs);
         int allowed = sameChannel ? allowedKbps(count, nowMs) : allowedOnAnyChannelKbps(nowMs);
         return held(ladderKbps, offerKbps, allowed, lossPpm, count);
@@ -364,7 +339,7 @@ public final class LinkFilter extends ReportWindow {
 
     private boolean isBelowTier(int count) {
         for (int i = 0; i < count; i++) {
-            if (kbps(i) >= tierKbps() || !has(i, CAPACITY | OVERFLOW)) {
+            if (kbps(i) >= tierKbps() || !(has(i, CAPACITY) || overflowsOwnLine(i))) {
                 return false;
             }
         }
@@ -434,7 +409,7 @@ public final class LinkFilter extends ReportWindow {
 
     /** A paced stream cannot show spare capacity, so the viewer is offered a tier to try. */
     private int trialKbps(int[] ladderKbps, int count, long nowMs) {
-        if (anyHas(count, OVERFLOW | CAPACITY) || (tierKbps() > 0 && mostKbps(count) == 0)) {
+        if (anyHas(count, CAPACITY) || anyOverflowsOwnLine(count) || (tierKbps() > 0 && mostKbps(count) == 0)) {
             return tierKbps();
         }
         if (nowMs - cell(DROPPED_MS) > (HOLD_MS << get(STRIKES)) + CAUTION_MS) {

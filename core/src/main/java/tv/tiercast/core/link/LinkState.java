@@ -122,7 +122,8 @@ public final class LinkState {
                 + (has(state, LOSSY) ? ", lossy" : "");
     }
 
-    private static int levelOf(int lossPpm) {
+    /** 0 for no loss. Each further level is about twice the one before. */
+    static int levelOf(int lossPpm) {
         if (lossPpm < LEAST_LOSS_PPM) {
             return 0;
         }

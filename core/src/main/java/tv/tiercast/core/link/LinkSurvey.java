@@ -1,21 +1,14 @@
 package tv.tiercast.core.link;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-
 /**
  * Turns the {@link LinkFilter}s of one site into {@link LinkState}s. For each digest, call {@link #begin}, then
  * {@link #count} for every admitted viewer, then {@link #survey} for each, then {@link #oldestMeasurementMs}.
  *
- * <p>Loss from upstream is left out of the states: all loss while the site's uplink is in doubt, and at other times loss
- * that most of a channel or a site shares.
+ * <p>Loss from upstream is left out of the states: all loss while the site's uplink is in doubt, and at other times as
+ * much as most of a channel or a site lose together.
  */
 public final class LinkSurvey {
-    private static final int WHOLE_SITE = 0;
-
-    private final LossCensus census = new LossCensus();
     private final LossWitnesses witnesses = new LossWitnesses();
-    /** By channel, when its loss was last shared. A slow viewer's report of that outlives its neighbours'. */
-    private final Int2LongOpenHashMap sharedUntilMs = new Int2LongOpenHashMap(0);
 
     private long nowMs = Long.MIN_VALUE / 2;
     private long aheadMs;
@@ -45,26 +38,15 @@ public final class LinkSurvey {
         this.aheadMs = aheadMs;
         countedMs = servedMs;
         servedMs = 0;
-        if (census.isSharedBySite()) {
-            sharedUntilMs.put(WHOLE_SITE, nowMs);
-        }
-        census.forEachSharing(channel -> sharedUntilMs.put(channel, nowMs));
-        census.clear();
         witnesses.clear();
         this.nowMs = nowMs;
         oldestMs = nowMs;
     }
 
-    /** Notes whether the viewer loses packets, so that the survey can tell whose loss is shared. */
+    /** Notes how much the viewer loses, so that the survey can tell how much loss is shared. */
     public void count(LinkFilter viewer, int channel, int presentKbps) {
-        int fresh = viewer.count(nowMs);
-        if (fresh > 0 && presentKbps > 0) {
-            boolean lossy = viewer.showsLoss(fresh);
-            census.count(channel, lossy);
-            if (!lossy) {
-                witnesses.add(channel, nowMs - viewer.measuredMs(0));
-                witnesses.add(WHOLE_SITE, nowMs - viewer.measuredMs(0));
-            }
+        if (presentKbps > 0 && viewer.isWitness(nowMs)) {
+            witnesses.add(channel, viewer.mostLossLevel(viewer.count(nowMs)), nowMs - viewer.measuredMs(0));
         }
     }
 
@@ -76,28 +58,28 @@ public final class LinkSurvey {
      */
     public int survey(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps) {
         int fresh = viewer.countForSurvey(nowMs, aheadMs);
-        boolean lossy = viewer.showsLoss(fresh);
-        boolean shared = lossy && mayBeShared(viewer, channel, fresh);
-        boolean doubted = nowMs - doubtedUntilMs <= LinkFilter.WINDOW_MS
-                && (lossy || viewer.showsOverflow(fresh))
-                && viewer.liesWithin(doubtedFromMs, doubtedUntilMs, fresh);
-        oldestMs = Math.min(oldestMs, shared ? nowMs - LinkFilter.WINDOW_MS : viewer.oldestMs(fresh, nowMs));
-        return viewer.timeSilence(
-                viewer.state(ladderKbps, presentKbps, shared || doubted, fresh, nowMs), fresh, countedMs);
+        oldestMs = Math.min(oldestMs, viewer.oldestMs(fresh, nowMs));
+        viewer.endDoubt();
+        if (viewer.mostLossLevel(fresh) > 0 && viewer.isWitness(nowMs)) {
+            shareLoss(viewer, channel, fresh);
+        } else {
+            viewer.shareNothing();
+        }
+        return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, fresh, nowMs), fresh, countedMs);
     }
 
-    private boolean mayBeShared(LinkFilter viewer, int channel, int fresh) {
-        long untilMs = Math.max(
-                sharedUntilMs.getOrDefault(channel, Long.MIN_VALUE),
-                sharedUntilMs.getOrDefault(WHOLE_SITE, Long.MIN_VALUE));
-        if (census.isShared(channel) || (fresh < 3 && viewer.isEnough(fresh) && viewer.measuredMs(0) < untilMs)) {
-            return true;
+    private void shareLoss(LinkFilter viewer, int channel, int fresh) {
+        int sharedLevel = witnesses.sharedLevel(channel);
+        viewer.share(sharedLevel, witnesses.recentLevel(channel), nowMs);
+        if (viewer.losesMoreThanShared(fresh)) {
+            viewer.awaitWitnesses(witnesses.possibleLevel(channel, nowMs - viewer.lossSinceMs(fresh)), fresh);
         }
-        // Two reports span a turn of all the neighbours. A lone one may be the first to tell of what they all suffer.
-        long ageMs = nowMs - viewer.measuredMs(0);
-        return fresh == 1
-                && viewer.isEnough(fresh)
-                && census.mayBeShared(channel, witnesses.since(channel, ageMs), witnesses.since(WHOLE_SITE, ageMs));
+        if (nowMs - doubtedUntilMs <= LinkFilter.WINDOW_MS + LossWindow.REPORT_COVERS_MS) {
+            viewer.doubtUplink(doubtedFromMs, doubtedUntilMs, fresh);
+        }
+        if (fresh > 0 && sharedLevel > 0) {
+            oldestMs = Math.min(oldestMs, nowMs - LinkFilter.WINDOW_MS); // the state rests on its neighbours' reports too
+        }
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */

@@ -26,22 +26,6 @@ public final class LossCensus {
         site += one;
     }
 
-    /** Whether three in four viewers of the channel, or of the whole site, lose packets. */
-    boolean isShared(int channel) {
-        return isShared(site) || isShared(byChannel.get(channel));
-    }
-
-    /** Whether it would be, if all but so many viewers of the channel, and of the site, lost packets. */
-    boolean mayBeShared(int channel, int cleanOfChannel, int cleanOfSite) {
-        return isShared(allLossyBut(site, cleanOfSite))
-                || isShared(allLossyBut(byChannel.get(channel), cleanOfChannel));
-    }
-
-    private static long allLossyBut(long count, int clean) {
-        long viewers = count % LOSSY;
-        return viewers + (viewers - clean) * LOSSY;
-    }
-
     boolean isSharedBySite() {
         return isShared(site);
     }
@@ -55,7 +39,11 @@ public final class LossCensus {
     }
 
     private static boolean isShared(long count) {
-        long lossy = count / LOSSY;
-        return lossy >= MIN_LOSSY && 4 * lossy >= 3 * (count % LOSSY);
+        return isShared(count / LOSSY, count % LOSSY);
+    }
+
+    /** Whether a loss that so many of the viewers have is shared. */
+    static boolean isShared(long lossy, long viewers) {
+        return lossy >= MIN_LOSSY && 4 * lossy >= 3 * viewers;
     }
 }

@@ -1,8 +1,8 @@
 package tv.tiercast.core.link;
 
 /**
- * A viewer's newest four reports, each packed into a long. Nothing else is kept of its measurements, so a decision
- * cannot rest on an old one. {@link LinkFilter} extends it to share its row.
+ * A viewer's newest four reports, each packed into a long. Only the fresh ones are ground for a move.
+ * {@link LossWindow} and {@link LinkFilter} extend it to share its row.
  */
 abstract class ReportWindow extends PackedRow {
     static final int SIZE = 4;
@@ -20,17 +20,21 @@ abstract class ReportWindow extends PackedRow {
     private static final long MIN_SPACING_MS = 700;
 
     /** A viewer whose last three reports each came after such a gap is slow: its window may never hold three. */
-    private static final long SLOW_GAP_MS = 1_400;
+    static final long SLOW_GAP_MS = 1_400;
 
     /** With less delay than this, the window of a viewer that reports every second still holds three reports. */
     private static final long HARMLESS_DELAY_MS = 600;
 
     private static final int MAX_KBPS = (1 << 24) - 1;
+    private static final int MAX_BURST = 0xFFFF;
     private static final long PRESENT = 1L << 62;
 
     static final Layout LAYOUT = new Layout();
     private static final int NEWEST_MS = LAYOUT.addCells(1);
     private static final int REPORTS = LAYOUT.addCells(SIZE);
+    /** The mean length of each report's loss bursts, in 16 bits, the newest lowest. */
+    private static final int BURSTS = LAYOUT.addCells(1);
+
     private static final Column SLOW_GAPS = LAYOUT.add(3);
     /** How old the newest report was when it came. */
     private static final Column ARRIVAL_AGE_MS = LAYOUT.add(13);
@@ -49,26 +53,32 @@ abstract class ReportWindow extends PackedRow {
     }
 
     /** Returns false, and keeps nothing, unless it is newer than all before. */
-    final boolean add(long measuredMs, long nowMs, long marks, int kbps, int lossPpm) {
+    final boolean add(long measuredMs, long nowMs, long marks, int kbps, int lossPpm, int burstPackets) {
         if (measuredMs <= cell(NEWEST_MS)) {
             return false;
         }
+        beforeAdding(measuredMs, lossPpm);
         int kept = count(measuredMs);
         if (kept < 2 || measuredMs(0) - measuredMs(1) >= MIN_SPACING_MS) {
             setCell(REPORTS + 3, kept > 2 ? packed(2) : 0);
             setCell(REPORTS + 2, kept > 1 ? packed(1) : 0);
             setCell(REPORTS + 1, kept > 0 ? packed(0) : 0);
+            setCell(BURSTS, cell(BURSTS) << Short.SIZE);
         } else {
             keep(kept);
         }
         setCell(
                 REPORTS,
                 PRESENT | marks | (long) lossPpm << 40 | (long) Math.min(MAX_KBPS, kbps) << 16 | (measuredMs & 0xFFFF));
+        setCell(BURSTS, (cell(BURSTS) & ~MAX_BURST) | Math.min(MAX_BURST, Math.max(1, burstPackets)));
         set(SLOW_GAPS, measuredMs - SLOW_GAP_MS < cell(NEWEST_MS) ? 0 : Math.min(3, get(SLOW_GAPS) + 1));
         setCell(NEWEST_MS, measuredMs);
         set(ARRIVAL_AGE_MS, (int) (nowMs - measuredMs));
         return true;
     }
+
+    /** Called for each report that is taken, while index 0 still has the one before. */
+    abstract void beforeAdding(long measuredMs, int lossPpm);
 
     /** Starts a survey that is dated {@code aheadMs} into the future, and returns how many reports are fresh then. */
     final int countForSurvey(long datedMs, long aheadMs) {
@@ -135,6 +145,11 @@ abstract class ReportWindow extends PackedRow {
         return (int) (packed(index) >>> 16) & MAX_KBPS;
     }
 
+    final int burstPackets(int index) {
+        return Math.max(1, (int) (cell(BURSTS) >>> index * Short.SIZE) & MAX_BURST);
+    }
+
+    /** The share of its packets that the viewer lost. */
     final int lossPpm(int index) {
         return (int) (packed(index) >>> 40) & 0xFFFFF;
     }

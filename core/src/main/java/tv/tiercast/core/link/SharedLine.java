@@ -99,7 +99,7 @@ public final class SharedLine {
     }
 
     private boolean overflows(LineScreen screen) {
-        return screen.heldKbps == 0 || screen.filter.showsOverflow(screen.filter.count(nowMs));
+        return screen.heldKbps == 0 || screen.filter.anyOverflowsOwnLine(screen.filter.count(nowMs));
     }
 
     private static int limited(LineScreen screen, long limitKbps) {

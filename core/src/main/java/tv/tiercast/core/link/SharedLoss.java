@@ -36,7 +36,7 @@ public final class SharedLoss {
     /** Whether its newest report shows loss, or too little room for its tier. */
     public static boolean suffers(LinkFilter viewer, int kbps, long nowMs) {
         return viewer.count(nowMs) > 0
-                && (viewer.lossPpm(0) >= LOSS_PPM
+                && (viewer.eventsPpm(0) >= LOSS_PPM
                         || viewer.has(0, ReportWindow.OVERFLOW)
                         || (viewer.has(0, ReportWindow.CAPACITY) && viewer.kbps(0) < kbps));
     }

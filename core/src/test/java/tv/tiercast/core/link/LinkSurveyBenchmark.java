@@ -15,7 +15,7 @@ import tv.tiercast.protocol.ledger.Reason;
 class LinkSurveyBenchmark {
     private static final int SITES = 300;
     private static final int VIEWERS = 667;
-    private static final int ROW_CELLS = 31;
+    private static final int ROW_CELLS = 33;
     private static final int DIGESTS = 120;
     private static final int[] LADDER_KBPS = {400, 800, 1500, 2500, 4500, 9000};
 

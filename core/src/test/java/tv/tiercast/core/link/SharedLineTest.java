@@ -114,6 +114,18 @@ class SharedLineTest {
         assertThat(basic.kbps).isEqualTo(4500);
     }
 
+    @Test
+    void lossThatAllShareKeepsNoPacedScreenLow() {
+        Line lossy = (second, tier) -> Reading.paced(second >= 30 && second < 40 ? 1000 : tier * 97 / 100, tier);
+        List<Tv> tvs = List.of(site.join(1, lossy), site.join(1, lossy), site.join(1, lossy));
+
+        site.runUntil(40);
+        assertThat(tvs).allSatisfy(tv -> assertThat(tv.kbps).isLessThan(1000));
+        site.runUntil(120);
+
+        assertThat(tvs).extracting(tv -> tv.kbps).containsOnly(4500);
+    }
+
     /** As after a takeover, when a raise needs twice its rate. */
     @Test
     void twoReportsLowerNobodyForAMatesRaise() {

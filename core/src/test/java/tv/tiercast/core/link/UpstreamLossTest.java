@@ -1,0 +1,209 @@
+package tv.tiercast.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.core.link.LinkFilter.ABSENT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongToIntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.protocol.ledger.Reason;
+
+/** Shared loss is an amount, and only a viewer that loses clearly more is blamed. All hold the middle tier. */
+class UpstreamLossTest {
+    private static final int[] LADDER = {800, 3200, 6000};
+    private static final int TIER_KBPS = 3200;
+
+    private final LinkSurvey survey = new LinkSurvey();
+    private final List<Viewer> viewers = new ArrayList<>();
+    private long nowMs;
+
+    private static final class Viewer {
+        final LinkFilter filter = new LinkFilter();
+        LongToIntFunction lossPpm = atMs -> 0;
+        boolean paced = true;
+        double streamShare = 1;
+        int burstPackets;
+        long everyMs = 1000;
+        long phaseMs;
+        int state;
+        long blamedMs = -1;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 200, 30_000, 200_000})
+    void aPacedViewerIsOfferedItsGoalUnderSharedLoss(int lossPpm) {
+        add(4, atMs -> lossPpm);
+
+        runUntil(10_000);
+
+        assertThat(viewers).allMatch(viewer -> LinkState.ceilingKbps(viewer.state) == 6000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.7, 30000, false", "0.3, 240000, false", "1, 260000, true"})
+    void sharedLossLowersAPacedStreamOnlyIfOverAQuarterIsLost(double streamShare, int lossPpm, boolean lowered) {
+        add(8, atMs -> atMs < 10_000 ? 0 : lossPpm);
+        viewers.forEach(viewer -> viewer.streamShare = streamShare);
+
+        runUntil(30_000);
+
+        assertThat(viewers).allMatch(viewer -> viewer.blamedMs >= 0 == lowered);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 200, 200000", "true, 200, 25000", "true, 30000, 200000", "false, 200, 10000"})
+    void sharedLossHidesNoGreaterLossOfOneLine(boolean paced, int sharedPpm, int ownPpm) {
+        add(8, atMs -> sharedPpm);
+        viewers.forEach(viewer -> viewer.paced = paced);
+        viewers.get(0).lossPpm = atMs -> atMs < 10_000 ? sharedPpm : ownPpm;
+
+        runUntil(30_000);
+
+        assertThat(viewers.get(0).blamedMs).isBetween(10_000L, 14_000L);
+        assertThat(viewers.subList(1, 8)).allMatch(viewer -> viewer.blamedMs < 0);
+    }
+
+    /** The loss starts, and ends, at every point of a round. */
+    @ParameterizedTest
+    @CsvSource({"12, 6000, 250, 0", "4, 6000, 1500, 0", "12, 6000, 25, 200", "4, 10000, 2500, 200", "8, 20000, 100, 0"})
+    void sharedLossLowersNobodyWhoSeldomReports(int count, long everyMs, long apartMs, int beforePpm) {
+        for (long offsetMs = 0; offsetMs < everyMs; offsetMs += 125) {
+            UpstreamLossTest site = new UpstreamLossTest();
+            long fromMs = 5 * everyMs + offsetMs;
+            site.add(count, atMs -> atMs >= fromMs && atMs < fromMs + 2 * everyMs ? 30_000 : beforePpm);
+            site.reportSeldom(everyMs, apartMs);
+
+            site.runUntil(10 * everyMs);
+
+            assertThat(site.viewers).as("from %d ms", fromMs).allMatch(viewer -> viewer.blamedMs < 0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 6000, 250", "4, 6000, 1500", "4, 10000, 2500", "8, 20000, 100"})
+    void theOwnLossOfOneWhoSeldomReportsCountsByItsSecondReport(int count, long everyMs, long apartMs) {
+        for (int lossy = 0; lossy < count; lossy++) {
+            UpstreamLossTest site = new UpstreamLossTest();
+            site.add(count, atMs -> 0);
+            site.reportSeldom(everyMs, apartMs);
+            Viewer viewer = site.viewers.get(lossy);
+            viewer.lossPpm = atMs -> atMs >= 5 * everyMs ? 30_000 : 0;
+
+            site.runUntil(8 * everyMs);
+
+            assertThat(viewer.blamedMs - viewer.phaseMs).isBetween(5 * everyMs, 6 * everyMs + 500);
+        }
+    }
+
+    @Test
+    void aPromptViewerWaitsForNeighboursWhoSeldomReport() {
+        add(8, atMs -> atMs < 51_000 ? 0 : 30_000);
+        reportSeldom(10_000, 100);
+        viewers.get(0).everyMs = 1000;
+
+        runUntil(90_000);
+
+        assertThat(viewers).allMatch(viewer -> viewer.blamedMs < 0);
+    }
+
+    @Test
+    void neighboursOldReportsRaiseNobody() {
+        add(8, atMs -> 30_000);
+        reportSeldom(20_000, 100);
+        viewers.get(1).everyMs = 1000;
+
+        runUntil(102_000);
+        assertThat(LinkState.ceilingKbps(viewers.get(1).state)).isEqualTo(6000);
+        runUntil(106_000);
+        assertThat(viewers.get(1).state).isEqualTo(LinkState.of(TIER_KBPS, 0, LinkState.THIN));
+    }
+
+    @Test
+    void burstsAreSharedAlikeByPacedViewersAndOthers() {
+        add(8, atMs -> 30_000);
+        viewers.forEach(viewer -> viewer.burstPackets = 20);
+        viewers.subList(1, 8).forEach(viewer -> viewer.paced = false);
+
+        runUntil(20_000);
+
+        assertThat(viewers).allMatch(viewer -> viewer.blamedMs < 0);
+    }
+
+    @Test
+    void sharedLossIsNotTakenToAnotherChannel() {
+        add(4, atMs -> 30_000);
+
+        runUntil(10_000);
+
+        assertThat(LinkState.ceilingKbps(survey.forRequest(viewers.get(0).filter, LADDER, TIER_KBPS, nowMs)))
+                .isEqualTo(6000);
+    }
+
+    @Test
+    void aPacedViewerKeepsItsClaimThroughACutThatLosesPackets() {
+        add(1, atMs -> atMs >= 10_000 && atMs < 15_000 ? 500_000 : 0);
+        runUntil(9_500);
+
+        while (nowMs < 25_000) {
+            if (nowMs <= 15_000) {
+                survey.doubtUplink(nowMs);
+            }
+            runUntil(nowMs + 500);
+            int state = viewers.get(0).state;
+            assertThat(LinkState.showsGoal(state) && LinkState.ceilingKbps(state) < 6000)
+                    .as("content with less at %d ms", nowMs)
+                    .isFalse();
+        }
+    }
+
+    private void add(int count, LongToIntFunction lossPpm) {
+        for (int i = 0; i < count; i++) {
+            Viewer viewer = new Viewer();
+            viewer.lossPpm = lossPpm;
+            viewer.phaseMs = 75L * i;
+            viewer.filter.moved(0, TIER_KBPS, Reason.REQUESTED, 0);
+            viewers.add(viewer);
+        }
+    }
+
+    /** Every other viewer is paced. */
+    private void reportSeldom(long everyMs, long apartMs) {
+        for (int i = 0; i < viewers.size(); i++) {
+            viewers.get(i).everyMs = everyMs;
+            viewers.get(i).phaseMs = i * apartMs;
+            viewers.get(i).paced = i % 2 == 1;
+        }
+    }
+
+    private void runUntil(long untilMs) {
+        while (nowMs < untilMs) {
+            nowMs += 25;
+            viewers.stream()
+                    .filter(viewer -> nowMs % viewer.everyMs == viewer.phaseMs)
+                    .forEach(this::report);
+            if (nowMs % 500 == 0) {
+                survey.begin(nowMs);
+                viewers.forEach(viewer -> survey.count(viewer.filter, 1, TIER_KBPS));
+                viewers.forEach(this::judge);
+            }
+        }
+    }
+
+    private void report(Viewer viewer) {
+        int lossPpm = viewer.lossPpm.applyAsInt(nowMs);
+        int receivedKbps = (int) (TIER_KBPS * viewer.streamShare * (1 - lossPpm / 1e6));
+        viewer.filter.report(nowMs, nowMs, viewer.paced ? ABSENT : 50_000, receivedKbps, lossPpm, viewer.burstPackets);
+    }
+
+    private void judge(Viewer viewer) {
+        viewer.state = survey.survey(viewer.filter, 1, LADDER, TIER_KBPS);
+        boolean blamed = LinkState.lossLevel(viewer.state) > 0 || LinkState.ceilingKbps(viewer.state) < TIER_KBPS;
+        if (blamed && viewer.blamedMs < 0) {
+            viewer.blamedMs = nowMs;
+        }
+    }
+}
