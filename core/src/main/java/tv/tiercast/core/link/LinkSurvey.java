@@ -78,7 +78,8 @@ public final class LinkSurvey {
             viewer.doubtUplink(doubtedFromMs, doubtedUntilMs, fresh);
         }
         if (fresh > 0 && sharedLevel > 0) {
-            oldestMs = Math.min(oldestMs, nowMs - LinkFilter.WINDOW_MS); // the state rests on its neighbours' reports too
+            oldestMs =
+                    Math.min(oldestMs, nowMs - LinkFilter.WINDOW_MS); // the state rests on its neighbours' reports too
         }
     }
 

@@ -66,7 +66,8 @@ abstract class LossWindow extends ReportWindow {
     /** Takes the level of loss that its neighbours' fresh reports share, and the level that their last ones do. */
     final void share(int sharedLevel, int recentLevel, long nowMs) {
         set(SHARED_LEVEL, sharedLevel);
-        // A slow viewer's report of a shared loss outlives its neighbours', so only a later one is held to a lower level.
+        // A slow viewer's report of a shared loss outlives its neighbours', so only a later one is held to a lower
+        // level.
         int level = Math.max(sharedLevel, recentLevel);
         long untilMs = Math.min(cell(RECENT_UNTIL_MS), nowMs);
         if (level >= get(RECENT_LEVEL) || measuredMs(0) >= untilMs) {

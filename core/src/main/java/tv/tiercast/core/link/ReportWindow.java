@@ -146,7 +146,7 @@ abstract class ReportWindow extends PackedRow {
     }
 
     final int burstPackets(int index) {
-        return Math.max(1, (int) (cell(BURSTS) >>> index * Short.SIZE) & MAX_BURST);
+        return Math.max(1, (int) (cell(BURSTS) >>> (index * Short.SIZE)) & MAX_BURST);
     }
 
     /** The share of its packets that the viewer lost. */
