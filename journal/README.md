@@ -343,6 +343,7 @@ The bugs, by name:
 - [bug-repeated-report-is-no-sign-of-life](bug-repeated-report-is-no-sign-of-life.md): A web player that reported every second was expired.
 - [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
+- [bug-replaced-owners-mend-is-judged](bug-replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
 - [bug-restless-site-refuses-for-an-unmet-claim](bug-restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [bug-restore-drops-repeated-revocation](bug-restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
