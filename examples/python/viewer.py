@@ -55,10 +55,12 @@ class Viewer:
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
         self.agent_name, self.look_up_at = agent, now() + LOOK_UP_EVERY_S
         self.look_ups: dict[str, threading.Thread] = {}  # those under way
-        self.redirected = False  # until the agent of that name has welcomed us
+        self.redirected = False  # until an agent has welcomed us
+        self.former_name = agent  # of the agent that we write to, while a redirect's name has no address
         self.moved_to: list[tuple[str, int]] = []  # the name's addresses, while the agent's is not among them
         self.at_stand_in = False
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
+        self.asked: list[tuple[str, int]] = []  # the standbys that the last check-in went to
         self.checked_in: set[int] = set()  # the ids of those that have answered the open check-in
         self.clock_id = None
         self.welcomed_at = self.welcome_ms = self.nonce = 0
@@ -93,6 +95,8 @@ class Viewer:
             del self.look_ups[name]
             if name == self.agent_name:
                 self.follow_name()
+        if self.standbys() != self.asked:
+            self.check_in_at = 0  # a look-up has found another
         if self.moved_to and self.hello and now() - self.hello.since >= LOST_S:
             self.agent, self.moved_to = self.moved_to[0], []
         if self.clock_id is None or now() - self.welcomed_at > RESYNC_S:
@@ -136,12 +140,13 @@ class Viewer:
 
     def check_in(self):
         """Tells each standby where we are, which also keeps a NAT open for it."""
-        if self.standbys():
+        self.asked = self.standbys()
+        if self.asked:
             self.checked_in.clear()
             self.check_in_nonce, self.check_in_at = secrets.randbits(64) | 1, now() + CHECK_IN_RETRY_S
             sent_ms = self.site_us() // 1000 if self.clock_id else 0
             body = nested(1, self.ticket.claims) + fixed64(2, self.check_in_nonce) + number(3, sent_ms)
-            for standby in self.standbys():
+            for standby in self.asked:
                 self.send_to(standby, fixed64(1, self.clock_id or 0) + nested(CHECK_IN, body))
 
     def greet(self):
@@ -168,6 +173,7 @@ class Viewer:
         welcomed = welcome is not None and self.hello and welcome.get(1, 0) == self.nonce
         if welcomed:
             self.hello, self.redirected = None, False
+            self.agent_name = self.agent_name if self.agent_name in self.book else self.former_name
             if welcome.get(10):  # its epoch, so that an agent that it has replaced cannot call us back
                 self.epoch, self.at_stand_in = welcome[10], False
             self.clock_id, self.welcome_ms, self.welcomed_at = welcome.get(2, 0), welcome.get(3, 0), now()
@@ -190,7 +196,7 @@ class Viewer:
             self.stand_by_at([where] + [other.decode() for other in others], standby.get(2))
         elif nonce and nonce == self.check_in_nonce:
             self.checked_in.add(standby.get(2, 0))
-            if len(self.checked_in) >= len(self.standbys()):
+            if len(self.checked_in) >= len(self.asked):
                 self.check_in_nonce, self.check_in_at = 0, now() + CHECK_IN_EVERY_S
             if standby.get(4):  # it stands in for an agent that failed while the site was cut off
                 self.move_to(where, self.epoch, stand_in=True)
@@ -201,9 +207,10 @@ class Viewer:
         self.look_up(self.agent_name, *self.standby_names)
 
     def move_to(self, name, epoch, stand_in=False):
-        left, self.agent_name, self.moved_to, self.redirected = self.agent_name, name, [], True
+        self.former_name = self.agent_name if self.agent_name in self.book else self.former_name
+        self.agent_name, self.moved_to, self.redirected = name, [], True
         self.epoch, self.at_stand_in, self.hello = epoch, stand_in, None
-        self.stand_by_at(self.standby_names + [left], 0)  # it may come back as a standby
+        self.stand_by_at(self.standby_names + [self.former_name], 0)  # it may come back as a standby
         self.follow_name()
         self.greet()
 
@@ -225,7 +232,9 @@ class Viewer:
         self.send_to_agent(message)
 
     def send_to_agent(self, message):
-        if self.agent in self.book.get(self.agent_name, []) or not self.redirected:  # not to one that we have left
+        # A redirect's look-up gets a head start, since a Welcome from the agent that we have left would end the move.
+        found = not self.redirected or self.agent in self.book.get(self.agent_name, [])
+        if found or (self.hello and now() - self.hello.since >= LOST_S):
             self.send_to(self.agent, message)
 
     def send_to(self, agent, message):

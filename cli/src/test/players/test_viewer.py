@@ -124,10 +124,30 @@ class ExampleTest(unittest.TestCase):
         self.network.alive = {OWNER, ELSEWHERE}
         with mock.patch.object(example.socket, "getaddrinfo", side_effect=OSError(errno.EAGAIN, "no answer")):
             self.network.inbox.append(nested(example.REDIRECT, nested(1, b"third:7500") + number(2, 2)))
-            self.run_for(3)
-        self.assertEqual(self.network.recipients(example.HELLO), [])
+            self.run_for(1)
+            self.assertEqual(self.network.recipients(example.HELLO), [])
+            self.network.alive = {ELSEWHERE}
+            self.run_for(2)
         self.names["third"] = [ELSEWHERE]
         self.assertEqual(self.run_for(6)[-1], ELSEWHERE)
+
+    def test_it_returns_to_its_old_agent_if_a_redirects_name_is_never_known(self):
+        with mock.patch.object(example.socket, "getaddrinfo", side_effect=OSError(errno.EAGAIN, "no answer")):
+            self.network.inbox.append(nested(example.REDIRECT, nested(1, b"third:7500") + number(2, 2)))
+            self.run_for(5)
+            self.assertEqual(self.run_for(2)[-1:], [OWNER])
+
+    def test_it_checks_in_with_a_standby_that_is_found_after_the_others_have_answered(self):
+        found = threading.Event()
+        with mock.patch.object(example, "addresses", lambda name: found.wait() and [self.names[name.split(":")[0]][0]]):
+            self.names["second"] = [ELSEWHERE]
+            self.network.inbox.append(nested(example.STANDBY, nested(1, b"standby:7500") + fixed64(2, 2) + nested(5, b"second:7500")))
+            self.viewer.run(0.1)
+            self.network.inbox.append(nested(example.STANDBY, fixed64(2, 7) + fixed64(3, self.viewer.check_in_nonce)))
+            self.viewer.run(0.1)
+            found.set()
+            self.run_for(4)
+        self.assertIn(ELSEWHERE, self.network.recipients(example.CHECK_IN))
 
     def test_it_leaves_after_a_join_that_was_not_settled(self):
         with mock.patch.object(sys, "argv", ["viewer.py", "agent:7500", TICKET]), self.assertRaisesRegex(SystemExit, "did not settle"):

@@ -53,6 +53,8 @@ public final class Viewer {
 
     private volatile boolean stopped;
     private Address agentName;
+    /** That of the agent that it writes to, while a redirect's name has no address. */
+    private Address formerName;
     /** As the agent last named them. */
     private List<Address> standbyNames;
 
@@ -95,6 +97,7 @@ public final class Viewer {
         InetSocketAddress first = found.get(0);
         this.agents = new KnownAgents(first);
         this.agentName = agent;
+        this.formerName = agent;
         this.standbyNames = standby == null ? List.of() : List.of(standby);
         this.platform = platform;
         this.listener = new GuardedListener(listener);
@@ -103,8 +106,8 @@ public final class Viewer {
         book.note(agent, found);
         this.sleepWatch = new SleepWatch(platform, loop);
         this.session = new ViewerSession(ticket, device, new Host());
-        this.port = platform.network()
-                .bind(localAddressFor(first), loop, (from, data, length) -> session.onDatagram(data, length, nowUs()));
+        this.port =
+                platform.network().bind(localAddressFor(first), loop, (from, data, length) -> onDatagram(data, length));
         loop.execute(this::followStandbys);
         loop.execute(this::report);
         loop.every(1, SECONDS, this::report);
@@ -192,9 +195,20 @@ public final class Viewer {
         }
     }
 
-    /** While a redirect's name has no address, the agent that was left must not answer in its place. */
+    private void onDatagram(byte[] data, int length) {
+        session.onDatagram(data, length, nowUs());
+        if (!session.isMoving() && !isAgentFound()) {
+            agentName = formerName; // it has the site again
+        }
+    }
+
+    private boolean isAgentFound() {
+        return !book.addressesOf(agentName).isEmpty();
+    }
+
+    /** A redirect's look-up gets a head start, since a Welcome from the agent that was left would end the move. */
     private void sendToAgent(int length) {
-        if (!book.addressesOf(agentName).isEmpty()) {
+        if (isAgentFound() || session.hasLostAgent(nowUs())) {
             port.send(agents.agent(), buffer, length);
         }
     }
@@ -288,6 +302,7 @@ public final class Viewer {
 
         @Override
         public void onRedirect(Address next) {
+            formerName = isAgentFound() ? agentName : formerName;
             agentName = next;
             followRedirect();
             book.lookUp(next);

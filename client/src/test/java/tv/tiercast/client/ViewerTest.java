@@ -135,13 +135,24 @@ class ViewerTest {
         Address alias = new Address("alias.example", 7501);
         redirectTo(alias);
         heard.clear();
-        world.runFor(Duration.ofSeconds(3));
+        world.runFor(Duration.ofSeconds(1));
         assertThat(heard).noneMatch(FromViewer::hasHello);
+        port.close();
+        world.runFor(Duration.ofSeconds(2));
 
         names.put(alias, Address.loopback(7501).resolve());
         List<FromViewer> atStandby = listenAt(7501);
         world.runFor(Duration.ofSeconds(6));
         assertThat(atStandby).anyMatch(FromViewer::hasHello);
+    }
+
+    @Test
+    void aRedirectWhoseNameIsNeverKnownDoesNotKeepAViewerFromItsOldAgent() {
+        Viewer watcher = watcherByName(AGENT.resolve());
+        redirectTo(new Address("unknown.example", 7501));
+        world.runFor(Duration.ofSeconds(5));
+
+        world.runUntil("the change", Duration.ofSeconds(1), watcher.tune(6)::isDone);
     }
 
     @Test

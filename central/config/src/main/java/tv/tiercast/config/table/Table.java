@@ -98,13 +98,14 @@ public final class Table {
             List<String> lines = Splitter.onPattern("\\R").splitToList(record.getField(column));
             String first = BLANKS.trimFrom(lines.get(0));
             String last = BLANKS.trimFrom(lines.get(lines.size() - 1));
+            boolean spaced = header.spaced() || isSpaced(record.getFields().subList(0, column));
             boolean standAlone =
                     (first.isEmpty() || first.startsWith(separator)) && (last.isEmpty() || last.endsWith(separator));
             boolean swallows = lines.size() > 1
                     ? lines.stream().anyMatch(line -> line.contains(separator))
                             && (column == 0 || !(first + last).isEmpty())
                     : !first.isEmpty() && record.getFieldCount() < columns().size();
-            if ((standAlone && swallows) || lines.stream().skip(1).anyMatch(this::looksLikeARow)) {
+            if ((standAlone && swallows) || lines.stream().skip(1).anyMatch(line -> looksLikeARow(line, spaced))) {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
@@ -117,11 +118,11 @@ public final class Table {
 
     /**
      * Every kind of table has at least two required columns of numbers. A list of numbers in a note has spaces after its
-     * commas, which a row has only if the header does.
+     * commas, which a row has only if the header or the row above does.
      */
-    private boolean looksLikeARow(String line) {
+    private boolean looksLikeARow(String line, boolean spaced) {
         Splitter splitter = Splitter.on(header.separator());
-        List<String> cells = (header.spaced() ? splitter.trimResults() : splitter).splitToList(line);
+        List<String> cells = (spaced ? splitter.trimResults() : splitter).splitToList(line);
         return required.stream()
                         .mapToInt(columns()::indexOf)
                         .filter(column -> column < cells.size()
@@ -142,7 +143,7 @@ public final class Table {
                         .filter(name -> !columns.contains(name))
                         .toList();
                 if (missing.size() < best.missing().size()) {
-                    boolean spaced = record.getFields().stream().anyMatch(cell -> !cell.equals(trim(cell)));
+                    boolean spaced = isSpaced(record.getFields());
                     best = new Header(separator, spaced, record.getStartingLineNumber(), columns, missing);
                 }
             }
@@ -199,6 +200,10 @@ public final class Table {
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .ofCsvRecord(text);
+    }
+
+    private static boolean isSpaced(List<String> cells) {
+        return cells.stream().anyMatch(cell -> !cell.equals(trim(cell)));
     }
 
     private static String trim(String cell) {

@@ -105,7 +105,8 @@ class TableTest {
                 "0,1,',','\n1,1,',','\n",
                 "0,1,','\n",
                 "0,1,Acme,' \n1,1,Dune, '\n",
-                "0,1,'old,A\n1,1,Dune,19'\n"
+                "0,1,'old,A\n1,1,Dune,19'\n",
+                "0, 1,'Main St\n1, 2,rack 19'\n"
             })
     void dittoMarksInAnyColumnsSwallowNothing(String rows) throws IOException {
         Table table = withNotes(rows);
