@@ -9,3 +9,5 @@
 **Fix.** They are now 110 and 111. It costs nothing.
 
 **Test.** `ForwarderNoteTest` demands that no two parts of the note share a number.
+
+The two fields went when [their fix was undone](bug-new-agent-prolongs-a-claim.md). The test stays.

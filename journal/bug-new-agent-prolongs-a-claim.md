@@ -1,15 +1,19 @@
-# A change of agent prolonged a silent viewer's claim
+# A change of agent prolongs a silent viewer's claim
 
-**Found by** the project's own records.
+**Found by** the project's own records. It is open: a fix was built as `6b054fb2`, and undone.
 
 **How it showed.** Room is kept for a lowered viewer through 15 s of its silence. After a takeover it was kept for up to 5 s more, and after a lone agent's restart for 15 s more, so others were raised late.
 
 **Cause.** The count lived in the owner's memory. A standby heard of it every 5 s, and a restarted agent never.
 
-**Fix.** `LapsingClaims` follows the unmeasured viewers that the ledger marks as rationed. Each second of their count goes to the standby, or into the forwarder's note if there is none.
+**The fix that was undone.** `LapsingClaims` follows the unmeasured viewers that the ledger marks as rationed. Each second of their count goes to the standby, or into the forwarder's note if there is none.
 
 **What we weighed.** Passing on the date at which a silence began would take one message. But time in an outage is not silence, and a successor does not know when the last owner died, so it would end claims early. That is the worse error. For the same reason a carried count stops at 12 s: a viewer that comes back during the change needs time to be measured.
 
 **Cost.** In a shortage, a lone agent writes its note up to twice a second while a claimant is unmeasured. Only 256 claimants of a site are followed at once, so that a mass silence does not multiply the briefs by five.
 
-**Tests.** `LapsedClaimsTest`. Its two expected failures used a viewer without a claim, which the fix rightly ignores, so they now give it one. Their times are unchanged. `aViewerThatComesBackWhileItsAgentRestartsKeepsItsClaim` guards the other side.
+**Why it was undone.** The model tester `decision-fixes3` showed that it ended the claim of a viewer that had come back in time (`restart-ends-a-returned-viewers-claim.py`). That viewer reported every 3 s, and its agent restarted after 13 s of its silence.
+The 3 s that were left did not suffice to welcome it and learn its pace. So a premium viewer stayed on the lowest tier, and a basic one took its room, at six sites of six. Raising others up to 15 s late is the lesser harm.
+Any carried count has this fault for a viewer that is slow enough. A sound fix must also carry the viewer's pace and its last reports.
+
+**Tests.** Two in `LapsedClaimsTest`, which are expected to fail.

@@ -112,7 +112,7 @@ public final class AgentSite implements Standing {
         ownerDetector.stepBack(lane.clock().nowMs());
     }
 
-    @Override
+    /** What viewers hold. */
     public Ledger delivered() {
         return backlog.delivered();
     }

@@ -44,7 +44,7 @@ public final class Audience {
                 keyring,
                 site);
         priorities = new PriorityKeeper(sessions, queue, keyring, ladders);
-        surveyor = new Surveyor(lane, ladders, new LapsingClaims(site, keyring.members), briefs::repeat);
+        surveyor = new Surveyor(lane, ladders, briefs::repeat);
     }
 
     public ViewerMessageHandler reception() {

@@ -32,7 +32,6 @@ final class MemberFacts {
     private final Map<Long, Priority> ticketPriorities = new TreeMap<>();
     private Map<Long, Integer> silentS = new LinkedHashMap<>(0);
     private Map<Long, String> lastAgents = new LinkedHashMap<>(0);
-    private Map<Long, Integer> unmeasuredS = Map.of();
     private String unlistedAt = "";
     private long countedWallMs;
     private boolean changed;
@@ -55,22 +54,8 @@ final class MemberFacts {
 
     /** 0 unless it was silent at a recent count. */
     int silentMs(long viewer) {
-        return isCountRecent() ? 1_000 * silentS.getOrDefault(viewer, 0) : 0;
-    }
-
-    /** 0 unless its claim was running out at a recent count. */
-    int unmeasuredMs(long viewer) {
-        return isCountRecent() ? 1_000 * unmeasuredS.getOrDefault(viewer, 0) : 0;
-    }
-
-    private boolean isCountRecent() {
-        return Math.abs(wallMs.getAsLong() - countedWallMs) <= COUNT_LASTS_MS;
-    }
-
-    /** Replaces the last list. It shares the date of the silences. */
-    void noteClaimants(Map<Long, Integer> seconds) {
-        changed |= !seconds.equals(unmeasuredS);
-        unmeasuredS = seconds;
+        boolean recent = Math.abs(wallMs.getAsLong() - countedWallMs) <= COUNT_LASTS_MS;
+        return recent ? 1_000 * silentS.getOrDefault(viewer, 0) : 0;
     }
 
     /** Replaces the last count. If the note has no room for all, the first are kept. */
@@ -125,10 +110,6 @@ final class MemberFacts {
         for (int row = 0; row < Math.min(silences.getSilentCount(), silences.getSilentSCount()); row++) {
             silentS.put(silences.getSilent(row), silences.getSilentS(row));
         }
-        unmeasuredS = new LinkedHashMap<>();
-        for (int row = 0; row < Math.min(silences.getClaimantCount(), silences.getUnmeasuredSCount()); row++) {
-            unmeasuredS.put(silences.getClaimant(row), silences.getUnmeasuredS(row));
-        }
         countedWallMs = silences.getCountedWallMs();
     }
 
@@ -171,15 +152,6 @@ final class MemberFacts {
             if (roomBytes >= 0) {
                 silences.addSilent(silence.getKey())
                         .addSilentS(silence.getValue())
-                        .setCountedWallMs(countedWallMs);
-            }
-        }
-        roomBytes -= GROUP_BYTES;
-        for (Map.Entry<Long, Integer> claimant : unmeasuredS.entrySet()) {
-            roomBytes -= bytesOf(claimant.getKey(), claimant.getValue());
-            if (roomBytes >= 0) {
-                silences.addClaimant(claimant.getKey())
-                        .addUnmeasuredS(claimant.getValue())
                         .setCountedWallMs(countedWallMs);
             }
         }

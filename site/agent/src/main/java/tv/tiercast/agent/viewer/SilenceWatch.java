@@ -78,7 +78,6 @@ public final class SilenceWatch {
         if (member.endpoint() == null && member.briefedSilenceMs() == 0) {
             sessions.restartSilence(member);
             member.setBriefedSilenceMs(facts.silentMs(member.viewer));
-            LapsingClaims.carry(member, Math.max(member.filter().silentMs(), facts.unmeasuredMs(member.viewer)));
         }
         if (member.endpoint() == null && member.lastAgent == null) {
             member.lastAgent = facts.lastAgentOf(member.viewer);

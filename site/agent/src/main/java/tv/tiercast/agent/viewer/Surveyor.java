@@ -11,19 +11,17 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /** Turns a site's reports into the link states that digests and requests carry. */
 final class Surveyor {
-    /** A standby's count of a silence is behind by less than this, unless {@link LapsingClaims} follows it. */
-    private static final int BRIEF_EVERY_S = 5;
+    /** A standby's count of a silence is behind by less than this. */
+    private static final int BRIEF_EVERY_MS = 5_000;
 
     private final LinkSurvey survey = new LinkSurvey();
     private final Ladders ladders;
     private final PortLines lines;
     private final LongSupplier sleptUntilMs;
     private final Consumer<Session> briefAgain;
-    private final LapsingClaims claims;
     private long forgottenBeforeMs;
 
-    Surveyor(ViewerLane lane, Ladders ladders, LapsingClaims claims, Consumer<Session> briefAgain) {
-        this.claims = claims;
+    Surveyor(ViewerLane lane, Ladders ladders, Consumer<Session> briefAgain) {
         this.briefAgain = briefAgain;
         this.ladders = ladders;
         this.sleptUntilMs = lane.sleptUntilMs();
@@ -62,7 +60,6 @@ final class Surveyor {
         for (int slot = 0; slot < sessions.size(); slot++) {
             survey(sessions, slot, blind, digest);
         }
-        claims.onSurveyed();
         lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, digest));
         digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
     }
@@ -77,8 +74,7 @@ final class Surveyor {
         int link = ladder == null
                 ? row.isMember() ? filter.unsurveyedState() : LinkState.NONE
                 : survey.survey(filter, row.channel(), ladder, row.kbps());
-        int silentS = filter.silentMs() / 1_000;
-        int steps = claims.follow(row) ? silentS : silentS - silentS % BRIEF_EVERY_S;
+        int steps = filter.silentMs() / BRIEF_EVERY_MS;
         if (steps != row.briefedSteps()) {
             row.setBriefedSteps(steps);
             briefAgain.accept(sessions.all().get(slot));

@@ -115,7 +115,7 @@ public final class ViewerBriefs {
             session.setBriefedSilenceMs(Math.max(0, brief.getSilentMs()));
             session.lostToOwner = brief.getSilentMs() > 0;
         }
-        LapsingClaims.carry(session, brief.getUnmeasuredMs());
+        session.filter().restoreSilence(brief.getUnmeasuredMs());
         // Otherwise a move has overtaken the brief, and the filter has already seen that.
         if (session.number() == brief.getNumber()) {
             session.filter().restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
