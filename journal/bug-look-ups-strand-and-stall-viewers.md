@@ -9,7 +9,7 @@
 **Cause.** A name in a redirect or a notice was looked up once, on the viewer's only thread, and then thrown away. The session had already noted the epoch or the notice's id, so a repeat of the message was no news.
 An earlier fix had moved only the periodic look-up to a thread of its own.
 
-**Fix.** The viewer keeps names, and derives its addresses from them. `AddressBook` holds what each name last gave, looks names up on another thread, and changes nothing when that fails. All names are looked up again every 5 s.
+**Fix.** The viewer keeps names, and derives its addresses from them. `FoundNames` holds what each name last gave, looks names up on another thread, and changes nothing when that fails. All names are looked up again every 5 s.
 A standby's address is thus known before its takeover, which then needs no name server. The Python example has the same design.
 
 While a redirect's name has no address, nothing is sent to the agent that was left for 2 s. Its Welcome would otherwise end the move.

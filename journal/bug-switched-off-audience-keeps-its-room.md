@@ -14,6 +14,13 @@
 - Taking any returning member for a witness fails in the commonest case, in which last night's box is the first to be switched on. So one that asks for a channel is none.
 - The same design could serve fewer than five viewers, by stopping the clock whenever nobody is heard. The last viewer of every evening would then hold a group on the uplink all night, with no alarm, against the documented 260 s. We left that.
 
+**Two regressions,** which the model tester `site-fixes3` found.
+
+- A request was priced at its channel's top tier, even if that channel was carried. So one datagram that needed no room ended the sessions of a whole audience that was only out of reach (`needless-request-expires-an-audience.py`). Ending sessions cannot be undone, so the doubt must go the other way: a request is now priced at the least that it can add. A newcomer may thus start low beside absent viewers, until its own presence has let them expire.
+- Someone who watched for 5 s during the absence was not among the absent, and kept its room (`visitor-keeps-its-room.py`). `Absence` now notes each stop of the clock, and gives each member the time that was uncounted since it was last heard.
+
+`aRequestForAChannelThatIsCarriedEndsNoSessionAtAFullSite` and `aVisitorDuringAnAbsenceGivesItsRoomUpToo` show them.
+
 **Cost.** Such a request takes up to 3.5 s. After a real fault of the path, an audience loses its sessions if none of it is heard within 3 s of a newcomer that needs its room.
 
 **What cannot be mended.** Until somebody is heard, the agent has the same input as in a fault, so the sessions stay, under `viewers_silent`. A box that wakes and just reports again gives the same input as the end of a fault, so its neighbours get their 260 s. A restart of the agent forgets the uncounted time.

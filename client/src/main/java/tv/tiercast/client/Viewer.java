@@ -46,7 +46,7 @@ public final class Viewer {
     /** The open request, then at most one that waits for it. */
     private final List<Wish> wishes = new ArrayList<>();
 
-    private final AddressBook book;
+    private final FoundNames book;
 
     /** All that have no answer yet, even those that have not reached the loop. */
     private final Queue<Wish> owed = new ConcurrentLinkedQueue<>();
@@ -76,7 +76,7 @@ public final class Viewer {
             Ticket ticket,
             String device,
             ViewerListener listener) {
-        this(platform, agent, standby, ticket, device, listener, AddressBook::askTheSystem);
+        this(platform, agent, standby, ticket, device, listener, FoundNames::askTheSystem);
     }
 
     Viewer(
@@ -102,7 +102,7 @@ public final class Viewer {
         this.platform = platform;
         this.listener = new GuardedListener(listener);
         this.loop = platform.newLoop("viewer");
-        this.book = new AddressBook(platform, loop, resolver, this::onFound);
+        this.book = new FoundNames(platform, loop, resolver, this::onFound);
         book.note(agent, found);
         this.sleepWatch = new SleepWatch(platform, loop);
         this.session = new ViewerSession(ticket, device, new Host());

@@ -2,6 +2,8 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.runtime.Address;
@@ -86,6 +88,33 @@ class LapsedClaimsTest {
         rig.run(7_000);
 
         assertThat(link()).isEqualTo(LinkState.LAPSED);
+    }
+
+    @Test
+    @KnownBug("a new agent takes over 15 s to learn a slow viewer's pace, and counts its lone reports as silence")
+    void aViewerThatReportsEverySixSecondsKeepsItsClaimOverARestart() {
+        reportEverySixSeconds(6);
+        rig.agent.restart();
+
+        assertThat(reportEverySixSeconds(6)).doesNotContain(LinkState.LAPSED);
+    }
+
+    @Test
+    void andWithoutOne() {
+        reportEverySixSeconds(6);
+
+        assertThat(reportEverySixSeconds(6)).doesNotContain(LinkState.LAPSED);
+    }
+
+    /** Returns the viewer's state after each second. */
+    private List<Integer> reportEverySixSeconds(int times) {
+        List<Integer> states = new ArrayList<>();
+        for (int second = 0; second < 6 * times; second++) {
+            viewer.reporting = second % 6 == 0;
+            rig.run(1_000);
+            states.add(link());
+        }
+        return states;
     }
 
     private void fallSilent() {

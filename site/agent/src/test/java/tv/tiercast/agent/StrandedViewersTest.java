@@ -121,6 +121,35 @@ class StrandedViewersTest {
         assertThat(rig.holdings).hasSize(6);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 6})
+    void aRequestForAChannelThatIsCarriedEndsNoSessionAtAFullSite(long asker) {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(280_000);
+
+        Player next = asker == 1 ? viewer : rig.player(asker);
+        next.ask(5);
+        rig.run(10_000);
+
+        assertThat(rig.holdings).containsKeys(1L, 2L, 3L, 4L, 5L);
+    }
+
+    @Test
+    void aVisitorDuringAnAbsenceGivesItsRoomUpToo() {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(25_000);
+        Player visitor = rig.watching(8, 5);
+        rig.run(5_000);
+        visitor.reporting = false;
+        rig.run(295_000);
+
+        Player next = rig.player(6);
+        next.ask(6);
+
+        assertThat(next.outcome(5_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(rig.holdings).containsOnlyKeys(6L);
+    }
+
     @Test
     void aJoinTakesNoRoomFromAnAudienceOfWhichOneShowsThatItWasOutOfReach() {
         List<Player> audience = fillTheSite();

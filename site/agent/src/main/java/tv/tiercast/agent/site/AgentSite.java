@@ -112,7 +112,7 @@ public final class AgentSite implements Standing {
         ownerDetector.stepBack(lane.clock().nowMs());
     }
 
-    /** What viewers hold. */
+    @Override
     public Ledger delivered() {
         return backlog.delivered();
     }

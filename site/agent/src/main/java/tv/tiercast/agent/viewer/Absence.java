@@ -1,6 +1,9 @@
 package tv.tiercast.agent.viewer;
 
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A time in which an agent heard none of its many viewers, and so counted nobody's silence. Either it was out of their
@@ -14,6 +17,9 @@ final class Absence {
     private final long beganMs;
     private final long firstSilentAtRunningMs;
     private final long lastHeardAtRunningMs;
+    /** For each time that the clock was stopped: by when the silent were last heard, and what was uncounted before. */
+    private final NavigableMap<Long, Long> stops = new TreeMap<>();
+
     private long uncountedMs;
     private long inReachMs;
 
@@ -28,13 +34,17 @@ final class Absence {
         inReachMs += inReach ? periodMs : 0;
     }
 
-    /** Nobody is heard, or nobody any more. */
-    void goOn() {
+    /** Nobody has been heard since that time. */
+    void goOn(long sinceRunningMs) {
         inReachMs = 0;
+        stops.putIfAbsent(sinceRunningMs, uncountedMs);
     }
 
-    long uncountedMs() {
-        return uncountedMs;
+    /** How much of this member's silence has not counted. A visitor's began later than the others'. */
+    long uncountedMs(Session session) {
+        Map.Entry<Long, Long> stop =
+                isStillAway(session) ? stops.firstEntry() : stops.ceilingEntry(session.heardAtRunningMs());
+        return stop == null || !session.isMember() ? 0 : uncountedMs - stop.getValue();
     }
 
     /** Whether somebody has been heard since. */
@@ -58,7 +68,7 @@ final class Absence {
                 || (allHadTimeToReturn() && sessions.stream().anyMatch(this::wentOn));
     }
 
-    boolean isStillAway(Session session) {
+    private boolean isStillAway(Session session) {
         return session.isMember() && (session.lastAgent != null || session.heardAtRunningMs() <= lastHeardAtRunningMs);
     }
 

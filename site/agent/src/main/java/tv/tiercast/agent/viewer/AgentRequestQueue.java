@@ -104,15 +104,19 @@ final class AgentRequestQueue {
         return ask.pending().build();
     }
 
-    /** The most that the unsettled requests can add to the load; 0 unless a join or a change of channel waits. */
-    long mostKbpsAsked(Ladders ladders) {
+    /** The least that the unsettled requests must add to the load; 0 unless a join or a change of channel waits. */
+    long leastKbpsAsked(Ladders ladders) {
         List<PendingRequest> asks = new ArrayList<>();
         waiting.forEach(asks::add);
         asks.removeIf(ask -> ask.settled || ask.isOurs() || ask.isLeave());
         return asks.isEmpty()
                 ? 0
                 : Stream.concat(asks.stream(), underWay.stream())
-                        .mapToLong(ask -> ladders.topKbps(ask.channel))
+                        .mapToInt(ask -> ask.channel)
+                        .distinct()
+                        .filter(channel -> ladders.floorKbps(channel) > 0
+                                && site.delivered().groups().first(channel) == Ledger.NONE)
+                        .mapToLong(ladders::floorKbps)
                         .sum();
     }
 

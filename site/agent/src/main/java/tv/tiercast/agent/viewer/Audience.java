@@ -159,9 +159,9 @@ public final class Audience {
         queue.repeatUnderWay(nowMs);
     }
 
-    /** Moves requests along. Those that may need the room of absent viewers wait until these have returned or expired. */
+    /** Moves requests along. Those that need the room of absent viewers wait until these have returned or expired. */
     public void advance(long freeKbps, long nowMs) {
-        boolean needsRoom = silence.sparesAbsentViewers() && queue.mostKbpsAsked(ladders) > Math.max(0, freeKbps);
+        boolean needsRoom = silence.sparesAbsentViewers() && queue.leastKbpsAsked(ladders) > Math.max(0, freeKbps);
         if (needsRoom && queue.isOpen(nowMs) && silence.giveUpAbsentViewers()) {
             expireAfter(0, nowMs);
         }

@@ -60,9 +60,9 @@ public final class Ladders {
     }
 
     /** 0 for an unknown channel. */
-    int topKbps(int channel) {
+    int floorKbps(int channel) {
         int[] ladder = of(channel);
-        return ladder == null ? 0 : IntStream.of(ladder).max().orElse(0);
+        return ladder == null ? 0 : IntStream.of(ladder).min().orElse(0);
     }
 
     /** The rates that a member's link filter steps through, which leave out those that its device must skip. */

@@ -120,8 +120,8 @@ public final class SilenceWatch {
                 if (absence == null || (absence.hasEnded() && fellSilentLast(Long.MIN_VALUE) >= MANY)) {
                     absence = beginAbsence(siteMs);
                 }
-                absence.goOn();
                 absentSinceMs = nowMs - SILENT_AFTER_MS;
+                absence.goOn(absentSinceMs);
             }
         }
         return elapsedMs;
@@ -138,8 +138,8 @@ public final class SilenceWatch {
             return false;
         }
         for (Session session : sessions.all()) {
-            if (absence.isStillAway(session) && !cannotFindUs(session)) {
-                sessions.lengthenSilence(session, absence.uncountedMs());
+            if (!cannotFindUs(session)) {
+                sessions.lengthenSilence(session, absence.uncountedMs(session));
             }
         }
         absence = null;

@@ -18,7 +18,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 
 /** The addresses that names last had. A look-up may block for seconds, so it runs apart, and one that fails changes nothing. */
-final class AddressBook {
+final class FoundNames {
     private final Platform platform;
     private final Loop loop;
     private final Function<Address, List<InetSocketAddress>> resolver;
@@ -28,7 +28,7 @@ final class AddressBook {
     private @Nullable Loop lookUps;
 
     /** @param resolver gives all the addresses of a name, and none if it is not known */
-    AddressBook(
+    FoundNames(
             Platform platform,
             Loop loop,
             Function<Address, List<InetSocketAddress>> resolver,
