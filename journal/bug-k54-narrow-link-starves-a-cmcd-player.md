@@ -1,5 +1,7 @@
 # A CMCD player on a link a little too narrow was lowered only once it starved
 
+**This bug is open again.** The fix below [lowered healthy players, and was undone](bug-shaka-that-catches-up-is-lowered.md). `CmcdTest.aPlayerOnALinkALittleTooNarrowIsLoweredBeforeItStarves` is again expected to fail. The rest is the record of that attempt.
+
 **Found by** the project's own records.
 
 **How it showed.** A player kept its track of 4,300 kbit/s on a link of 3,870. Its buffer ran down for half a minute, and it kept its tier until under 0.5 s was left.

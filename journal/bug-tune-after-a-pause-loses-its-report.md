@@ -1,5 +1,7 @@
 # A tune after a pause loses the bandwidth that it carries
 
+**The cap below broke the 5 s rule, and was undone**, with its test. [The tester's own proposal took its place](bug-old-tune-decides-the-tier.md), and that entry says what is still open. The rest is the record of the first attempt.
+
 **Found by** the model tester `tester-player-fixes`. It came with the dating of undated reports, and 0.4.0 does not have it.
 
 **How it shows.** A player left, stayed 6 s in a menu, and tuned on the same connection with `bandwidth_kbps` 2800. It was admitted at 7,800 kbit/s.

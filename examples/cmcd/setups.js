@@ -21,7 +21,7 @@ function hlsCmcdConfig(target) {
 
 /** dash.js sends only the keys that are listed, and has `mtp` only in the event for a response. */
 function reportFromDash(player, target) {
-  const enabledKeys = ["mtp", "br", "bl", "bs", "ot", "pr", "sta", "su", "ts", "ttlb"];
+  const enabledKeys = ["mtp", "br", "bl", "bs", "ot", "sta", "su", "ts", "ttlb"];
   const eventTargets = [{ enabled: true, url: target, events: ["rr"], enabledKeys }];
   player.updateSettings({ streaming: { cmcd: { version: 2, eventTargets } } });
   player.addRequestInterceptor(async request => {
@@ -40,7 +40,7 @@ function reportFromShaka(player, target) {
     if (bytesDownloaded < 2 * player.getConfiguration().abr.advanced.minTotalBytes) return; // still its default
     const bufferS = (player.getBufferedInfo().total.at(-1)?.end ?? 0) - player.getMediaElement().currentTime;
     const body = `mtp=${Math.round(estimatedBandwidth / 1000)},br=${Math.round(streamBandwidth / 1000)}`
-      + `,bl=${Math.max(0, Math.round(bufferS * 1000))},pr=${player.getMediaElement().playbackRate}`;
+      + `,bl=${Math.max(0, Math.round(bufferS * 1000))}`;
     fetch(target, { method: "POST", body }).catch(() => {}); // the next segment brings another
   });
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -395,25 +396,59 @@ class WebPlayersTest {
         site.await(cluster -> LinkState.isFresh(cluster.measurements.link(1)));
     }
 
-    /** An unmeasured viewer has no ceiling on a new channel, and is not raised on its own. */
     @Test
-    void aTuneThatMayBeOldIsCappedByItsBandwidthAndRaisesNobody() throws Exception {
-        HttpClient watchers = client;
-        settled("/v1/tune", TUNE);
+    void aTuneThatWasHeldUpIsPlacedWithoutItsBandwidth() throws Exception {
+        URI agent = URI.create(origin);
+        String body = json("{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}");
+        try (Socket player = new Socket(agent.getHost(), agent.getPort())) {
+            String head = "POST /v1/tune HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer " + ticket
+                    + "\r\nContent-Length: " + body.length() + "\r\n\r\n";
+            player.getOutputStream().write((head + body.substring(0, body.length() - 1)).getBytes(UTF_8));
+            Thread.sleep(5_500);
+            player.getOutputStream().write('}');
+
+            site.await(cluster -> !cluster.settled.isEmpty());
+        }
+        site.script(cluster -> assertThat(cluster.settled.get(0).getLink()).isEqualTo(LinkState.NONE));
+    }
+
+    @Test
+    void aTuneFromAMenuIsMeasured() throws Exception {
+        watchAndReport();
+        settled("/v1/leave", "{}");
+        HttpClient leaver = client;
         client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         ticket = site.ticket(2);
         call("/v1/assignment", null);
         Thread.sleep(4_500);
 
-        settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}");
-        client = watchers;
+        expectAMeasuredTune();
+        client = leaver;
         ticket = site.ticket(1);
-        settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 50000}");
+        expectAMeasuredTune();
+    }
 
-        site.script(cluster -> {
-            assertThat(LinkState.ceilingKbps(cluster.settled.get(1).getLink())).isBetween(2_000, 2_800);
-            assertThat(cluster.settled.get(2).getLink()).isEqualTo(LinkState.NONE);
-        });
+    @Test
+    @KnownBug("an undated tune on a connection that has been idle may be as old as the silence, so its bandwidth is dropped")
+    void aTuneOfAWatcherThatHasStoppedReportingIsMeasured() throws Exception {
+        watchAndReport();
+        Thread.sleep(4_500);
+
+        expectAMeasuredTune();
+    }
+
+    /** It reports often enough to keep its connection. */
+    private void watchAndReport() {
+        settled("/v1/tune", TUNE);
+        for (int i = 0; i < 3; i++) {
+            call("/v1/report", "{'bandwidth_kbps': 2800}");
+        }
+    }
+
+    private void expectAMeasuredTune() {
+        Reply reply = call("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}");
+        assertThat(reply.body.has("outcome")).isTrue();
+        assertThat(reply.body.path("unmeasured").asText()).isEmpty();
     }
 
     @Test

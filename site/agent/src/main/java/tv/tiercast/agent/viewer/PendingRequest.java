@@ -17,9 +17,6 @@ final class PendingRequest {
     final Priority priority;
     final long arrivedMs;
 
-    /** See {@link RequestHistory#capKbps}. */
-    int capKbps = -1;
-
     long seq;
     long sentMs;
     boolean toldPending;
@@ -60,7 +57,6 @@ final class PendingRequest {
                 .build();
         PendingRequest repeat = new PendingRequest(session, request, priority, arrivedMs);
         repeat.toldPending = toldPending;
-        repeat.capKbps = capKbps;
         return repeat;
     }
 

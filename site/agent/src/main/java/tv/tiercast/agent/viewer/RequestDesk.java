@@ -65,7 +65,6 @@ final class RequestDesk {
         PendingRequest ask =
                 new PendingRequest(session, request, requireNonNullElse(priority, ticket.priority()), nowMs);
         session.requests.newestId = ask.id;
-        ask.capKbps = session.requests.capKbps(ask.id);
         sessions.open(session.viewer); // room may have come free since its Hello
         if (ask.isLeave()) {
             queue.add(ask);

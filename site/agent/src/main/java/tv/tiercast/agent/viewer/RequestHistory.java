@@ -43,19 +43,6 @@ final class RequestHistory {
     /** What each answer's request was for. */
     private int[] wishes = NO_WISHES;
 
-    private long cappedId;
-    private int capKbps;
-
-    void cap(long id, int bandwidthKbps) {
-        cappedId = id;
-        capKbps = bandwidthKbps;
-    }
-
-    /** The bandwidth that came with a request, for when it has no fresh measurement; negative if none did. */
-    int capKbps(long id) {
-        return id != 0 && id == cappedId ? capKbps : -1;
-    }
-
     boolean idle() {
         return underWay == null && waiting == null && inherited == null;
     }

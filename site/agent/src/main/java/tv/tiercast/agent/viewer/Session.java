@@ -23,7 +23,6 @@ public final class Session extends SessionRow {
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;
-    private @Nullable BufferTrend buffer;
 
     /** That of the endpoint that it last moved from; 0 if none. */
     long formerFingerprint;
@@ -84,11 +83,6 @@ public final class Session extends SessionRow {
     public ReportPace undatedPace() {
         undatedPace = undatedPace != null ? undatedPace : new ReportPace();
         return undatedPace;
-    }
-
-    /** The request with this id says that the link carries so much, which may be too old to count as a measurement. */
-    public void capRequest(long id, int bandwidthKbps) {
-        requests.cap(id, bandwidthKbps);
     }
 
     /** Whether it should read the site's clock again. */
@@ -186,8 +180,7 @@ public final class Session extends SessionRow {
                         .filter(rate -> rate < kbps())
                         .boxed()
                         .toList();
-        buffer = buffer != null ? buffer : new BufferTrend();
-        return new TierInUse(kbps(), lowerKbps, nowMs - raisedMs, buffer);
+        return new TierInUse(kbps(), lowerKbps, nowMs - raisedMs);
     }
 
     Assignment assignment() {

@@ -117,10 +117,6 @@ final class Surveyor {
             int link = ask.channel == session.channel()
                     ? survey.forRepeatedChannel(session.filter(), ladder, session.kbps(), nowMs)
                     : survey.forRequest(session.filter(), ladder, session.kbps(), nowMs);
-            // Unmeasured, it would have no ceiling on a new channel, so a figure of unknown age can only lower it.
-            if (link == LinkState.NONE && ask.capKbps >= 0 && ask.channel != session.channel()) {
-                link = LinkState.of(Math.max(ladder[0], (int) (ask.capKbps / LinkFilter.HEADROOM)), 0, LinkState.THIN);
-            }
             request.setLink(lines.forRequest(ask, link, nowMs))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));
         }

@@ -1,7 +1,6 @@
 package tv.tiercast.agent.web;
 
 import com.google.common.base.Splitter;
-import com.google.common.primitives.Doubles;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +95,7 @@ final class Cmcd {
         }
         return ageMs >= MAX_AGE_MS
                 ? misdated(ageMs, "ago")
-                : new Throughput(
-                        (int) kbps, number(record, "br"), number(record, "bl"), stalled, isHurrying(record), ageMs);
+                : new Throughput((int) kbps, number(record, "br"), number(record, "bl"), stalled, ageMs);
     }
 
     private static Unmeasured misdated(long offMs, String way) {
@@ -109,11 +107,6 @@ final class Cmcd {
     private static long madeMs(Map<String, String> record) {
         long stampMs = number(record, "ts");
         return stampMs == UNKNOWN ? UNKNOWN : stampMs + Math.max(0, number(record, "ttlb"));
-    }
-
-    private static boolean isHurrying(Map<String, String> record) {
-        Double rate = Doubles.tryParse(record.getOrDefault("pr", "1"));
-        return rate != null && rate > 1;
     }
 
     private static boolean isSet(Map<String, String> record, String flag) {

@@ -10,10 +10,8 @@ import tv.tiercast.protocol.viewer.Report;
  * @param trackKbps the rate of the track that it fetches, which need not be its tier; not positive if unknown
  * @param bufferMs negative if unknown
  * @param stalled the buffer has run dry since the last report
- * @param hurrying it plays faster than real time, to catch up
  */
-record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, boolean hurrying, long ageMs)
-        implements Cmcd.Finding {
+record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long ageMs) implements Cmcd.Finding {
     /** A throughput within these shares of the track's rate is what a paced stream shows on any link that carries it. */
     private static final double LEAST_PACED_SHARE = 0.8;
 
@@ -32,9 +30,6 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, bool
 
     private static final int MOST_SOUND_KBPS = 400;
 
-    /** What a tier that was read from a manifest usually costs, for each kbit/s of its track. */
-    private static final double USUAL_OVERHEAD = 1.045;
-
     /** As a report of what was received if the stream may be paced, and else of what the link could carry. */
     Report reportOn(TierInUse tier) {
         boolean starved = stalled || (bufferMs >= 0 && bufferMs < LEAST_EDGE_BUFFER_MS);
@@ -44,49 +39,20 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, bool
         boolean paced = !starved && share <= MOST_PACED_SHARE && (atEdge || share >= LEAST_PACED_SHARE);
         Report.Builder report = Report.newBuilder();
         // One that keeps to a lower tier's track has failed its own, and will never show that by loss or by starving.
-        int limitKbps = paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS ? lowerTierFetched(tier) : 0;
-        if (drains(tier, paced && share < 1) && limitKbps == 0) {
-            // In a quiet scene the throughput says too little, so it goes down by one tier at a time.
-            int nextKbps = tier.lowerKbps().isEmpty()
-                    ? 0
-                    : tier.lowerKbps().get(tier.lowerKbps().size() - 1);
-            limitKbps = Math.min(tier.kbps(), Math.max(kbps, nextKbps));
-        }
-        if (limitKbps > 0) {
-            return report.setBandwidthKbps(limitKbps).build();
+        int fetchedKbps = paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS ? lowerTierFetched(tier) : 0;
+        if (fetchedKbps > 0) {
+            return report.setBandwidthKbps(fetchedKbps).build();
         }
         return (paced ? report.setReceivedKbps(kbps) : report.setBandwidthKbps(kbps)).build();
     }
 
-    /** A paced stream on a wide link comes as fast as it is played. On a link that is a little too narrow it does not. */
-    private boolean drains(TierInUse tier, boolean belowTrack) {
-        if (!belowTrack || hurrying || bufferMs < 0) {
-            tier.buffer().reset();
-            return false;
-        }
-        return tier.buffer().drains(bufferMs, tier.kbps(), tier.heldMs());
-    }
-
-    /** The tier that has just the track's rate, or else the highest that it may belong to; 0 for the viewer's own. */
+    /** The highest lower tier that the track may belong to; 0 if it may be the viewer's own tier's. */
     private int lowerTierFetched(TierInUse tier) {
-        if (isExactly(tier.kbps())) {
-            return 0;
-        }
-        for (int i = tier.lowerKbps().size() - 1; i >= 0; i--) {
-            if (isExactly(tier.lowerKbps().get(i))) {
-                return tier.lowerKbps().get(i);
-            }
-        }
         int found = 0;
         for (int lowerKbps : tier.lowerKbps()) {
             found = trackKbps <= lowerKbps && (found == 0 || !isTooLowFor(lowerKbps)) ? lowerKbps : found;
         }
         return isTooLowFor(tier.kbps()) ? found : 0;
-    }
-
-    /** A tier's rate is rounded up, and a player may round its track's either way. */
-    private boolean isExactly(int tierKbps) {
-        return trackKbps == tierKbps || Math.abs(tierKbps - trackKbps * USUAL_OVERHEAD) <= 2;
     }
 
     private boolean isTooLowFor(int tierKbps) {

@@ -212,23 +212,11 @@ final class WebProtocolAdapter {
         FromViewer message = translate(visit, call, tier, reception.clockId(session), nowUs)
                 .setHeldNumber(heldNumber)
                 .build();
-        capIfUndated(session, call, message.getRequest());
         if (!reception.onMessage(session, credential, message, mailbox, nowUs / 1_000)) {
             throw new Rejection(CONFLICT, "the call is dated on another clock, or ahead of this one; read it again");
         }
         if (session.isOutOfStep()) {
             visit.channel.eventLoop().execute(visit.visitor::onOutOfStep);
-        }
-    }
-
-    /** A tune after a silence may be old for all that its connection shows, though it hardly ever is. */
-    private static void capIfUndated(Session session, Call call, Request request) {
-        Call.Reading reading = call.reading();
-        if (reading != null
-                && call.hasUndatedReading()
-                && reading.ageMs() <= LinkFilter.WINDOW_MS
-                && request.getReport().hasBandwidthKbps()) {
-            session.capRequest(request.getId(), request.getReport().getBandwidthKbps());
         }
     }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tv.tiercast.agent.viewer.BufferTrend;
 import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.testing.KnownBug;
@@ -77,7 +76,7 @@ class CmcdTest {
         assertThat(Cmcd.read(List.of(), event, NOW_MS)).asString().contains("6000 ms ago");
         assertThat(Cmcd.read(List.of(), event, NOW_MS - 60_000)).asString().contains("ahead");
         assertThat(Cmcd.read(List.of(), event + ",ttlb=5800", NOW_MS))
-                .isEqualTo(new Throughput(900, -1, -1, false, false, 200));
+                .isEqualTo(new Throughput(900, -1, -1, false, 200));
     }
 
     @ParameterizedTest
@@ -94,7 +93,7 @@ class CmcdTest {
                 cen="x",e=ce,ts=1799147359500,v=2
                 """;
 
-        assertThat(Cmcd.read(List.of(), batch, NOW_MS)).isEqualTo(new Throughput(25_400, -1, 800, false, false, 2_500));
+        assertThat(Cmcd.read(List.of(), batch, NOW_MS)).isEqualTo(new Throughput(25_400, -1, 800, false, 2_500));
     }
 
     /** The viewer is on a tier of 4,500 kbit/s. */
@@ -138,28 +137,30 @@ class CmcdTest {
     void aTrackIsNotTakenForThatOfACloseTierBelowItsOwn() {
         Throughput own = (Throughput) read("mtp=6000,br=6000,bl=3000");
 
-        assertThat(own.reportOn(tier(6_270, List.of(4_703, 6_061), 60_000)).hasBandwidthKbps())
+        assertThat(own.reportOn(new TierInUse(6_270, List.of(4_703, 6_061), 60_000)).hasBandwidthKbps())
                 .isFalse();
-        assertThat(own.reportOn(tier(8_151, List.of(4_703, 6_061, 6_270), 60_000))
+        assertThat(own.reportOn(new TierInUse(8_151, List.of(4_703, 6_061, 6_270), 60_000))
                         .getBandwidthKbps())
                 .isEqualTo(6_270);
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "365, 145, 365, 730, 365",
-        "730, 365, 730, 1100, 730",
-        "365, 365, 730, 2000, 365",
-        "2000, 1200, 2000, 2400, 2000",
-        "2000, 1254, 2090, 2508, 2090",
-        "2000, 1254, 2000, 2090, 0",
-        "6000, 4837, 6195, 6404, 0"
-    })
-    void aTrackWithJustATiersRateIsThatTiers(int track, int low, int middle, int own, int expectedKbps) {
+    @CsvSource({"2000, 1254, 2000, 2090", "6000, 4837, 6195, 6404"})
+    void norForThatOfALowerTierWithAboutItsRate(int track, int low, int middle, int own) {
         Throughput call = (Throughput) read("mtp=" + track + ",br=" + track + ",bl=3000");
 
-        assertThat(call.reportOn(tier(own, List.of(low, middle), 60_000)).getBandwidthKbps())
-                .isEqualTo(expectedKbps);
+        assertThat(call.reportOn(new TierInUse(own, List.of(low, middle), 60_000)).hasBandwidthKbps())
+                .isFalse();
+    }
+
+    /** The tracks have 384, 512, 768 and 1,024 kbit/s, and each tier also counts 256 of sound. */
+    @ParameterizedTest
+    @CsvSource({"1024, 1338, 1071", "768, 1071, 803"})
+    void aTiersOwnTrackMayHaveTheRateOfTheNextTrackWithItsSound(int track, int own, int next) {
+        Throughput call = (Throughput) read("mtp=" + track + ",br=" + track + ",bl=3000");
+
+        assertThat(call.reportOn(new TierInUse(own, List.of(669, next), 60_000)).hasBandwidthKbps())
+                .isFalse();
     }
 
     /** The track of 2,000 kbit/s is the lower tier's, with 128 of sound. With 400, it could be that of the viewer's own. */
@@ -168,22 +169,17 @@ class CmcdTest {
     void aTrackWithSeparateSoundIsToldFromACloseTierAbove() {
         Throughput call = (Throughput) read("mtp=2000,br=2000,bl=3000");
 
-        assertThat(call.reportOn(tier(2_433, List.of(2_224), 60_000)).getBandwidthKbps())
+        assertThat(call.reportOn(new TierInUse(2_433, List.of(2_224), 60_000)).getBandwidthKbps())
                 .isEqualTo(2_224);
     }
 
     /** Its link carries nine tenths of its track, so its buffer shrinks by a tenth of a second each second. */
     @Test
+    @KnownBug("each call is also that of a paced stream on a wide link, so the player is lowered only once it starves")
     void aPlayerOnALinkALittleTooNarrowIsLoweredBeforeItStarves() {
-        assertThat(play("mtp=3870", 1_000, 31, atMs -> 4_000 - atMs / 10))
-                .endsWith(3_870, 3_870, 3_870, 3_870, 3_870, 3_870);
-        assertThat(play("mtp=3870", 1_000, 41, atMs -> 7_000 - atMs / 10 - atMs % 2_000))
-                .endsWith(3_870, 3_870, 3_870, 3_870, 3_870, 3_870);
-    }
-
-    @Test
-    void aQuietSceneCostsSuchAPlayerOnlyOneTier() {
-        assertThat(play("mtp=300", 1_000, 31, atMs -> 4_000 - atMs / 10)).endsWith(3_000);
+        assertThat(IntStream.iterate(4_000, bufferMs -> bufferMs >= 1_000, bufferMs -> bufferMs - 100))
+                .map(bufferMs -> ((Throughput) read("mtp=3870,br=4300,bl=" + bufferMs)).reportOn(topTier(60_000)))
+                .anyMatch(Report::hasBandwidthKbps);
     }
 
     @Test
@@ -206,23 +202,31 @@ class CmcdTest {
                 .containsOnly(0);
     }
 
+    /** Shaka plays a tenth faster after a pause, and need not say so. */
+    @Test
+    void norDoesCatchingUpWithoutSayingSo() {
+        assertThat(play("mtp=3870", 1_000, 45, atMs -> Math.max(2_000, 4_900 - atMs / 10)))
+                .containsOnly(0);
+    }
+
+    @Test
+    void norDoesASeekWhileReportsBeatAgainstTheSegments() {
+        assertThat(play("mtp=3870", 1_020, 48, atMs -> (atMs < 22_000 ? 4_900 : 3_000) - atMs % 2_000))
+                .containsOnly(0);
+    }
+
     /** The bandwidth that each call of a player on its own track reports; 0 for none. */
     private static List<Integer> play(String keys, int everyMs, int calls, IntUnaryOperator bufferMs) {
-        BufferTrend trend = new BufferTrend();
         return IntStream.range(0, calls)
                 .map(i -> i * everyMs)
                 .mapToObj(atMs -> ((Throughput) read(keys + ",br=4300,bl=" + bufferMs.applyAsInt(atMs) / 100 * 100))
-                        .reportOn(new TierInUse(4_500, List.of(800, 2_000, 3_000), 60_000 + atMs, trend))
+                        .reportOn(topTier(60_000 + atMs))
                         .getBandwidthKbps())
                 .toList();
     }
 
     private static TierInUse topTier(long heldMs) {
-        return tier(4_500, List.of(800, 2_000, 3_000), heldMs);
-    }
-
-    private static TierInUse tier(int kbps, List<Integer> lowerKbps, long heldMs) {
-        return new TierInUse(kbps, lowerKbps, heldMs, new BufferTrend());
+        return new TierInUse(4_500, List.of(800, 2_000, 3_000), heldMs);
     }
 
     private static Cmcd.Finding read(String headers) {
