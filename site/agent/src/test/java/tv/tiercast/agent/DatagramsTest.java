@@ -277,7 +277,10 @@ class DatagramsTest {
         rig.run(600_000);
         rig.homeLoop.execute(() -> viewer.session.onWake(rig.homeLoop.nowNanos() / 1_000));
 
-        assertThat(answerToRetries(admission, 5)).isEqualTo(admission);
+        retry(admission, 5);
+        rig.run(1_000);
+        assertThat(viewer.answers).extracting(Answer::getOutcome).doesNotContain(REFUSED);
+        assertThat(answerToRetry(admission, 5)).isEqualTo(admission);
         assertThat(answerToRetries(admission, 6).getOutcome()).isEqualTo(REFUSED);
         assertThat(rig.holdings).doesNotContainKey(1L);
     }
@@ -334,13 +337,13 @@ class DatagramsTest {
         return Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
     }
 
-    /** Repeats a settled request, once the viewer has the present agent's clock. */
     /** The agent may meet the first retry of a very old request with a call for a Hello. */
     private Answer answerToRetries(Answer first, int channel) {
         retry(first, channel);
         return answerToRetry(first, channel);
     }
 
+    /** Repeats a settled request, once the viewer has the present agent's clock. */
     private Answer answerToRetry(Answer first, int channel) {
         retry(first, channel);
         rig.await("an answer", 1_000, () -> !viewer.answers.isEmpty());

@@ -429,7 +429,8 @@ class WebPlayersTest {
     }
 
     @Test
-    @KnownBug("an undated tune on a connection that has been idle may be as old as the silence, so its bandwidth is dropped")
+    @KnownBug(
+            "an undated tune on a connection that has been idle may be as old as the silence, so its bandwidth is dropped")
     void aTuneOfAWatcherThatHasStoppedReportingIsMeasured() throws Exception {
         watchAndReport();
         Thread.sleep(4_500);

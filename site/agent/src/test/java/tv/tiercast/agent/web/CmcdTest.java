@@ -137,7 +137,8 @@ class CmcdTest {
     void aTrackIsNotTakenForThatOfACloseTierBelowItsOwn() {
         Throughput own = (Throughput) read("mtp=6000,br=6000,bl=3000");
 
-        assertThat(own.reportOn(new TierInUse(6_270, List.of(4_703, 6_061), 60_000)).hasBandwidthKbps())
+        assertThat(own.reportOn(new TierInUse(6_270, List.of(4_703, 6_061), 60_000))
+                        .hasBandwidthKbps())
                 .isFalse();
         assertThat(own.reportOn(new TierInUse(8_151, List.of(4_703, 6_061, 6_270), 60_000))
                         .getBandwidthKbps())
@@ -149,7 +150,8 @@ class CmcdTest {
     void norForThatOfALowerTierWithAboutItsRate(int track, int low, int middle, int own) {
         Throughput call = (Throughput) read("mtp=" + track + ",br=" + track + ",bl=3000");
 
-        assertThat(call.reportOn(new TierInUse(own, List.of(low, middle), 60_000)).hasBandwidthKbps())
+        assertThat(call.reportOn(new TierInUse(own, List.of(low, middle), 60_000))
+                        .hasBandwidthKbps())
                 .isFalse();
     }
 
