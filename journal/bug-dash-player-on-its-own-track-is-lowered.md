@@ -12,3 +12,4 @@ Lowering a healthy player again and again is worse than spending up to about 400
 **Cost.** A player on a lower track again keeps its tier where the two are under about 400 kbit/s apart. A real fix needs each tier's track in the catalog.
 
 **Test.** `CmcdTest.aTiersOwnTrackMayHaveTheRateOfTheNextTrackWithItsSound` failed before.
+The tester's script passes on a real cluster.

@@ -16,3 +16,4 @@ The old bug is the lesser one. It only delays the lowering of a player that does
 **Cost.** A player that keeps its track on a link a little too narrow is again lowered only once it starves.
 
 **Tests.** `CmcdTest.norDoesCatchingUpWithoutSayingSo` and `norDoesASeekWhileReportsBeatAgainstTheSegments` both failed before.
+On a real cluster the tester's script passes, and none of its nine scripted players is lowered, the two on a narrow link included. Real Shaka showed the bug only in some runs, so the scripted players are the better proof.
