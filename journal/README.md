@@ -150,6 +150,7 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 - [joining-catalogs](joining-catalogs.md): What sites hand back, in any order.
 - [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
+- [shared-loss-is-an-amount](shared-loss-is-an-amount.md): Shared loss is an amount.
 - [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Stricter checks that were not in use.
 - [testing-the-fixes](testing-the-fixes.md): What testing the fixes found.
 - [two-seeds-left-open](two-seeds-left-open.md): Three seeds that were left open.
@@ -289,7 +290,7 @@ The bugs, by name:
 - [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [bug-name-of-two-agents-strands-viewers](bug-name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
 - [bug-nat-hides-the-new-owner](bug-nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
-- [bug-new-agent-prolongs-a-claim](bug-new-agent-prolongs-a-claim.md): A change of agent prolonged a silent viewer's claim.
+- [bug-new-agent-prolongs-a-claim](bug-new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
 - [bug-new-key-ticket-is-not-genuine](bug-new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
 - [bug-new-port-is-unguarded](bug-new-port-is-unguarded.md): A new port was unguarded until the next survey.
 - [bug-odd-address-kills-every-controller](bug-odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
@@ -344,6 +345,7 @@ The bugs, by name:
 - [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
 - [bug-replaced-owners-mend-is-judged](bug-replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
+- [bug-restart-ends-a-slow-viewers-claim](bug-restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
 - [bug-restless-site-refuses-for-an-unmet-claim](bug-restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [bug-restore-drops-repeated-revocation](bug-restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
@@ -371,12 +373,18 @@ The bugs, by name:
 - [bug-seal-doubles-a-commit](bug-seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
 - [bug-second-restore-parks-viewers](bug-second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
 - [bug-second-restore-undoes-revocation](bug-second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
+- [bug-second-rise-skips-the-late-wave](bug-second-rise-skips-the-late-wave.md): A second rise reaches lower priorities without their extra wait (open).
 - [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
 - [bug-seldom-old-ticket-demotes-a-viewer](bug-seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
 - [bug-shared-loss-blamed-on-viewers](bug-shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
+- [bug-shared-loss-lowers-a-stream-below-its-peak](bug-shared-loss-lowers-a-stream-below-its-peak.md): Shared loss drove a stream below its peak to the lowest tier.
+- [bug-shared-loss-lowers-seldom-reporters](bug-shared-loss-lowers-seldom-reporters.md): Shared loss lowered viewers that seldom report.
+- [bug-shared-loss-strands-paced-viewers](bug-shared-loss-strands-paced-viewers.md): Slight shared loss kept paced viewers low.
+- [bug-shared-loss-walks-a-surfer-down](bug-shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
 - [bug-site-put-back-second-is-not-awaited](bug-site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
 - [bug-sites-forget-old-revocations](bug-sites-forget-old-revocations.md): A restore revived a token that was revoked over 500 revocations ago.
 - [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
+- [bug-slight-shared-loss-hides-a-narrow-line](bug-slight-shared-loss-hides-a-narrow-line.md): Slight shared loss hid a narrow line.
 - [bug-slow-disks-block-withdrawals](bug-slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [bug-slow-follower-probed](bug-slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
 - [bug-slow-leader-shows-as-no-quorum](bug-slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
