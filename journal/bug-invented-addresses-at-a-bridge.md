@@ -22,3 +22,5 @@
 **Cost.** Nothing changes at a site without the mark. A marked site's plans each look through its open groups. The checker does not know the mark, and no scenario steers video on invented addresses.
 
 **Tests.** The controller's `InventedAddressesTest`; `LineupChangeTest.aFallbackOpensNoTierThatTheSiteDoesWithout` and `aViewerThatAnOlderLeaderLeftOnAnInventedAddressIsMoved`; `SiteConcernsTest.aChannelIsServedOnTheTiersThatHaveAddresses`. The two expected failures in `SiteConcernsTest` ran against scripted controllers that do not plan, so no fix in the planner could have passed them. The first now has its controllers commit the mark. The second became `InventedAddressesTest.viewersLeaveInventedAddressesOnlyAtASiteThatSteersVideo`, with real controllers.
+
+The model tester `wire-fixes3` saw that `whatif` still counted such tiers in what a site needs. It now takes the site's own lineup (`SiteReplanTest.aSiteThatSteersVideoNeedsNoTierThatHasNoAddress`).

@@ -72,7 +72,8 @@ final class SiteReplan {
                         .count())
                 .setCommittedNowKbps(ledger.loadKbps())
                 .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
-                .setNeedKbps(Offline.of(next, ledger, links).needKbps())
+                .setNeedKbps(
+                        Offline.of(next.under(ledger.budget()), ledger, links).needKbps())
                 .addAllMoves(moves.stream()
                         .sorted(Comparator.comparingInt(Move::getPriorityValue))
                         .limit(LISTED_MOVES)

@@ -16,13 +16,16 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -77,6 +80,35 @@ class SiteReplanTest {
                 .isEqualTo(measured.toBuilder().setUnmeasured(ledger.size()).build());
         copy.clearOldLinks().addAllOldLinks(Collections.nCopies(ledger.size(), LinkState.of(1000, 0)));
         assertThat(foresee(copy, BUDGET_KBPS).getNeedKbps()).isLessThan(measured.getNeedKbps() / 2);
+    }
+
+    @Test
+    void aSiteThatSteersVideoNeedsNoTierThatHasNoAddress() {
+        NetworkConfig.Builder network = BuiltIn.network(1).toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilderList().forEach(tier -> tier.setInvented(tier.getKbps() > 800));
+        Lineup partly = Lineup.of(network.build());
+        SiteRecord.Builder record = SiteRecord.newBuilder()
+                .setVersion(1)
+                .setConfigVersion(partly.version())
+                .setBudget(Budgets.of(BUDGET_KBPS).toBuilder().setRealAddressesOnly(true));
+        record.addChangesBuilder()
+                .setViewer(1)
+                .setChannel(1)
+                .setKbps(800)
+                .setAddress(BuiltIn.address(1, 1))
+                .setDevice("tv")
+                .setPriority(Priority.STANDARD)
+                .setReason(Reason.REQUESTED);
+        ledger.apply(record.build());
+        SiteCopy copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .addLinks(FAST)
+                .build();
+
+        assertThat(new SiteReplan(SiteSummary.getDefaultInstance(), copy, partly, partly, (site, now) -> BUDGET_KBPS)
+                        .impact()
+                        .getNeedKbps())
+                .isEqualTo(800);
     }
 
     private void gather(Random random) {
