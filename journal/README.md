@@ -270,6 +270,7 @@ The bugs, by name:
 - [bug-listed-controller-stops-expiries](bug-listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [bug-listener-throw-hangs-every-viewer](bug-listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
 - [bug-locale-named-but-not-installed](bug-locale-named-but-not-installed.md): Arguments were garbled under a locale that is not installed.
+- [bug-lone-owner-cannot-fall-back](bug-lone-owner-cannot-fall-back.md): An owner that has lost its standby cannot fall back after its forwarder's restart.
 - [bug-lone-restored-controller-never-serves](bug-lone-restored-controller-never-serves.md): A controller restored without all others waited for them.
 - [bug-lone-restored-founder-ignores-peers](bug-lone-restored-founder-ignores-peers.md): A controller that was restored alone trusted an old disk, whatever its `--peer`.
 - [bug-look-ups-strand-and-stall-viewers](bug-look-ups-strand-and-stall-viewers.md): A name server's fault stranded viewers, or stalled them.
@@ -286,6 +287,7 @@ The bugs, by name:
 - [bug-monitor-ignores-shaper-of-a-router-port](bug-monitor-ignores-shaper-of-a-router-port.md): The monitor ignores the outgoing shaper of any router port of a bridge.
 - [bug-monitor-mirrored-tv-counted-as-shaped](bug-monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV was counted as shaped, and a dead redirect as no limit.
 - [bug-monitor-two-overwrite-each-other](bug-monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
+- [bug-monitors-name-read-as-no-link](bug-monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
 - [bug-move-to-another-forwarder-never-settles](bug-move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [bug-name-of-two-agents-strands-viewers](bug-name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.

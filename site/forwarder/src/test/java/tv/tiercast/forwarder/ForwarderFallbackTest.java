@@ -43,6 +43,8 @@ class ForwarderFallbackTest {
                 1, record(0, 1, 10_000, place(1, 1, 4_500, Reason.REQUESTED), place(2, 2, 4_500, Reason.REQUESTED))));
     }
 
+    private boolean restarted;
+
     @Test
     void aFallbackIsDeliveredOverATableThatStandsStillAndOutlastsCrashesAndCompaction() {
         assertThat(agent.install(fallback(FIRST)).getInstalled().getFallbackNumber())
@@ -54,7 +56,7 @@ class ForwarderFallbackTest {
             agent.install(install(1).setNote(ByteString.copyFrom(new byte[8_000 * notes])));
             rig.world.runFor(ofSeconds(2));
             rig.forwarder.powerLoss();
-            rig.forwarder.restart();
+            restart();
             agent = rig.connect(Role.AGENT, "all");
 
             Table table = agent.open(0);
@@ -137,12 +139,17 @@ class ForwarderFallbackTest {
         Table table = agent.open(0);
         rig.forwarder.kill();
         rig.forwarder.disk().erase();
-        rig.forwarder.restart();
+        restart();
         agent = rig.connect(Role.AGENT, "all");
 
         agent.install(fallback(FIRST).setRestores(true).setSnapshot(table.getSnapshot()));
 
         assertDelivers(1, 2, 1_500, 4_500);
+    }
+
+    private void restart() {
+        rig.forwarder.restart();
+        restarted = true;
     }
 
     private void assertRefused(Install.Builder install, Cause cause) {
@@ -152,10 +159,13 @@ class ForwarderFallbackTest {
     private void assertDelivers(long version, long fallbackNumber, Integer... kbps) {
         ForwarderRig.Peer monitor = rig.connect(Role.MONITOR, "all");
         monitor.call(0, ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
-        rig.world.runUntil(
-                "a wait for the owner ends",
-                ofSeconds(3),
-                () -> monitor.events.stream().anyMatch(ForwarderEvent::hasDelivery));
+        if (restarted) {
+            restarted = false;
+            rig.world.runUntil(
+                    "a wait for the owner ends",
+                    ofSeconds(3),
+                    () -> monitor.events.stream().anyMatch(ForwarderEvent::hasDelivery));
+        }
         Delivery delivery = monitor.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery);
 
         assertThat(delivery.getVersion()).isEqualTo(version);
@@ -193,7 +203,7 @@ class ForwarderFallbackTest {
         agent.install(install);
         assertDelivers(2, 3, 1_500, 4_500, 1_500, 0);
         rig.forwarder.powerLoss();
-        rig.forwarder.restart();
+        restart();
         assertDelivers(2, 3, 1_500, 4_500, 1_500, 0);
     }
 
@@ -207,7 +217,7 @@ class ForwarderFallbackTest {
         agent.install(install(1, record(0, 4, 6_000, move(2, 2, 2_500))));
         assertDelivers(4, 0, 1_500, 2_500);
         rig.forwarder.powerLoss();
-        rig.forwarder.restart();
+        restart();
         assertDelivers(4, 0, 1_500, 2_500);
     }
 

@@ -47,6 +47,7 @@ final class KnownReading {
 
     private boolean isUnseenLowest() {
         return !isAssumed()
+                && unseen.hasLinkKbps()
                 && !unseen.getLinkMonitor().isEmpty()
                 && unseen.getLinkKbps() < ownKbps()
                 && !reading.getAll().getMonitorList().contains(unseen.getLinkMonitor());
