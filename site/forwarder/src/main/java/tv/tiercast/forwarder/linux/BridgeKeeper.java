@@ -24,7 +24,6 @@ final class BridgeKeeper implements AutoCloseable {
     private final NftSets sets;
     private final NftTable rules;
     private final DeliveryCheck delivery = new DeliveryCheck();
-    private Set<String> guarded = Set.of();
     private Map<Flow, Long> received = Map.of();
 
     BridgeKeeper(String bridge, String uplink, Set<Flow> passed) {
@@ -47,7 +46,6 @@ final class BridgeKeeper implements AutoCloseable {
     /** The rules come first, so that no query ever leaves by the uplink. */
     void takeOver(BridgeSurvey now) {
         rules.takeOver(now);
-        guarded = now.ports().keySet();
         new BridgeSettings(links, now).steer();
         cure.onAskedFor(flowsOf(table.read(now)));
     }
@@ -59,7 +57,7 @@ final class BridgeKeeper implements AutoCloseable {
         }
         new BridgeSettings(links, now).steer();
         Set<Entry> entries = table.read(now);
-        table.change(now, missingPasses(now, entries), ownJoinsOfNewPorts(now));
+        table.change(now, missingPasses(now, entries), List.of());
         Map<Flow, Long> arrived = arrivedBytes();
         Set<NftSets.Served> served = sets.served();
         List<String> faults = new ArrayList<>(now.faults());
@@ -111,15 +109,6 @@ final class BridgeKeeper implements AutoCloseable {
         return passed.stream()
                 .flatMap(flow -> now.ports().keySet().stream().map(port -> new Entry(port, flow)))
                 .filter(entry -> !entries.contains(entry) || table.fleeting().contains(entry))
-                .toList();
-    }
-
-    /** The bridge heard them before the rules knew of these ports, and they would bring video from now on. */
-    private List<Entry> ownJoinsOfNewPorts(BridgeSurvey now) {
-        Set<String> before = guarded;
-        guarded = now.ports().keySet();
-        return table.fleeting().stream()
-                .filter(entry -> !before.contains(entry.port()) && !passed.contains(entry.flow()))
                 .toList();
     }
 

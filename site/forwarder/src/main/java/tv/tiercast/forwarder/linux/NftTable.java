@@ -34,8 +34,7 @@ final class NftTable {
     /**
      * A query of IGMPv2 has 8 bytes after its IP header. The bridge's own queries skip the postrouting hook. ICMPv6 type
      * 151 is a multicast router advertisement. The {@link HandoffSets} hold a port, a group and a source, which is 0.0.0.0
-     * for any. A port that is not in {@code lines} yet is known to be this bridge's only by the other end of a packet's
-     * way, which {@code crossing} sees.
+     * for any.
      */
     private static final String RULES = """
             table bridge %1$s {
@@ -69,16 +68,6 @@ final class NftTable {
               chain reported {
                 iifname != "%2$s" iifname != @lines accept
                 update @reporting { iifname limit rate over 1 kbytes/second burst 64 kbytes } drop
-              }
-              chain crossing {
-                type filter hook forward priority -200;
-                oifname "%2$s" ip protocol igmp drop
-                ip daddr 224.0.1.0-239.255.255.255 goto unlisted
-              }
-              chain unlisted {
-                iifname "%2$s" oifname != @lines drop
-                iifname != "%2$s" oifname @lines drop
-                oifname "%2$s" drop
               }
               chain leaving {
                 type filter hook postrouting priority 300;
