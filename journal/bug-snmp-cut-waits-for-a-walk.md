@@ -24,7 +24,7 @@ A device whose only named interface left its table, as a PPP link does, kept its
 
 **Tests.** `SnmpGaugeTest.aMemberThatMovesToANewRowIsNoCutBeforeAWalkHasEnded`, `aCutCountsAtOnceWhereOtherInterfacesComeAndGo` and `anOnlyInterfaceThatVanishesIsDownUnlessTheDeviceIsStarting`. The made-up switch now withholds only bulk requests when it is told not to end walks.
 
-**Cost and what is left.** Where no two indexes are neighbours, the search cost as much as a walk, [until it was shortened](bug-snmp-cut-waits-where-rows-are-sparse.md). A device that breaks the RFC by moving a member to a row that another had at the last walk still gives a false partial cut until the next.
+**Cost and what is left.** Where no two indexes are neighbours, the search [costs as much as a walk](bug-snmp-cut-waits-where-rows-are-sparse.md). A device that breaks the RFC by moving a member to a row that another had at the last walk still gives a false partial cut until the next.
 
 `SnmpGaugeTest.aMemberThatMovesToAnothersRowIsNoCutBeforeAWalkHasEnded` shows that, and is expected to fail.
 

@@ -69,8 +69,7 @@ final class SnmpGauge implements CapacityGauge {
                         && ((unbroken && rows.keySet().equals(lastRows.keySet())) || open.hasStayedUp());
                 open.startWalk();
                 if (!open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE)) {
-                    open.findNewRows(open.index().named().size()
-                            - rows.values().stream().mapToInt(List::size).sum());
+                    open.findNewRows();
                 }
                 rows = open.read();
                 walkedNs = System.nanoTime();

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,7 +37,6 @@ import org.snmp4j.util.TreeUtils;
 /** The rows of a device's IF-MIB that bear some names. */
 final class SnmpTable implements Closeable {
     private static final String UP_TIME = "1.3.6.1.2.1.1.3.0";
-    private static final String IF_NUMBER = "1.3.6.1.2.1.2.1.0";
     private static final String IF_NAME = "1.3.6.1.2.1.31.1.1.1.1";
     private static final String IF_OPER_STATUS = "1.3.6.1.2.1.2.2.1.8";
     private static final String IF_SPEED = "1.3.6.1.2.1.2.2.1.5";
@@ -47,9 +45,6 @@ final class SnmpTable implements Closeable {
     private static final String SILENT = "it does not answer, or refuses the credentials";
 
     private static final int NEXT_AT_ONCE = 32;
-    /** A device that takes 2 ms for a value answers for this many in a quarter of a second. */
-    private static final int QUICK_RUNS = 128;
-
     private static final long SLACK_MS = 2_000;
 
     /**
@@ -152,33 +147,17 @@ final class SnmpTable implements Closeable {
 
     /**
      * Looks for the names in the rows that have come since the last walk, by asking what follows each run of known rows.
-     * Only a restart may give a known row to another interface (RFC 2863, 3.1.5). Among sparse rows that is as slow as a
-     * walk, so the last runs, where devices add rows, go first, and the others only if the device's count is not met.
-     *
-     * @param lostRows how many rows have lost their name since the walk
+     * Only a restart may give a known row to another interface (RFC 2863, 3.1.5).
      */
-    void findNewRows(int lostRows) throws IOException {
+    void findNewRows() throws IOException {
         Index walked = index();
         Set<Integer> named = new TreeSet<>(Integer::compareUnsigned);
         named.addAll(walked.named);
-        Set<Integer> seen = new HashSet<>(walked.all);
-        List<Integer> ends = Stream.concat(Stream.of(0), walked.all.stream())
+        Deque<Integer> ends = new ArrayDeque<>();
+        Stream.concat(Stream.of(0), walked.all.stream())
                 .filter(row -> !walked.all.contains(row + 1))
-                .sorted((one, other) -> Integer.compareUnsigned(other, one))
-                .toList();
-        long count = number(ask(PDU.GET, List.of(new OID(IF_NUMBER))).get(0));
-        int quick = Math.min(QUICK_RUNS, ends.size());
-        searchAfter(ends.subList(0, quick), seen, named);
-        if (count == 0 || count > seen.size() - lostRows) {
-            searchAfter(ends.subList(quick, ends.size()), seen, named);
-        }
-        // A walk that has ended meanwhile may have passed a row before it came, so this stands until the next one ends.
-        index = new Index(walked.all, List.copyOf(named), walked.upMs, walked.beganNs);
-    }
-
-    /** Adds the new rows that follow these to {@code seen}, and those that bear one of the names to {@code named}. */
-    private void searchAfter(Collection<Integer> rows, Set<Integer> seen, Set<Integer> named) throws IOException {
-        Deque<Integer> ends = new ArrayDeque<>(rows);
+                .forEach(ends::add);
+        Set<Integer> seen = new HashSet<>(walked.all);
         while (!ends.isEmpty()) {
             List<OID> asked = new ArrayList<>();
             while (!ends.isEmpty() && asked.size() < NEXT_AT_ONCE) {
@@ -195,6 +174,8 @@ final class SnmpTable implements Closeable {
                 }
             }
         }
+        // A walk that has ended meanwhile may have passed a row before it came, so this stands until the next one ends.
+        index = new Index(walked.all, List.copyOf(named), walked.upMs, walked.beganNs);
     }
 
     /** The rows that the last walk found, by the names that they bear now. */
