@@ -1,17 +1,16 @@
-# A restore revived a token that was revoked over 500 revocations ago
+# A restore revives a token that was revoked over 500 revocations ago
 
-**Found by** the project's own records.
+**Found by** the project's own records. It is open. A fix was built and undone.
 
-**How it showed.** A backup held a token. That token was revoked, and so were 500 others after it. The backup was restored, and the token worked again.
+**How it would show.** A backup holds a token. That token is revoked, and so are 500 others after it. The backup is restored, and the token works again. `restore` lists every token that it brings back, and `--revoke` leaves one out.
 
-**Cause.** The marks of revoked tokens travel with every site's keys, so their number is bounded. They are random, and so cannot be compressed.
+**Cause.** The marks of revoked tokens travel with every site's keys, so their number is bounded.
 
-**Fix.** Tokens are numbered in the order of their grants, and a generation numbers on from its own number. At most 200 are live, so all that were ever revoked make about as many runs of numbers (`TokenRuns`).
-Sites keep the runs in their sealed settings, and a hand-back adds them to ours. A founder's token, one of 0.4.0 and one that a restore has kept take a number from their mark. The marks stay, since 0.4.0 hands back nothing else.
+**What was built** (0dc242aa). Tokens were numbered in the order of their grants, and a generation numbered on from its own number. At most 200 are live, so all that were ever revoked made about as many runs of numbers. Sites kept up to 450 runs in their sealed settings, and a hand-back added them to the controllers'. A restored token stayed revoked after 2,000 later revocations.
 
-**An option that lost,** on reading: sites keep the marks of the *live* tokens, and a restored token that a later list lacks is revoked. An operator who restores too old a backup and then the right one would lose every token between the two, though nobody revoked them.
+**Why it was undone.** A controller on an old disk gave a new token a lost token's number, and the returning site [revoked it](bug-old-disk-revokes-new-token.md). That loses a confirmed grant after one ordinary fault, while this bug takes a restore and 500 revocations. The tester also read that the lowest numbers were dropped first past 450 runs, so the memory still had a bound.
 
-**Cost and limits.** A site's note grows by a few bytes, and by 3 KiB at the most. It holds 450 runs. A revocation that 0.4.0 made has only its mark.
-If the controllers lose history unnoticed, a token that is granted before any site has shown the loss may get a lost token's number. If that one was revoked, the new one is too, with an entry in the audit trail.
+**What is left to try.** Runs could be counted under a random prefix that each leader draws, so that no number is given twice. But every term that grants a token then costs a run, and the bound comes back.
+Sites could keep the marks of the *live* tokens, of which there are at most 200, with the version of that list. A restored token that a later list lacks was revoked. But an operator who restores too old a backup and then the right one would lose every token between the two. Or a full list that lacks the backup's newest mark could revoke every token but those of `--keep`, which would lock out an operator who has named none.
 
-**Tests.** `RestoredTokensTest.aTokenStaysRevokedHoweverManyWereRevokedAfterIt` and `OffersTest.theNumbersOfRevokedTokensAreCommitted`. They replace `RevokedTokensTest`, which asked the list of marks itself never to forget.
+**Test.** `RevokedTokensTest`, which is expected to fail.

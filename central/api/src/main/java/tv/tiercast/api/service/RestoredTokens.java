@@ -1,12 +1,10 @@
 package tv.tiercast.api.service;
 
-import com.google.common.collect.RangeSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.api.model.AuditEntry;
@@ -14,7 +12,6 @@ import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.operator.TokenRuns;
 
 /** Once the controllers have lost history, revokes again each token that a site knows to have been revoked. */
 public final class RestoredTokens {
@@ -35,7 +32,7 @@ public final class RestoredTokens {
     }
 
     /**
-     * Gives the kept tokens their new marks, and revokes those that have one of these or a revoked number. A recovery has no backup to
+     * Gives the kept tokens their new marks, and revokes those that have one of these. A recovery has no backup to
      * start again from, so it leaves the last operator token until there is another.
      */
     static Settings revised(Settings settings, Set<Long> revoked, long wallMs) {
@@ -44,9 +41,8 @@ public final class RestoredTokens {
                 access -> access.getTokensBuilderList().stream()
                         .filter(TokenHash.Builder::getKept)
                         .forEach(token -> token.clearKept().setKeptWallMs(wallMs)));
-        Predicate<TokenHash> isRevoked = revokedIn(settings, revoked);
         for (TokenHash token : Backend.accessOf(next).getTokensList()) {
-            if (isRevoked.test(token)) {
+            if (revoked.contains(BearerTokens.mark(token))) {
                 Settings without = TokenCalls.without(token, next);
                 AuditEntry entry =
                         AuditEntries.of(AuditEntries.NOBODY, "token revoke", token.getName() + ", as the sites had it");
@@ -64,7 +60,7 @@ public final class RestoredTokens {
         }
         Set<Long> revoked = backend.tokensRevokedAtSites();
         List<TokenHash> due = backend.access().getTokensList().stream()
-                .filter(revokedIn(backend.settings(), revoked).or(TokenHash::getKept))
+                .filter(token -> token.getKept() || revoked.contains(BearerTokens.mark(token)))
                 .toList();
         if (due.isEmpty()) {
             return;
@@ -84,11 +80,6 @@ public final class RestoredTokens {
                         token.getName());
             }
         }
-    }
-
-    private static Predicate<TokenHash> revokedIn(Settings settings, Set<Long> marks) {
-        RangeSet<Long> numbers = TokenRuns.numbersIn(settings.getRevokedTokenRunsList());
-        return token -> numbers.contains(BearerTokens.number(token)) || marks.contains(BearerTokens.mark(token));
     }
 
     private static boolean hasOperator(Settings settings) {

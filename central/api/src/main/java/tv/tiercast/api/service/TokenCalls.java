@@ -11,7 +11,6 @@ import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.controller.operator.TokenRuns;
 import tv.tiercast.runtime.BadInputException;
 
 /** Who may call the API. */
@@ -74,7 +73,6 @@ public final class TokenCalls {
         return list(Backend.accessOf(after));
     }
 
-    /** A generation numbers its tokens past any that a lost cluster has granted. */
     static Settings with(TokenHash token, Settings settings) {
         return SettingsWriter.withAccess(settings, access -> {
             if (access.getTokensList().stream()
@@ -84,16 +82,16 @@ public final class TokenCalls {
             if (access.getTokensCount() >= MAX_TOKENS) {
                 throw ApiException.conflict("there are already " + MAX_TOKENS + " tokens; revoke one first");
             }
-            long number = Math.max(access.getLastTokenNumber() + 1, settings.getGeneration());
-            access.setLastTokenNumber(number).addTokens(token.toBuilder().setNumber(number));
+            access.addTokens(token);
         });
     }
 
     static Settings without(TokenHash token, Settings settings) {
         // A backup from before it was kept has it under its first mark.
-        Settings marked = markRevoked(token.toBuilder().clearKeptWallMs().build(), settings);
+        Settings marked = SettingsEdits.withRevokedToken(
+                settings, BearerTokens.mark(token.toBuilder().clearKeptWallMs().build()));
         if (token.getKeptWallMs() != 0) {
-            marked = markRevoked(token, marked);
+            marked = SettingsEdits.withRevokedToken(marked, BearerTokens.mark(token));
         }
         return SettingsWriter.withAccess(marked, access -> {
             List<TokenHash> others = access.getTokensList().stream()
@@ -101,12 +99,6 @@ public final class TokenCalls {
                     .toList();
             access.clearTokens().addAllTokens(others);
         });
-    }
-
-    /** Release 0.4.0 hands back only marks. */
-    private static Settings markRevoked(TokenHash token, Settings settings) {
-        return TokenRuns.with(
-                SettingsEdits.withRevokedToken(settings, BearerTokens.mark(token)), BearerTokens.number(token));
     }
 
     private static TokenList list(Access access) {

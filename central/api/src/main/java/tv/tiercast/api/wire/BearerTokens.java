@@ -12,8 +12,6 @@ import tv.tiercast.api.model.TokenHash;
 public final class BearerTokens {
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private static final long FIRST_HASHED_NUMBER = 1L << 46;
-
     private BearerTokens() {}
 
     public static String generate() {
@@ -33,13 +31,6 @@ public final class BearerTokens {
                 .hashString(
                         "revoked" + (token.getKeptWallMs() == 0 ? "" : token.getKeptWallMs()), StandardCharsets.UTF_8)
                 .asLong();
-    }
-
-    /** The number under which it is revoked. One without a number of its own gets one far above all others. */
-    public static long number(TokenHash token) {
-        return token.getNumber() != 0 && token.getKeptWallMs() == 0
-                ? token.getNumber()
-                : FIRST_HASHED_NUMBER + Math.floorMod(mark(token), FIRST_HASHED_NUMBER);
     }
 
     public static TokenHash record(String name, Role role, String token) {

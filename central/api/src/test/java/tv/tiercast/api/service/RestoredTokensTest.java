@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.operator.TokenRuns;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -37,28 +37,17 @@ class RestoredTokensTest {
     }
 
     @Test
-    void aTokenStaysRevokedHoweverManyWereRevokedAfterIt() {
-        Settings backup = TokenCalls.with(poller("live"), TokenCalls.with(SECOND, with(FIRST)));
-        Settings lost = backup;
-        for (TokenHash token : Backend.accessOf(backup).getTokensList().subList(0, 2)) {
-            lost = TokenCalls.without(token, lost);
-        }
-        for (int count = 0; count < 2_000; count++) {
-            lost = TokenCalls.with(poller("shift-" + count), lost);
-            lost = TokenCalls.without(Backend.accessOf(lost).getTokens(1), lost);
-        }
-        Settings told = TokenRuns.with(backup, TokenRuns.numbersIn(lost.getRevokedTokenRunsList()));
-        Set<Long> marks = Set.copyOf(lost.getRevokedTokensList());
+    void aTokenGrantedOnAnOldDiskIsNotTakenForALostOneThatWasRevoked() {
+        Settings oldDisk = with(FIRST);
+        Settings lost = TokenCalls.with(BearerTokens.record("contractor", Role.OPERATOR, "lost"), oldDisk);
+        lost = TokenCalls.without(Backend.accessOf(lost).getTokens(1), lost);
+        Access granted = Backend.accessOf(TokenCalls.with(SECOND, oldDisk));
 
-        assertThat(names(restore(told, marks))).containsExactly("live");
-        assertThat(names(restore(restore(told, marks, "second"), marks))).containsExactly("second", "live");
-        Settings granted = TokenCalls.with(
-                poller("new"), told.toBuilder().setGeneration(1_000_000).build());
-        assertThat(names(RestoredTokens.revised(granted, marks, 2))).containsExactly("live", "new");
-    }
+        // The sites hand back all that the lost settings held, but for the tokens themselves.
+        Settings told = SettingsWriter.withAccess(lost, access -> access.clear().mergeFrom(granted));
 
-    private static TokenHash poller(String name) {
-        return BearerTokens.record(name, Role.POLLER, name);
+        assertThat(names(RestoredTokens.revised(told, Set.copyOf(lost.getRevokedTokensList()), 2)))
+                .containsExactly("first", "second");
     }
 
     private static Settings restore(Settings backedUp, Set<Long> revokedAtSites, String... kept) {

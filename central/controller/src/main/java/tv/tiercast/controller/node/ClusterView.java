@@ -165,7 +165,6 @@ public final class ClusterView {
                 .setKeysVersion(keysVersion(site))
                 .setConfigVersion(originOf(site).getConfigVersion())
                 .setOverridesVersion(overridesOf(site).getVersion())
-                .addAllRevokedTokenRuns(settings.getRevokedTokenRunsList())
                 .addAllTicketKeys(SettingsEdits.ticketKeyIds(settings));
         settings.getRetiredTicketKeysList().forEach(key -> kept.addRetiredTicketKeys(key.getId()));
         return (hasSite(site) ? kept.setConfig(sites.get(site)) : kept).build();

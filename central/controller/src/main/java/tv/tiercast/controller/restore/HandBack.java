@@ -1,8 +1,6 @@
 package tv.tiercast.controller.restore;
 
 import com.google.common.base.Joiner;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +14,6 @@ import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
-import tv.tiercast.controller.operator.TokenRuns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -37,7 +34,6 @@ final class HandBack {
     private final Map<Integer, SiteConfig> sites;
     private final Map<Integer, SiteOverrides> overrides = new LinkedHashMap<>();
     private final KeptTicketKeys keys = new KeptTicketKeys();
-    private final RangeSet<Long> revokedTokens = TreeRangeSet.create();
     private final Set<Integer> changedSites = new TreeSet<>();
     private final Set<Integer> overriddenSites = new TreeSet<>();
     private final Set<Long> takenCatalogs = new TreeSet<>();
@@ -74,7 +70,6 @@ final class HandBack {
         }
         takeOverrides(origin.build(), kept, new PriorityOverrides(keptOverrides));
         keys.add(kept, before);
-        revokedTokens.addAll(TokenRuns.numbersIn(kept.getRevokedTokenRunsList()));
     }
 
     /** The site has nothing more to hand back. */
@@ -113,7 +108,7 @@ final class HandBack {
         if (!overriddenSites.isEmpty()) {
             note(next, "priority", "the overrides that sites " + setOf(overriddenSites) + " had kept", 0);
         }
-        return SettingsEdits.trimmed(keys.addTo(TokenRuns.with(next.build(), revokedTokens), random));
+        return SettingsEdits.trimmed(keys.addTo(next.build(), random));
     }
 
     static Settings.Builder note(Settings.Builder settings, String action, String detail, long configVersion) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.controller.operator.TokenRuns;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -292,13 +291,6 @@ class OffersTest {
                 .isEqualTo(PriorityOverrides.REVOKED);
         assertThat(SettingsEdits.overridesOf(withSiteOf(first, 0, again), 0).get(1))
                 .isEqualTo(Priority.PREMIUM);
-    }
-
-    @Test
-    void theNumbersOfRevokedTokensAreCommitted() {
-        Settings taken = withSiteOf(TokenRuns.with(backedUp, 5), 0, TokenRuns.with(restored, 6));
-        assertThat(taken.getRevokedTokenRunsList()).containsExactly(5L, 2L);
-        assertThat(withSiteOf(TokenRuns.with(backedUp, 5), 0, taken)).isEqualTo(taken);
     }
 
     @Test
