@@ -206,6 +206,7 @@ The bugs, by name:
 - [bug-cut-parks-for-a-weak-link](bug-cut-parks-for-a-weak-link.md): A cut parks neighbours for one viewer's weak link.
 - [bug-damaged-log-darkens-sites](bug-damaged-log-darkens-sites.md): One bad byte in a forwarder's log darkened all its sites.
 - [bug-dark-boxes-block-the-agent](bug-dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
+- [bug-dash-player-on-its-own-track-is-lowered](bug-dash-player-on-its-own-track-is-lowered.md): A DASH player on its own track was lowered.
 - [bug-data-folders-are-world-readable](bug-data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [bug-dead-forwarder-darkens-its-sites](bug-dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [bug-departed-viewers-fill-the-site](bug-departed-viewers-fill-the-site.md): Viewers that had left filled the site.
@@ -294,7 +295,7 @@ The bugs, by name:
 - [bug-nat-hides-the-new-owner](bug-nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
 - [bug-new-agent-prolongs-a-claim](bug-new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
 - [bug-new-key-ticket-is-not-genuine](bug-new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
-- [bug-new-port-is-unguarded](bug-new-port-is-unguarded.md): A new port was unguarded until the next survey.
+- [bug-new-port-is-unguarded](bug-new-port-is-unguarded.md): A new port is unguarded until the next survey.
 - [bug-odd-address-kills-every-controller](bug-odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [bug-offloaded-bridge-goes-unnoticed](bug-offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
 - [bug-old-disk-drops-stopped-monitors-reading](bug-old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
@@ -303,6 +304,8 @@ The bugs, by name:
 - [bug-old-disk-revives-replaced-monitor](bug-old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
 - [bug-old-forwarder-disk-overspends](bug-old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
 - [bug-old-rotation-voids-hand-back](bug-old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
+- [bug-old-rules-darken-a-moved-line](bug-old-rules-darken-a-moved-line.md): A stopped forwarder's rules darkened a line that had moved to another bridge.
+- [bug-old-tune-decides-the-tier](bug-old-tune-decides-the-tier.md): A tune that was 12 s old decided the tier.
 - [bug-one-datagram-expires-an-audience](bug-one-datagram-expires-an-audience.md): One datagram in an outage made a whole audience expire.
 - [bug-one-fast-controller-expires-tickets](bug-one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
 - [bug-one-lost-report-behind-a-slow-path](bug-one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
@@ -372,12 +375,14 @@ The bugs, by name:
 - [bug-revoked-viewer-still-joins](bug-revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
 - [bug-run-passes-though-nobody-is-raised](bug-run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [bug-safe-to-restart-on-old-news](bug-safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
+- [bug-saved-rules-darken-newer-ports](bug-saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
 - [bug-seal-doubles-a-commit](bug-seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
 - [bug-second-restore-parks-viewers](bug-second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
 - [bug-second-restore-undoes-revocation](bug-second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
 - [bug-second-rise-skips-the-late-wave](bug-second-rise-skips-the-late-wave.md): A second rise reaches lower priorities without their extra wait (open).
 - [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
 - [bug-seldom-old-ticket-demotes-a-viewer](bug-seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
+- [bug-shaka-that-catches-up-is-lowered](bug-shaka-that-catches-up-is-lowered.md): A healthy player that caught up with the live edge was lowered.
 - [bug-shared-loss-blamed-on-viewers](bug-shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
 - [bug-shared-loss-lowers-a-stream-below-its-peak](bug-shared-loss-lowers-a-stream-below-its-peak.md): Shared loss drove a stream below its peak to the lowest tier.
 - [bug-shared-loss-lowers-seldom-reporters](bug-shared-loss-lowers-seldom-reporters.md): Shared loss lowered viewers that seldom report.
@@ -394,6 +399,7 @@ The bugs, by name:
 - [bug-slow-uploads-hang-the-agent](bug-slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
 - [bug-snmp-cut-waits-for-a-walk](bug-snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
 - [bug-snmp-cut-waits-where-rows-are-sparse](bug-snmp-cut-waits-where-rows-are-sparse.md): A cut that SNMP shows takes 12 s where the rows have gaps.
+- [bug-snmp-move-among-sparse-rows-is-a-cut](bug-snmp-move-among-sparse-rows-is-a-cut.md): An uplink that moved among sparse SNMP rows counted as cut.
 - [bug-snmp-name-with-nul-or-accent](bug-snmp-name-with-nul-or-accent.md): An `ifName` with a NUL or an accent was said not to exist.
 - [bug-snmp-sixteen-members-too-big](bug-snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
 - [bug-socket-hears-of-expiry-that-never-was](bug-socket-hears-of-expiry-that-never-was.md): A socket player that never watched heard that its session had expired.
