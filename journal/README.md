@@ -302,6 +302,7 @@ The bugs, by name:
 - [bug-old-disk-ended-reading](bug-old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [bug-old-disk-never-catches-up](bug-old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
 - [bug-old-disk-revives-replaced-monitor](bug-old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
+- [bug-old-disk-revokes-new-token](bug-old-disk-revokes-new-token.md): A token that was granted on an old disk was revoked when a site returned.
 - [bug-old-forwarder-disk-overspends](bug-old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
 - [bug-old-rotation-voids-hand-back](bug-old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
 - [bug-old-rules-darken-a-moved-line](bug-old-rules-darken-a-moved-line.md): A stopped forwarder's rules darkened a line that had moved to another bridge.
@@ -389,7 +390,7 @@ The bugs, by name:
 - [bug-shared-loss-strands-paced-viewers](bug-shared-loss-strands-paced-viewers.md): Slight shared loss kept paced viewers low.
 - [bug-shared-loss-walks-a-surfer-down](bug-shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
 - [bug-site-put-back-second-is-not-awaited](bug-site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
-- [bug-sites-forget-old-revocations](bug-sites-forget-old-revocations.md): A restore revived a token that was revoked over 500 revocations ago.
+- [bug-sites-forget-old-revocations](bug-sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
 - [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [bug-slight-shared-loss-hides-a-narrow-line](bug-slight-shared-loss-hides-a-narrow-line.md): Slight shared loss hid a narrow line.
 - [bug-slow-disks-block-withdrawals](bug-slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
