@@ -278,6 +278,7 @@ The bugs, by name:
 - [bug-lost-answer-sends-change-twice](bug-lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
 - [bug-lost-disk-drops-stopped-monitors-reading](bug-lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
 - [bug-lost-fallback-number-reused](bug-lost-fallback-number-reused.md): A record reused the number of a lost fallback.
+- [bug-lost-items-are-left-out-in-silence](bug-lost-items-are-left-out-in-silence.md): Lost channels and devices are left out without a word.
 - [bug-lowered-for-an-equal](bug-lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [bug-lowered-share-commits-for-ever](bug-lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [bug-m3u-entry-dropped-unnamed](bug-m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
@@ -304,6 +305,7 @@ The bugs, by name:
 - [bug-old-disk-revives-replaced-monitor](bug-old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
 - [bug-old-disk-revokes-new-token](bug-old-disk-revokes-new-token.md): A token that was granted on an old disk was revoked when a site returned.
 - [bug-old-forwarder-disk-overspends](bug-old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
+- [bug-old-reports-raise-a-lossy-viewer](bug-old-reports-raise-a-lossy-viewer.md): Neighbours' old reports raise a lossy viewer.
 - [bug-old-rotation-voids-hand-back](bug-old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
 - [bug-old-rules-darken-a-moved-line](bug-old-rules-darken-a-moved-line.md): A stopped forwarder's rules darkened a line that had moved to another bridge.
 - [bug-old-tune-decides-the-tier](bug-old-tune-decides-the-tier.md): A tune that was 12 s old decided the tier.
@@ -315,6 +317,7 @@ The bugs, by name:
 - [bug-overload-refuses-critical-for-basic](bug-overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [bug-override-asked-for-ever](bug-override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
 - [bug-owner-cut-from-viewers-drops-them](bug-owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
+- [bug-paced-viewers-climb-into-an-overflow](bug-paced-viewers-climb-into-an-overflow.md): Paced viewers are tried ever higher into an overflow.
 - [bug-parked-beside-a-recovered-link](bug-parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
 - [bug-parked-for-a-weak-link](bug-parked-for-a-weak-link.md): One viewer's weak link parked others.
 - [bug-parked-to-resume-an-equal](bug-parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.
@@ -440,6 +443,8 @@ The bugs, by name:
 - [bug-uncommitted-cut-parks-viewers](bug-uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
 - [bug-unconfirmed-handoff-stops-the-picture](bug-unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.
 - [bug-undated-web-reports-are-dropped-silently](bug-undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never counted.
+- [bug-undo-after-a-restore-does-not-undo](bug-undo-after-a-restore-does-not-undo.md): After a restore, the printed undo does not undo.
+- [bug-uneven-shared-loss-lowers-seldom-reporters](bug-uneven-shared-loss-lowers-seldom-reporters.md): Shared loss that varies lowers viewers that seldom report.
 - [bug-unheard-site-has-no-stand-in](bug-unheard-site-has-no-stand-in.md): Nobody stood in at a site that heard but was not heard.
 - [bug-unhosted-site-looks-ok](bug-unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
 - [bug-unnumbered-withdrawal-misses-a-cut](bug-unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.

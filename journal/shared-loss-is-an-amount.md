@@ -44,3 +44,8 @@ shared a loss, and the two cases for windows of one and of two reports.
 - A paced viewer that loses 2% or more with its neighbours is raised only while three of them have fresh reports. It keeps its claim meanwhile.
 
 The tests are `UpstreamLossTest` and `SharedLineTest.lossThatAllShareKeepsNoPacedScreenLow`. The lab's viewers showed none of this in simulation.
+
+## What it broke
+
+The model tester `loss-fixes3` found three new bugs: [a climb into an overflow](bug-paced-viewers-climb-into-an-overflow.md), [a raise on old reports](bug-old-reports-raise-a-lossy-viewer.md), which disproves the claim above that old reports only put a verdict off, and [uneven loss](bug-uneven-shared-loss-lowers-seldom-reporters.md).
+We kept the design, since the old bugs were worse. They took only 20 lost packets in a million on a feed, and kept every paced viewer low after any cut. The new ones need a whole audience on equal lines, or viewers that report seldom.
