@@ -125,6 +125,7 @@ class ExampleTest(unittest.TestCase):
         with mock.patch.object(example.socket, "getaddrinfo", side_effect=OSError(errno.EAGAIN, "no answer")):
             self.network.inbox.append(nested(example.REDIRECT, nested(1, b"third:7500") + number(2, 2)))
             self.run_for(1)
+            self.viewer.run(0.95)
             self.assertEqual(self.network.recipients(example.HELLO), [])
             self.network.alive = {ELSEWHERE}
             self.run_for(2)

@@ -135,7 +135,7 @@ class ViewerTest {
         Address alias = new Address("alias.example", 7501);
         redirectTo(alias);
         heard.clear();
-        world.runFor(Duration.ofSeconds(1));
+        world.runFor(Duration.ofMillis(1_990));
         assertThat(heard).noneMatch(FromViewer::hasHello);
         port.close();
         world.runFor(Duration.ofSeconds(2));

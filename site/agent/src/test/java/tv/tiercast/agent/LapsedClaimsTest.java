@@ -106,6 +106,19 @@ class LapsedClaimsTest {
         assertThat(reportEverySixSeconds(6)).doesNotContain(LinkState.LAPSED);
     }
 
+    @Test
+    void aViewerThatComesBackWhileItsAgentRestartsKeepsItsClaim() {
+        fallSilent();
+        rig.run(17_000);
+        rig.agent.restart();
+        viewer.reporting = true;
+
+        for (int looks = 0; looks < 60; looks++) {
+            rig.run(100);
+            assertThat(link()).isNotEqualTo(LinkState.LAPSED);
+        }
+    }
+
     /** Returns the viewer's state after each second. */
     private List<Integer> reportEverySixSeconds(int times) {
         List<Integer> states = new ArrayList<>();
