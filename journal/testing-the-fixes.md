@@ -34,3 +34,24 @@ Three more testers searched 0.5.0 as it then stood, and made 18 finds. All were 
 | `tester-restore-fixes` | 6 | 6 |
 
 So a fix that nobody has tried to break should be doubted. Two patterns were new. A rule that guesses between two histories from one input moved the fault from one history to the other, as with CMCD's tracks, undated reports and a lone restored controller. And a patch of the reported case left its neighbours: ditto marks took four rules, until one asked what a swallowed row looks like, and not what a mark does.
+
+## The third pass
+
+Three testers searched the code as it stood, and made 17 finds. Fixers worked through the 17 that were left from the second pass at the same time. Each group of fixes then went to a new tester, early enough that their finds could be fixed too.
+
+| Tester | Finds | Regressions | What became of them |
+|---|---|---|---|
+| `player-fixes3` | 6 | 6 | Three were fixed, and three fixes were undone. |
+| `decision-fixes3` | 3 | 2 | One was fixed, one fix was undone, and one is open. |
+| `site-fixes3` | 3 | 3 | Two were fixed, and one is a cost that we keep. |
+| `wire-fixes3` | 4 | 3 | One was fixed, and two fixes were undone. |
+| `restore-fixes3` | 1 | 1 | Its fix was undone. |
+| `restore-fixes4` | 3 | 0, by reading | All are open. |
+| `loss-fixes3` | 3 | 3 | All are open. |
+
+Seven fixes were undone, and most had one thing in common. They were for bugs whose two histories give the same input: a narrow link or a player that catches up, a member that moved or one that is gone, a reused number or a revoked token.
+Such a fix passes its script by taking the script's side. Before building one, write down the honest history that gives the same input, and test that first.
+
+The fixes that held replaced a guess with a fact that somebody has: the dates in a catalog, the monitor's name in the ledger, a viewer's own tier as its starting point.
+
+Two fixers took the same field numbers in a note that is several messages end to end, and two chose one class name. Neither shows in a diff. The first was caught by a fresh seed, and the second by the first full run of the tests.
