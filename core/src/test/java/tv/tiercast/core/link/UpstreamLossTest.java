@@ -122,6 +122,23 @@ class UpstreamLossTest {
         assertThat(viewers.get(1).state).isEqualTo(LinkState.of(TIER_KBPS, 0, LinkState.THIN));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "0, 25000, 10000, 3200",
+        "30000, 120000, 10000, 3200",
+        "30000, 30000, 10000, 6000",
+        "0, 25000, 20000, 6000"
+    })
+    void sharedLossEndsTrialsOnlyIfItCameWithARaise(int beforePpm, int afterPpm, long fromMs, int ceilingKbps) {
+        add(4, atMs -> atMs < fromMs ? beforePpm : afterPpm);
+        runUntil(9_975);
+        viewers.forEach(viewer -> viewer.filter.moved(800, TIER_KBPS, Reason.TRIAL, nowMs));
+
+        runUntil(60_000);
+
+        assertThat(viewers).allMatch(viewer -> LinkState.ceilingKbps(viewer.state) == ceilingKbps);
+    }
+
     @Test
     void burstsAreSharedAlikeByPacedViewersAndOthers() {
         add(8, atMs -> 30_000);
