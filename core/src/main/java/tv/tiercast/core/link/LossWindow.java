@@ -9,6 +9,9 @@ abstract class LossWindow extends ReportWindow {
     /** A paced stream that loses this much, and arrives below its rate, does not fit. */
     static final int OVERFLOW_LOSS_PPM = 20_000;
 
+    /** So many loss events are plain to see. */
+    static final int SUFFERED_LOSS_PPM = 1_000;
+
     /** A paced viewer that loses more is lowered whoever shares it. If the uplink has no reading, nothing else makes it fit. */
     private static final int MOST_SHARED_OVERFLOW_PPM = 250_000;
 
@@ -113,6 +116,16 @@ abstract class LossWindow extends ReportWindow {
     /** Whether nobody can say yet whose its loss is. */
     final boolean isLossInDoubt() {
         return is(UNWITNESSED) || is(UPLINK_DOUBTED);
+    }
+
+    /** Whether every fresh report shows a plain loss that would be its own by fresh reports alone. */
+    final boolean suffersUnwitnessed(int count) {
+        for (int i = 0; i < count; i++) {
+            if (eventsPpm(i) < SUFFERED_LOSS_PPM) {
+                return false;
+            }
+        }
+        return is(UNWITNESSED);
     }
 
     /** Whether a report is of a stream that did not fit the viewer's own line. */

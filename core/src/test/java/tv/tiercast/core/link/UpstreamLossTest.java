@@ -139,6 +139,23 @@ class UpstreamLossTest {
         assertThat(viewers).allMatch(viewer -> LinkState.ceilingKbps(viewer.state) == ceilingKbps);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 30000, false", "false, 2000, false", "true, 10000, false", "false, 200, true"})
+    void oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters(boolean paced, int lossPpm, boolean offeredMore) {
+        add(5, atMs -> lossPpm);
+        reportSeldom(2_000, 100);
+        Viewer viewer = viewers.get(0);
+        viewer.everyMs = 1000;
+        viewer.paced = paced;
+        runUntil(20_000);
+        viewers.subList(1, 5).forEach(neighbour -> neighbour.everyMs = Long.MAX_VALUE);
+
+        runUntil(35_000);
+
+        assertThat(viewer.state)
+                .isEqualTo(offeredMore ? LinkState.of(6000, 0) : LinkState.of(TIER_KBPS, 0, LinkState.THIN));
+    }
+
     @Test
     void burstsAreSharedAlikeByPacedViewersAndOthers() {
         add(8, atMs -> 30_000);
