@@ -147,6 +147,8 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 - [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
 - [forced-choices](forced-choices.md): Three known issues that the requirements ask for.
 - [generations](generations.md): One design for restore and recovery.
+- [held-fixes-for-shared-loss](held-fixes-for-shared-loss.md): Three fixes for shared loss, which are held back.
+- [held-fix-for-undoing-an-apply](held-fix-for-undoing-an-apply.md): A fix for undoing an apply after a restore, which is held back.
 - [joining-catalogs](joining-catalogs.md): What sites hand back, in any order.
 - [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
@@ -161,6 +163,7 @@ The bugs, by name:
 - [bug-add-takes-anothers-port](bug-add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [bug-address-text-ignored](bug-address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
+- [bug-aligned-row-is-swallowed](bug-aligned-row-is-swallowed.md): Stray quotation marks swallow a row that alone has a space.
 - [bug-arguments-garbled-without-locale](bug-arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
 - [bug-asking-again-lowers-the-asker](bug-asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
 - [bug-audit-forgets-budgets-of-removed-site](bug-audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
@@ -354,6 +357,7 @@ The bugs, by name:
 - [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
 - [bug-replaced-owners-mend-is-judged](bug-replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
+- [bug-request-that-fits-expires-an-audience](bug-request-that-fits-expires-an-audience.md): A request that fits still ends an absent audience's sessions.
 - [bug-restart-ends-a-slow-viewers-claim](bug-restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
 - [bug-restless-site-refuses-for-an-unmet-claim](bug-restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.

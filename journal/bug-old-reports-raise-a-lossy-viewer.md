@@ -7,3 +7,5 @@
 **Cause.** Old witnesses put the verdict off, and `LossWindow.ownEventsPpm` is 0 meanwhile. The state then offers a raise as if there were no loss. `mayOverflow` guards only paced viewers against that.
 
 **Test.** `tools/known-bugs/site/old-reports-raise-a-lossy-viewer.py`, which is expected to fail.
+
+[A fix has been built](held-fixes-for-shared-loss.md), and is held back.

@@ -7,3 +7,5 @@
 **Cause.** `LinkFilter.trialKbps` stops trials only for an overflow of the viewer's own. Loss that all have counts as shared up to a quarter, even if it grew with each trial.
 
 **Test.** `tools/known-bugs/site/paced-viewers-climb-into-an-overflow.py`, which is expected to fail.
+
+[A fix has been built](held-fixes-for-shared-loss.md), and is held back.

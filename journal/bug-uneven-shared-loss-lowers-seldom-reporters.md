@@ -7,3 +7,5 @@
 **Cause,** by reading. `LossWindow` compares a viewer's one or two samples with its neighbours' samples of other seconds, and allows only one level between them.
 
 **Test.** `tools/known-bugs/site/uneven-shared-loss-lowers-seldom-reporters.py`, which is expected to fail, and may miss.
+
+[A fix has been built](held-fixes-for-shared-loss.md), and is held back.

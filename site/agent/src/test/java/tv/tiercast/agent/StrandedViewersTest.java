@@ -197,6 +197,19 @@ class StrandedViewersTest {
         assertThat(rig.holdings).isEmpty();
     }
 
+    @Test
+    @KnownBug(
+            "a request is priced without the room that it frees, so an audience that is out of reach loses its sessions")
+    void aChangeOfChannelThatFreesWhatItTakesEndsNoSession() {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(280_000);
+
+        viewer.ask(6);
+        rig.run(10_000);
+
+        assertThat(rig.holdings).containsKeys(2L, 3L, 4L, 5L);
+    }
+
     /** Five viewers of two channels, which is all that the budget holds. */
     private List<Player> fillTheSite() {
         List<Player> audience = new ArrayList<>();

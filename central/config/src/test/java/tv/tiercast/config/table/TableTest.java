@@ -21,6 +21,7 @@ import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.testing.KnownBug;
 
 class TableTest {
     private static final Lineup LINEUP = Lineup.builtIn();
@@ -128,6 +129,13 @@ class TableTest {
         List<Long> lines = new ArrayList<>();
         withNotes(rows).forEach(row -> lines.add(row.line()));
         assertThat(lines).containsExactly(2L);
+    }
+
+    @Test
+    @KnownBug("a swallowed row that alone has a space after a comma looks like a list of numbers in a note")
+    void aStrayMarkSwallowsNoRowThatIsAlignedWithASpace() throws IOException {
+        Table table = withNotes("0,1000,'Main St\n1, 200,rack 19'\n");
+        assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column");
     }
 
     private Table withNotes(String rows) throws IOException {
