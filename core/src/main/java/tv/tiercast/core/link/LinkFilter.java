@@ -52,6 +52,9 @@ public final class LinkFilter extends LossWindow {
     /** A move down this soon after a move up is a failed try, and a strike. */
     private static final long TRY_MS = 15_000;
 
+    /** A report that is measured this long after a move up shows the new tier alone. */
+    private static final long SETTLE_MS = 3_000;
+
     /** A paced viewer tries one tier at a time for this long after a hold-down, and its goal at once otherwise. */
     private static final long CAUTION_MS = 300_000;
 
@@ -75,6 +78,9 @@ public final class LinkFilter extends LossWindow {
 
     /** The last move was up. A move down for any other cause than the link ends the try, with no verdict. */
     private static final Column TRYING = LAYOUT.add(1);
+
+    /** The loss level above what it lost before its last move, if that was up and may have overflowed its line; or 0. */
+    private static final Column GROWN_LOSS_LEVEL = LAYOUT.add(6);
 
     private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
 
@@ -157,6 +163,10 @@ public final class LinkFilter extends LossWindow {
         if (reason != Reason.REQUESTED && toKbps > fromKbps) {
             setCell(RAISED_MS, nowMs);
             set(TRYING, true);
+        }
+        if (toKbps != fromKbps) {
+            boolean raised = reason != Reason.REQUESTED && fromKbps > 0 && toKbps > fromKbps;
+            set(GROWN_LOSS_LEVEL, raised ? mostLossLevel(count(nowMs)) + 1 : 0);
         }
         if (toKbps < fromKbps) {
             if (forLink) {
@@ -268,6 +278,9 @@ public final class LinkFilter extends LossWindow {
     int state(int[] ladderKbps, int presentKbps, int count, long nowMs) {
         set(TIER_KBPS, presentKbps);
         set(LINE_LOAD_KBPS, 0);
+        if (count > 0 && measuredMs(count - 1) > cell(RAISED_MS) + SETTLE_MS && !overflowsSinceRaise(count)) {
+            set(GROWN_LOSS_LEVEL, 0); // the tier fits, so a later loss has another cause
+        }
         int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, count, nowMs);
         set(LOSS_LEVEL, LinkState.isFresh(state) ? LinkState.lossLevel(state) : get(LOSS_LEVEL));
         return state;
@@ -275,7 +288,7 @@ public final class LinkFilter extends LossWindow {
 
     private int freshState(int[] ladderKbps, int count, long nowMs) {
         if (!has(0, CAPACITY) && (!isEnough(count) || mayOverflow(count))) {
-            return LinkState.of(keepOrRise(ladderKbps, 0), 0, LinkState.THIN);
+            return undecidedState(ladderKbps);
         }
         if (!isEnough(count)) {
             double offerKbps = corroborated(ladderKbps, offerKbps(count), count);
@@ -293,9 +306,20 @@ public final class LinkFilter extends LossWindow {
             return LinkState.of(snap(ladderKbps, tierKbps() - 1), 0, LinkState.LOSSY);
         }
         int allowed = allowedKbps(count, nowMs);
-        if (!has(0, CAPACITY)) {
-            return held(ladderKbps, trialKbps(ladderKbps, count, nowMs), allowed, lossPpm, count);
-        }
+        int state = has(0, CAPACITY)
+                ? measuredState(ladderKbps, allowed, lossPpm, count)
+                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), allowed, lossPpm, count);
+        // The state leaves out a loss that is in doubt, so the planner would raise the viewer as if it had none.
+        boolean raises = snap(ladderKbps, LinkState.ceilingKbps(state)) > tierKbps();
+        return raises && suffersUnwitnessed(count) ? undecidedState(ladderKbps) : state;
+    }
+
+    /** The viewer keeps its tier, and its claim to more. */
+    private int undecidedState(int[] ladderKbps) {
+        return LinkState.of(keepOrRise(ladderKbps, 0), 0, LinkState.THIN);
+    }
+
+    private int measuredState(int[] ladderKbps, int allowed, int lossPpm, int count) {
         double offerKbps = offerKbps(count);
         int state = held(ladderKbps, corroborated(ladderKbps, offerKbps, count), allowed, lossPpm, count);
         // A lone report's one step is not the viewer's goal, so room must be kept for more.
@@ -306,6 +330,13 @@ public final class LinkFilter extends LossWindow {
     /** Whether its stream is short of packets, and it is too soon to say whether its own line is the cause. */
     private boolean mayOverflow(int count) {
         return isLossInDoubt() && anyHas(count, OVERFLOW) && !anyOverflowsOwnLine(count);
+    }
+
+    /** Whether its last move up made its stream lose more. Neighbours on like lines share that, but it is not upstream. */
+    private boolean overflowsSinceRaise(int count) {
+        return get(GROWN_LOSS_LEVEL) > 0
+                && anyHas(count, OVERFLOW)
+                && LinkState.levelOf(leastLossPpm(count)) >= get(GROWN_LOSS_LEVEL);
     }
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
@@ -409,7 +440,10 @@ public final class LinkFilter extends LossWindow {
 
     /** A paced stream cannot show spare capacity, so the viewer is offered a tier to try. */
     private int trialKbps(int[] ladderKbps, int count, long nowMs) {
-        if (anyHas(count, CAPACITY) || anyOverflowsOwnLine(count) || (tierKbps() > 0 && mostKbps(count) == 0)) {
+        if (anyHas(count, CAPACITY)
+                || anyOverflowsOwnLine(count)
+                || overflowsSinceRaise(count)
+                || (tierKbps() > 0 && mostKbps(count) == 0)) {
             return tierKbps();
         }
         if (nowMs - cell(DROPPED_MS) > (HOLD_MS << get(STRIKES)) + CAUTION_MS) {

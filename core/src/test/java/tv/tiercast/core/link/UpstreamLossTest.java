@@ -122,6 +122,71 @@ class UpstreamLossTest {
         assertThat(viewers.get(1).state).isEqualTo(LinkState.of(TIER_KBPS, 0, LinkState.THIN));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "0, 25000, 10000, 3200",
+        "30000, 120000, 10000, 3200",
+        "30000, 30000, 10000, 6000",
+        "0, 25000, 20000, 6000"
+    })
+    void sharedLossEndsTrialsOnlyIfItCameWithARaise(int beforePpm, int afterPpm, long fromMs, int ceilingKbps) {
+        add(4, atMs -> atMs < fromMs ? beforePpm : afterPpm);
+        runUntil(9_975);
+        viewers.forEach(viewer -> viewer.filter.moved(800, TIER_KBPS, Reason.TRIAL, nowMs));
+
+        runUntil(60_000);
+
+        assertThat(viewers).allMatch(viewer -> LinkState.ceilingKbps(viewer.state) == ceilingKbps);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 30000, false", "false, 2000, false", "true, 10000, false", "false, 200, true"})
+    void oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters(boolean paced, int lossPpm, boolean offeredMore) {
+        add(5, atMs -> lossPpm);
+        reportSeldom(2_000, 100);
+        Viewer viewer = viewers.get(0);
+        viewer.everyMs = 1000;
+        viewer.paced = paced;
+        runUntil(20_000);
+        viewers.subList(1, 5).forEach(neighbour -> neighbour.everyMs = Long.MAX_VALUE);
+
+        runUntil(35_000);
+
+        assertThat(viewer.state)
+                .isEqualTo(offeredMore ? LinkState.of(6000, 0) : LinkState.of(TIER_KBPS, 0, LinkState.THIN));
+    }
+
+    /** Each second loses 0.5, 1, 2 or 4%. Every order of four seconds is tried, and repeats. */
+    @ParameterizedTest
+    @ValueSource(longs = {2_000, 3_000, 5_000})
+    void unevenSharedLossLowersNobodyWhoSeldomReports(long everyMs) {
+        for (int order = 0; order < 256; order++) {
+            int seconds = order;
+            UpstreamLossTest site = new UpstreamLossTest();
+            site.add(10, atMs -> atMs < 30_000 ? 0 : 5_000 << ((seconds >> (2 * (atMs / 1000 % 4))) & 3));
+            site.reportSeldom(everyMs, everyMs / 10);
+
+            site.runUntil(70_000);
+
+            assertThat(site.viewers).as("order %d", order).allMatch(viewer -> viewer.blamedMs < 0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 200, 25000", "1, 30000, 200000", "4, 200, 25000"})
+    void underSharedLossTheOwnLossOfThoseWhoSeldomReportCountsByTheThirdReport(int lossy, int sharedPpm, int ownPpm) {
+        add(10, atMs -> sharedPpm);
+        reportSeldom(5_000, 500);
+        viewers.subList(0, lossy).forEach(viewer -> viewer.lossPpm = atMs -> atMs < 30_000 ? sharedPpm : ownPpm);
+
+        runUntil(60_000);
+
+        assertThat(viewers.subList(0, lossy))
+                .allSatisfy(
+                        viewer -> assertThat(viewer.blamedMs - viewer.phaseMs).isBetween(30_000L, 40_500L));
+        assertThat(viewers.subList(lossy, 10)).allMatch(viewer -> viewer.blamedMs < 0);
+    }
+
     @Test
     void burstsAreSharedAlikeByPacedViewersAndOthers() {
         add(8, atMs -> 30_000);
