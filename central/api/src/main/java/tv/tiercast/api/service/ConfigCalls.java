@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import tv.tiercast.api.model.ConfigChange;
 import tv.tiercast.api.model.ConfigHistory;
 import tv.tiercast.api.model.ConfigPreview;
@@ -18,7 +17,9 @@ import tv.tiercast.config.network.NetworkDiff;
 import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.controller.operator.UnruledNetworks;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.CodecRule;
@@ -53,7 +54,7 @@ public final class ConfigCalls {
     public ConfigHistory history() {
         Settings settings = backend.settings();
         return ConfigHistory.newBuilder()
-                .addAllVersions(versions(settings)
+                .addAllVersions(SettingsEdits.keptConfigs(settings)
                         .map(config -> describe(config, settings))
                         .toList())
                 .build();
@@ -82,7 +83,7 @@ public final class ConfigCalls {
                 next.site(site).getUplinkKbps()));
         return ConfigPreview.newBuilder()
                 .setBaseVersion(present.config().getVersion())
-                .addAllChanges(changes(settings, next.config()))
+                .addAllChanges(changes(change, settings, next.config()))
                 .setImpact(replanner.impact(present, affected, sameLineup ? present.lineup() : next.lineup(), budget))
                 .build();
     }
@@ -91,7 +92,7 @@ public final class ConfigCalls {
     public ConfigVersion apply(ConfigChange change, String who) {
         Settings before = backend.settings();
         NetworkConfig next = target(change, before);
-        List<String> changes = changes(before, next);
+        List<String> changes = changes(change, before, next);
         if (changes.isEmpty()) {
             return describe(before.getConfig(), before);
         }
@@ -99,16 +100,41 @@ public final class ConfigCalls {
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
         Settings after = audit.change(who, action, detail, settings -> {
             requireVersion(before.getConfig().getVersion(), settings);
-            return SettingsEdits.trimmed(SettingsEdits.withConfig(settings, next));
+            return SettingsEdits.trimmed(edited(change, settings, next));
         });
         return describe(after.getConfig(), after);
     }
 
+    /** What sites hand back may add to the target of an undo without making a new version, so it is read again. */
+    private static Settings edited(ConfigChange change, Settings settings, NetworkConfig next) {
+        if (!change.hasRollBackTo()) {
+            return SettingsEdits.withConfig(settings, next);
+        }
+        if (!rollbackTarget(settings, change.getRollBackTo()).equals(next)) {
+            throw ApiException.conflict("a site has just reported; nothing was changed. Look at the difference again");
+        }
+        return SettingsEdits.rolledBack(settings, change.getRollBackTo(), next);
+    }
+
+    private static NetworkConfig rollbackTarget(Settings settings, long version) {
+        return UnruledNetworks.standsFor(settings, version)
+                ? settings.getUnruled().getConfig()
+                : kept(settings, version);
+    }
+
     /** An entry that equals the restored one is a change too, while its site may hold a later one. */
-    private static List<String> changes(Settings settings, NetworkConfig next) {
+    private static List<String> changes(ConfigChange change, Settings settings, NetworkConfig next) {
         List<String> changes = new ArrayList<>();
         SiteSet inDoubt = SiteOrigins.inDoubt(settings);
-        if (inDoubt.size() > 0) {
+        if (change.hasRollBackTo() && UnruledNetworks.standsFor(settings, change.getRollBackTo())) {
+            SiteSet unheard = SiteSet.of(settings.getSiteOriginsList().stream()
+                    .filter(SiteOrigin::hasUnheard)
+                    .mapToInt(SiteOrigin::getSite));
+            if (unheard.size() > 0 && !UnruledNetworks.isRunning(settings)) {
+                changes.add("sites " + unheard
+                        + " have not reported since the controllers lost history: what they hand back counts again");
+            }
+        } else if (inDoubt.size() > 0) {
             changes.add(
                     "sites " + inDoubt + " have not reported since the controllers lost history: this network replaces"
                             + " any later uplinks, policy and versions of its channels and devices that they hold");
@@ -126,7 +152,7 @@ public final class ConfigCalls {
                 AddressPlan.check(change.getConfig());
                 yield CodecRule.settle(TierAddresses.fill(change.getConfig(), settings.getConfig()));
             }
-            case ROLL_BACK_TO -> kept(settings, change.getRollBackTo());
+            case ROLL_BACK_TO -> rollbackTarget(settings, change.getRollBackTo());
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
         };
         if (next.getSerializedSize() > MAX_CONFIG_BYTES) {
@@ -188,17 +214,15 @@ public final class ConfigCalls {
         return config.toBuilder().clearSites().clearVersion().build();
     }
 
-    private static Stream<NetworkConfig> versions(Settings settings) {
-        return Stream.concat(Stream.of(settings.getConfig()), settings.getEarlierConfigsList().stream());
-    }
-
     private static NetworkConfig kept(Settings settings, long version) {
-        return versions(settings)
+        return SettingsEdits.keptConfigs(settings)
                 .filter(config -> config.getVersion() == version)
                 .findFirst()
                 .orElseThrow(() -> ApiException.notFound("version " + version
                         + " of the configuration is not kept; these are: "
-                        + versions(settings).map(NetworkConfig::getVersion).toList()));
+                        + SettingsEdits.keptConfigs(settings)
+                                .map(NetworkConfig::getVersion)
+                                .toList()));
     }
 
     private static ConfigVersion describe(NetworkConfig config, Settings settings) {

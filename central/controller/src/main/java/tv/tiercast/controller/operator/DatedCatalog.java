@@ -69,6 +69,20 @@ public record DatedCatalog(NetworkConfig config, CatalogHistory history) {
         return itemsOf(config);
     }
 
+    /** The items that the other has too, with the same contents. */
+    public List<String> itemsAlikeIn(DatedCatalog other) {
+        Set<DeviceConfig> devices = Set.copyOf(other.config.getDevicesList());
+        Set<ChannelConfig> channels = Set.copyOf(other.config.getChannelsList());
+        return Stream.concat(
+                        config.getDevicesList().stream()
+                                .filter(devices::contains)
+                                .map(DatedCatalog::item),
+                        config.getChannelsList().stream()
+                                .filter(channels::contains)
+                                .map(DatedCatalog::item))
+                .toList();
+    }
+
     public CatalogVersions versions() {
         return new CatalogVersions(config.getVersion(), history);
     }
@@ -82,7 +96,7 @@ public record DatedCatalog(NetworkConfig config, CatalogHistory history) {
     }
 
     /** An operator's network rules on all that it names, and on all that the operator could see. */
-    CatalogHistory historyOf(NetworkConfig applied, long generation) {
+    public CatalogHistory historyOf(NetworkConfig applied, long generation) {
         CatalogHistory.Builder next = history.toBuilder();
         if (generation > config.getVersion()) {
             next.addGapsBuilder().setAfter(config.getVersion()).setBefore(generation);

@@ -44,13 +44,29 @@ public final class SettingsEdits {
         NetworkConfig next = config.toBuilder()
                 .setVersion(settings.getConfig().getVersion() + 1)
                 .build();
-        return keepingForRollback(
-                        SiteOrigins.onConfig(SiteOrigins.dated(settings), next).build())
+        Settings before = UnruledNetworks.beforeApply(SiteOrigins.dated(settings));
+        return keepingForRollback(SiteOrigins.onConfig(before, next).build())
                 .setCatalogHistory(DatedCatalog.of(settings).historyOf(next, settings.getGeneration()))
                 .setConfig(next)
                 .setDatedVersion(next.getVersion())
                 .clearRestoredFrom()
                 .build();
+    }
+
+    /** As {@link #withConfig}, with what a rollback to that version gives. */
+    public static Settings rolledBack(Settings settings, long version, NetworkConfig config) {
+        Settings.Builder next = withConfig(settings, config).toBuilder();
+        if (UnruledNetworks.standsFor(settings, version)) {
+            return UnruledNetworks.running(next).build();
+        }
+        // To go back to the running version is to confirm it, which leaves nothing to undo.
+        return (version == settings.getConfig().getVersion() && !settings.hasUnruled() ? next.clearUnruled() : next)
+                .build();
+    }
+
+    /** The present configuration and the earlier ones, newest first. */
+    public static Stream<NetworkConfig> keptConfigs(Settings settings) {
+        return Stream.concat(Stream.of(settings.getConfig()), settings.getEarlierConfigsList().stream());
     }
 
     /** Adds the present configuration to the earlier ones. */
@@ -70,7 +86,9 @@ public final class SettingsEdits {
                     .removeEarlierConfigs(kept.getEarlierConfigsCount() - 1)
                     .build();
         }
-        return kept;
+        return kept.getSerializedSize() > TRIMMED_BYTES
+                ? kept.toBuilder().clearUnruled().build()
+                : UnruledNetworks.pruned(kept);
     }
 
     /** The version that the channels, devices and policy were applied as. A new generation gives them a later one. */

@@ -99,8 +99,10 @@ public final class SiteOrigins {
 
     /** The sites whose entries are from before a loss, and may yet be replaced by later ones that they hold. */
     public static SiteSet inDoubt(Settings settings) {
+        boolean undone = UnruledNetworks.isRunning(settings);
         return SiteSet.of(settings.getSiteOriginsList().stream()
-                .filter(origin -> origin.hasUnheard() && origin.getConfigVersion() < settings.getGeneration())
+                .filter(origin ->
+                        origin.hasUnheard() && (undone || origin.getConfigVersion() < settings.getGeneration()))
                 .mapToInt(SiteOrigin::getSite));
     }
 

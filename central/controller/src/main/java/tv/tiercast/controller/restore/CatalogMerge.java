@@ -21,6 +21,9 @@ final class CatalogMerge {
     private final Side earlier;
     private final Map<String, Long> rulings;
 
+    /** @param leftOut the items that nobody has removed, but that cannot run beside later ones */
+    record Joined(DatedCatalog catalog, Set<String> leftOut) {}
+
     private record Side(NetworkConfig config, Set<String> items, CatalogVersions versions, Map<String, Long> rulings) {
         Side(DatedCatalog catalog) {
             this(catalog.config(), catalog.items(), catalog.versions(), catalog.rulings());
@@ -43,14 +46,14 @@ final class CatalogMerge {
         this.earlier.rulings.forEach((item, version) -> rulings.merge(item, version, Math::max));
     }
 
-    static DatedCatalog of(DatedCatalog ours, DatedCatalog theirs) {
+    static Joined of(DatedCatalog ours, DatedCatalog theirs) {
         return (theirs.config().getVersion() > ours.config().getVersion()
                         ? new CatalogMerge(theirs, ours)
                         : new CatalogMerge(ours, theirs))
                 .result();
     }
 
-    private DatedCatalog result() {
+    private Joined result() {
         List<DeviceConfig> devices = standing(NetworkConfig::getDevicesList, DatedCatalog::item);
         List<ChannelConfig> channels = standing(NetworkConfig::getChannelsList, DatedCatalog::item);
         long last = later.config.getVersion();
@@ -67,10 +70,15 @@ final class CatalogMerge {
                     ofVersion(version, devices, DatedCatalog::item), ofVersion(version, channels, DatedCatalog::item));
         }
         NetworkConfig config = merged.config();
-        return DatedCatalog.of(
+        DatedCatalog catalog = DatedCatalog.of(
                 config.equals(later.config) ? config : CodecRule.settle(config),
                 later.versions.gapsWith(earlier.versions),
                 rulings);
+        Set<String> leftOut = new TreeSet<>();
+        devices.forEach(device -> leftOut.add(DatedCatalog.item(device)));
+        channels.forEach(channel -> leftOut.add(DatedCatalog.item(channel)));
+        leftOut.removeAll(catalog.items());
+        return new Joined(catalog, leftOut);
     }
 
     private <T> List<T> standing(Function<NetworkConfig, List<T>> all, Function<T, String> item) {

@@ -54,6 +54,7 @@ public final class Generations {
                 .setGeneration(generation)
                 .setDatedVersion(generation)
                 .setGenerationDue(false)
+                .clearUnruled()
                 .setRecovered(!settings.getGenerationDue())
                 .setRestoredFrom(SettingsEdits.catalogVersion(settings))
                 .setConfig(settings.getConfig().toBuilder().setVersion(generation))

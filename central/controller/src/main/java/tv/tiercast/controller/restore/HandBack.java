@@ -1,12 +1,15 @@
 package tv.tiercast.controller.restore;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Sets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.DatedCatalog;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
@@ -14,6 +17,8 @@ import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
+import tv.tiercast.controller.operator.UnruledNetworks;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -37,11 +42,14 @@ final class HandBack {
     private final Set<Integer> changedSites = new TreeSet<>();
     private final Set<Integer> overriddenSites = new TreeSet<>();
     private final Set<Long> takenCatalogs = new TreeSet<>();
+    private final Set<String> leftOut = new TreeSet<>();
+    private final @Nullable UnruledHandBack unruled;
     private DatedCatalog catalog;
 
     HandBack(Settings before) {
         this.before = before;
         this.catalog = DatedCatalog.of(before);
+        this.unruled = before.hasUnruled() ? new UnruledHandBack(before.getUnruled(), before.getGeneration()) : null;
         this.origins = SiteOrigins.of(before);
         this.sites = SiteOrigins.sitesOf(before.getConfig());
         before.getOverridesList().forEach(row -> overrides.put(row.getSite(), row));
@@ -49,12 +57,21 @@ final class HandBack {
 
     void takeCatalog(SealedCatalog kept) {
         if (!catalog.versions().covers(kept)) {
-            catalog = CatalogMerge.of(catalog, new DatedCatalog(kept.getConfig(), kept.getHistory()));
+            DatedCatalog theirs = new DatedCatalog(kept.getConfig(), kept.getHistory());
+            CatalogMerge.Joined joined = unruled == null
+                    ? CatalogMerge.of(catalog, theirs)
+                    : YieldingMerge.of(catalog, theirs, unruled.catalog());
+            CatalogMerge.Joined undone = unruled == null ? joined : unruled.takeCatalog(theirs);
+            catalog = joined.catalog();
+            leftOut.addAll((UnruledNetworks.isRunning(before) ? undone : joined).leftOut());
             takenCatalogs.add(kept.getConfig().getVersion());
         }
     }
 
     void takeSite(SiteSettings kept, ViewerOverrides keptOverrides) {
+        if (unruled != null) {
+            unruled.takeSite(kept);
+        }
         int site = kept.getSite();
         SiteOrigin.Builder origin = SiteOrigins.edit(origins, site);
         if (kept.getConfigVersion() > origin.getConfigVersion()) {
@@ -81,12 +98,16 @@ final class HandBack {
     /** @param random must be unpredictable */
     Settings result(LongSupplier random) {
         NetworkConfig present = before.getConfig();
+        boolean undone = UnruledNetworks.isRunning(before);
+        if (unruled != null && undone) {
+            follow(unruled, present.getVersion() + 1);
+        }
         NetworkConfig config = catalog.config().toBuilder()
                 .setVersion(present.getVersion())
                 .clearSites()
                 .addAllSites(sites.values())
                 .build();
-        boolean changed = !config.equals(present);
+        boolean changed = !config.equals(present) || catalog.config().getVersion() > present.getVersion();
         // The generation's first configuration stays for a rollback, and so does an operator's.
         Settings kept = changed
                         && (present.getVersion() == before.getGeneration()
@@ -97,10 +118,20 @@ final class HandBack {
         if (changed || !takenCatalogs.isEmpty()) {
             next.setRestoredFrom(catalog.config().getVersion()).setCatalogHistory(catalog.history());
         }
+        if (unruled != null) {
+            next.setUnruled(unruled.result());
+        }
         if (changed) {
             next.setConfig(config.toBuilder().setVersion(present.getVersion() + 1));
             next.setDatedVersion(next.getConfig().getVersion());
             note(next, "config apply", describeConfig(), next.getConfig().getVersion());
+            if (undone) {
+                UnruledNetworks.running(next);
+            }
+        }
+        leftOut.removeAll(catalog.items());
+        if (!leftOut.isEmpty()) {
+            note(next, "left out", describeLeftOut(), 0);
         }
         if (!changedSites.isEmpty()) {
             next.setTicketKeysVersion(next.getTicketKeysVersion() + 1);
@@ -109,6 +140,28 @@ final class HandBack {
             note(next, "priority", "the overrides that sites " + setOf(overriddenSites) + " had kept", 0);
         }
         return SettingsEdits.trimmed(keys.addTo(next.build(), random));
+    }
+
+    /** Dates never fall, so what an undone apply had overruled comes back as a ruling of the next version. */
+    private void follow(UnruledHandBack network, long version) {
+        Map<Integer, SiteConfig> wanted = network.sites();
+        for (int site : Sets.union(sites.keySet(), wanted.keySet())) {
+            if (!Objects.equals(sites.get(site), wanted.get(site))) {
+                changedSites.add(site);
+                origins.put(
+                        site,
+                        SiteOrigins.edit(origins, site)
+                                .setConfigVersion(version)
+                                .build());
+            }
+        }
+        sites.clear();
+        sites.putAll(wanted);
+        NetworkConfig config =
+                network.catalog().config().toBuilder().setVersion(version).build();
+        if (!config.equals(catalog.config().toBuilder().setVersion(version).build())) {
+            catalog = new DatedCatalog(config, catalog.historyOf(config, before.getGeneration()));
+        }
     }
 
     static Settings.Builder note(Settings.Builder settings, String action, String detail, long configVersion) {
@@ -161,6 +214,15 @@ final class HandBack {
                         + Joiner.on(" and ").join(takenCatalogs)
                         + ", which an agent had kept"
                         + (ofSites.isEmpty() ? "" : ", and " + ofSites);
+    }
+
+    private String describeLeftOut() {
+        String what = Concerns.few(List.copyOf(leftOut))
+                + ", which an agent had kept: a name or a group is taken, or a measured score is missing";
+        return unruled == null || UnruledNetworks.isRunning(before)
+                ? what
+                : what + ". For the network that the sites had: tiercast config rollback "
+                        + before.getUnruled().getVersions(0);
     }
 
     private static SiteSet setOf(Set<Integer> sites) {

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -320,6 +322,101 @@ class OffersTest {
         Settings told = add(new Offers(false, List.of(), Map.of(0, raised, 1, kept), List.of()), restored);
         assertThat(told.getConfig()).isEqualTo(restored.getConfig());
         assertThat(told.getOverridesList()).isEmpty();
+    }
+
+    @Test
+    void anApplyThatIsUndoneBeforeTheSitesReportOverrulesNothing() {
+        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
+        Settings undone = undone(SettingsEdits.withConfig(restored, network(4, 5_000, 8_000)));
+        Settings taken = withSiteOf(lost, 1, withSiteOf(lost, 0, withCatalogOf(lost, undone)));
+        assertThat(contents(taken)).isEqualTo(contents(lost));
+        assertThat(withSiteOf(undone, 0, withCatalogOf(undone, withCatalogOf(lost, taken))))
+                .as("copies that come again")
+                .isEqualTo(taken);
+        assertThat(contents(withSiteOf(taken, 0, withCatalogOf(taken, withCatalogOf(undone, restoredAt(NOW_MS + 500)))))
+                        .getChannelsList())
+                .as("after a second loss")
+                .isEqualTo(lost.getConfig().getChannelsList());
+    }
+
+    @Test
+    void anApplyCanBeUndoneAfterTheSitesHaveReported() {
+        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
+        Settings applied = SettingsEdits.withConfig(restored, network(4, 5_000));
+        Settings taken = withSiteOf(lost, 1, withSiteOf(lost, 0, withCatalogOf(lost, applied)));
+        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
+    }
+
+    @Test
+    void anApplyAfterAnUndoRulesAgain() {
+        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
+        Settings undone = undone(SettingsEdits.withConfig(restored, network(4, 5_000)));
+        assertThat(SiteOrigins.inDoubt(undone).contains(0)).isTrue();
+        Settings again = SettingsEdits.withConfig(undone, network(3, 5_000));
+        assertThat(contents(withSiteOf(lost, 0, withCatalogOf(lost, again)))).isEqualTo(contents(again));
+    }
+
+    @Test
+    void aRepeatedChannelGivesWayToTheLostOneThatTookItsGroups() {
+        NetworkConfig.Builder later = network(2, 5_000).toBuilder();
+        later.getChannelsBuilder(0).setName("renamed");
+        later.getChannelsBuilder(1).setNumber(3).setName("successor");
+        Settings taken = withCatalogOf(
+                SettingsEdits.withConfig(backedUp, later.build()),
+                SettingsEdits.withConfig(restored, network(2, 9_000)));
+        assertThat(taken.getConfig().getChannelsList())
+                .as("the first is in nobody's way, so the operator's stands")
+                .containsExactly(backedUp.getConfig().getChannels(0), later.getChannels(1));
+    }
+
+    @Test
+    void aRepeatedChannelGivesWayToTheOneThatHasALostDevicesScore() {
+        NetworkConfig.Builder measured = network(2, 5_000).toBuilder();
+        measured.getChannelsBuilder(1).getTiersBuilderList().forEach(tier -> {
+            tier.setCodec("mpeg2");
+            network(1).getDevicesList().forEach(device -> tier.putScores(device.getName(), 3));
+        });
+        NetworkConfig first = measured.build();
+        measured.addDevices(first.getDevices(0).toBuilder().setName("wall"));
+        measured.getChannelsBuilder(1).getTiersBuilderList().forEach(tier -> tier.putScores("wall", 3));
+        Settings backup = SettingsEdits.withConfig(backedUp, first);
+        Settings lost = SettingsEdits.withConfig(backup, measured.build());
+        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup));
+        assertThat(contents(withCatalogOf(lost, SettingsEdits.withConfig(again, first))))
+                .isEqualTo(contents(lost));
+    }
+
+    @Test
+    void whatMustStayOutIsAuditedAndCanBeRolledBackTo() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(3, 5_000));
+        NetworkConfig.Builder applied = network(2, 5_000).toBuilder();
+        applied.getChannelsBuilder(0).setName(lost.getConfig().getChannels(2).getName());
+        Settings taken = withCatalogOf(lost, SettingsEdits.withConfig(restored, applied.build()));
+        assertThat(taken.getUnauditedList())
+                .extracting(TakenBack::getDetail)
+                .singleElement()
+                .asString()
+                .startsWith("channel 3")
+                .endsWith("rollback " + restored.getConfig().getVersion());
+        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
+    }
+
+    private Settings undone(Settings settings) {
+        return SettingsEdits.rolledBack(
+                settings,
+                restored.getConfig().getVersion(),
+                settings.getUnruled().getConfig());
+    }
+
+    private static NetworkConfig changedThroughout() {
+        NetworkConfig.Builder network = network(3, 1_000, 7_000).toBuilder();
+        network.getChannelsBuilder(0).removeTiers(0);
+        network.getPolicyBuilder().setLossEventsConstant(7);
+        return network.build();
+    }
+
+    private static NetworkConfig contents(Settings settings) {
+        return settings.getConfig().toBuilder().clearVersion().build();
     }
 
     private Settings restoredAt(long wallMs) {
