@@ -8,9 +8,11 @@ A region's cut missed sites whose cell was `- " -`, `-//-` or `»`, or was merge
 **Cause.** [The last fix](bug-region-cut-misses-sites.md) refused a few marks in one column.
 
 **Fix.** `Row` refuses a ditto mark in any cell that is read as text, and the rule for regions is gone. A mark is known by its Unicode class. A lone dash still means "none".
-Merged cells are saved as empty ones, which no reader can tell from a site in no region. Refusing them would break tables that follow the manual, so they get a warning with the line and the count, as an ignored column does.
+Merged cells are saved as empty ones, which no reader can tell from a site in no region. They first got a warning, so that tables which follow the manual would keep working. That was no fix, since the region's cut still missed those sites.
+Now an empty region right below a named one is refused, which is the only place where a merged cell can be. The cost is that such a table needs a `-` for each site in no region.
+Moving the rule to `Row` had also let a ditto mark pass as a region in a YAML list, so both ask `Written.noDitto`.
 
-**A regression beside it.** [The rule for swallowed rows](bug-open-quote-drops-table-rows.md) refused a note whose second line was `100, 101, 102`. A line now looks like a row only if it is spaced as the header or the row above is. The header alone was not enough: the model tester `player-fixes3` lost a row that was typed with spaces under a header without (`stray-quote-drops-a-site.py`).
-The tester's lead was to count its cells, but rows may leave out their last ones, and a row that is missed is lost in silence. A note with a line `100,101,102` is still refused, and the error says to put it on one line.
+**A regression beside it.** [The rule for swallowed rows](bug-open-quote-drops-table-rows.md) refused a note whose second line was `100, 101, 102`. A rule that took spaced numbers for a note lost rows twice, first for the model tester `player-fixes3` (`stray-quote-drops-a-site.py`), and [was removed](bug-aligned-row-is-swallowed.md).
+The tester's lead was to count the line's cells, but rows may leave out their last ones, and a row that is missed is lost in silence.
 
-**Tests.** `NetworkFileTest.noDittoMarkOfAnyFormIsAName` and `sitesWithoutARegionBesideOthersArePointedOut`, and two more cases of `TableTest.aNoteThatBeginsOrEndsOddlyIsNoDittoMark`.
+**Tests.** `NetworkFileTest.noDittoMarkOfAnyFormIsAName`, `mergedRegionCellsAreRefused` and `aDittoMarkIsNoRegionInAListEither`.

@@ -16,6 +16,10 @@ public final class Written {
     private static final Pattern GROUPED_OR_DECIMAL = Pattern.compile("\\+?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final int MAX_QUOTED_CHARS = 60;
 
+    /** Quotation marks, strokes or their look-alikes, with nothing beside them but dashes and spaces. */
+    private static final Pattern DITTO = Pattern.compile(
+            "[\\p{Pd}\\h]*+[\"'`/\\p{Pi}\\p{Pf}\\u00B4\\u201A\\u201E\\u2032\\u2033\\u3003][\\p{P}\\p{Sk}\\h]*+");
+
     private Written() {}
 
     /**
@@ -24,6 +28,14 @@ public final class Written {
      */
     public static boolean isAmbiguous(String number, double max) {
         return GROUPED_OR_DECIMAL.matcher(number).matches() && Integer.parseInt(number.replaceAll("\\D", "")) <= max;
+    }
+
+    /** The field's text, unless that only points at the one above. */
+    public static String noDitto(Fields place, String field, String text) {
+        if (DITTO.matcher(text).matches()) {
+            throw place.error("a ditto mark is no " + field + "; write it out every time");
+        }
+        return text;
     }
 
     public static Optional<Boolean> bool(String text) {

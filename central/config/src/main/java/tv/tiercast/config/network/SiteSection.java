@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tv.tiercast.config.field.Fields;
@@ -55,11 +54,8 @@ final class SiteSection {
         if (rows.isEmpty()) {
             throw table.error("the table has no sites");
         }
-        gap(rows, "tv_share", "write 1 where TV may use the whole uplink").ifPresent(error -> {
-            throw error;
-        });
-        gap(rows, "region", "no region's budget will reach them, so undo any merged cells, or write - for no region")
-                .ifPresent(error -> warnings.accept(String.valueOf(error.getMessage())));
+        requireAllSharesOrNone(rows);
+        requireNoMergedRegions(rows);
         if (!rows.get(0).has("tv_share") && table.columns().contains("tv_share")) {
             warnings.accept(
                     String.valueOf(table.error("tv_share is empty in every row, so TV may use each whole uplink")
@@ -67,16 +63,27 @@ final class SiteSection {
         }
     }
 
-    /** Says where a column is empty, if it is filled elsewhere. A spreadsheet saves merged cells that way. */
-    private static Optional<BadInputException> gap(List<Row> rows, String column, String advice) {
-        List<Row> empty = rows.stream().filter(row -> !row.has(column)).toList();
-        if (empty.isEmpty() || empty.size() == rows.size()) {
-            return Optional.empty();
+    private static void requireAllSharesOrNone(List<Row> rows) {
+        List<Row> empty = rows.stream().filter(row -> !row.has("tv_share")).toList();
+        if (!empty.isEmpty() && empty.size() < rows.size()) {
+            throw empty.get(0)
+                    .error("tv_share is empty here"
+                            + (empty.size() == 1 ? "" : " and in " + (empty.size() - 1) + " more rows")
+                            + ", while other sites have one; write 1 where TV may use the whole uplink");
         }
-        return Optional.of(empty.get(0)
-                .error(column + " is empty here"
-                        + (empty.size() == 1 ? "" : " and in " + (empty.size() - 1) + " more rows")
-                        + ", while other sites have one; " + advice));
+    }
+
+    /** A spreadsheet saves merged cells as the first one and empty ones below it, whose sites a region's cut would miss. */
+    private static void requireNoMergedRegions(List<Row> rows) {
+        for (int row = 1; row < rows.size(); row++) {
+            Row above = rows.get(row - 1);
+            if (!rows.get(row).has("region")
+                    && !Regions.key(above.text("region", "")).isEmpty()) {
+                throw rows.get(row)
+                        .error("region is empty below " + above.quoted("region")
+                                + ", as a merged cell would be; write it in every row, or - for no region");
+            }
+        }
     }
 
     private static SiteSet numbers(String text) {
@@ -88,7 +95,7 @@ final class SiteSection {
     }
 
     private SiteConfig.Builder site(Fields fields) {
-        String region = fields.text("region", "");
+        String region = Written.noDitto(fields, "region", fields.text("region", ""));
         String key = Regions.key(region);
         return SiteConfig.newBuilder()
                 .setName(fields.text("name", ""))

@@ -17,10 +17,6 @@ public final class Row implements Fields {
 
     private static final Pattern GROUPED_BY_SPACES = Pattern.compile("\\d{1,3}(\\h\\d{3}){1,5}([.,]\\d+)?");
 
-    /** Quotation marks, strokes or their look-alikes, with nothing beside them but dashes and spaces. */
-    private static final Pattern DITTO = Pattern.compile(
-            "[\\p{Pd}\\h]*+[\"'`/\\p{Pi}\\p{Pf}\\u00B4\\u201A\\u201E\\u2032\\u2033\\u3003][\\p{P}\\p{Sk}\\h]*+");
-
     private final Path file;
     private final long line;
     private final char separator;
@@ -144,10 +140,7 @@ public final class Row implements Fields {
     }
 
     private String written(String column) {
-        if (DITTO.matcher(cell(column)).matches()) {
-            throw error("a ditto mark is no " + column + "; write it out in every row");
-        }
-        return cell(column);
+        return Written.noDitto(this, column, cell(column));
     }
 
     private String cell(String column) {

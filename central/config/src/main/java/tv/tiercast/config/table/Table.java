@@ -29,7 +29,7 @@ public final class Table {
     private static final CharMatcher BLANKS = CharMatcher.anyOf(" \u00A0");
     private static final Pattern NUMBER = Pattern.compile("\\d[\\d.,-]*");
 
-    private record Header(char separator, boolean spaced, long line, List<String> columns, List<String> missing) {}
+    private record Header(char separator, long line, List<String> columns, List<String> missing) {}
 
     private final Path file;
     private final String text;
@@ -98,14 +98,13 @@ public final class Table {
             List<String> lines = Splitter.onPattern("\\R").splitToList(record.getField(column));
             String first = BLANKS.trimFrom(lines.get(0));
             String last = BLANKS.trimFrom(lines.get(lines.size() - 1));
-            boolean spaced = header.spaced() || isSpaced(record.getFields().subList(0, column));
             boolean standAlone =
                     (first.isEmpty() || first.startsWith(separator)) && (last.isEmpty() || last.endsWith(separator));
             boolean swallows = lines.size() > 1
                     ? lines.stream().anyMatch(line -> line.contains(separator))
                             && (column == 0 || !(first + last).isEmpty())
                     : !first.isEmpty() && record.getFieldCount() < columns().size();
-            if ((standAlone && swallows) || lines.stream().skip(1).anyMatch(line -> looksLikeARow(line, spaced))) {
+            if ((standAlone && swallows) || lines.stream().skip(1).anyMatch(this::looksLikeARow)) {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
@@ -117,12 +116,11 @@ public final class Table {
     }
 
     /**
-     * Every kind of table has at least two required columns of numbers. A list of numbers in a note has spaces after its
-     * commas, which a row has only if the header or the row above does.
+     * Every kind of table has at least two required columns of numbers. A note can hold such a line too, but refusing it
+     * loses nothing, and a row that is taken for a note is lost in silence.
      */
-    private boolean looksLikeARow(String line, boolean spaced) {
-        Splitter splitter = Splitter.on(header.separator());
-        List<String> cells = (spaced ? splitter.trimResults() : splitter).splitToList(line);
+    private boolean looksLikeARow(String line) {
+        List<String> cells = Splitter.on(header.separator()).trimResults().splitToList(line);
         return required.stream()
                         .mapToInt(columns()::indexOf)
                         .filter(column -> column < cells.size()
@@ -132,7 +130,7 @@ public final class Table {
     }
 
     private Header findHeader(Headings headings) {
-        Header best = new Header(',', false, 1, List.of(), required);
+        Header best = new Header(',', 1, List.of(), required);
         for (char separator : SEPARATORS) {
             for (CsvRecord record : firstRecords(separator)) {
                 List<String> columns = record.getFields().stream()
@@ -143,8 +141,7 @@ public final class Table {
                         .filter(name -> !columns.contains(name))
                         .toList();
                 if (missing.size() < best.missing().size()) {
-                    boolean spaced = isSpaced(record.getFields());
-                    best = new Header(separator, spaced, record.getStartingLineNumber(), columns, missing);
+                    best = new Header(separator, record.getStartingLineNumber(), columns, missing);
                 }
             }
         }
@@ -200,10 +197,6 @@ public final class Table {
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .ofCsvRecord(text);
-    }
-
-    private static boolean isSpaced(List<String> cells) {
-        return cells.stream().anyMatch(cell -> !cell.equals(trim(cell)));
     }
 
     private static String trim(String cell) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -230,13 +229,20 @@ class NetworkFileTest extends NetworkFolder {
     }
 
     @Test
-    void sitesWithoutARegionBesideOthersArePointedOut(@TempDir Path folder) throws IOException {
-        Files.writeString(folder.resolve("sites.csv"), "site,uplink_mbps,region\n0,9,North\n1,9,-\n2,9,\n3,9,\n");
-        Path file = Files.writeString(folder.resolve("network.yaml"), "sites: sites.csv\ncatalog: built-in\n");
-        List<String> warned = new ArrayList<>();
+    void mergedRegionCellsAreRefused() {
+        String network = "sites: s.csv\ncatalog: built-in";
+        write("s.csv", "site,uplink_mbps,region\n0,9,South\n1,9,North\n2,9,\n3,9,\n");
+        refused(network, "s.csv:4: region is empty below 'North', as a merged cell would be");
 
-        assertThat(NetworkFile.read(file, warned::add).getSites(2).getRegion()).isEmpty();
-        assertThat(warned).anyMatch(warning -> warning.contains("sites.csv:4: region is empty here and in 1 more"));
+        write("s.csv", "site,uplink_mbps,region\n0,9,\n1,9,North\n2,9,-\n3,9,\n");
+        assertThat(read(network).getSitesList())
+                .extracting(site -> Regions.key(site.getRegion()))
+                .containsExactly("", "north", "", "");
+    }
+
+    @Test
+    void aDittoMarkIsNoRegionInAListEither() {
+        refused("catalog: built-in\nsites: [{site: 0, uplink_mbps: 9, region: '\"'}]", "a ditto mark is no region");
     }
 
     @Test
