@@ -1,13 +1,15 @@
-# A request that fits still ends an absent audience's sessions
+# A request that fitted ended an absent audience's sessions
 
-**Found by** the model tester `last-fixes3`. It is open, and came with [the fix for an audience that was switched off](bug-switched-off-audience-keeps-its-room.md).
+**Found by** the model tester `last-fixes3`. It came with [the fix for an audience that was switched off](bug-switched-off-audience-keeps-its-room.md), and `never_dropped` had been narrowed for that fix.
 
-**How it shows.** Eight viewers are out of reach for 290 s, and one request gets through at 275 s. All eight expire if it is a join that fits once they go down a tier, a change of channel that frees what it takes, or a join above the whole budget.
-The other way round, an H.264 box is refused for the room of viewers that were switched off, since a channel that is carried in HEVC is priced at nothing.
+**How it showed.** Eight viewers were out of reach for 290 s, and one request got through at 275 s. All eight expired if it was a join that fitted once they went down a tier, a change of channel that freed what it took, or a join above the whole budget.
 
-**Cause.** `AgentRequestQueue.leastKbpsAsked` guesses what the planner will decide. This was its second price, and both were wrong.
+**Cause.** The agent guessed twice. `leastKbpsAsked` guessed what the planner would decide, and both of its prices were wrong. `Absence` guessed that viewers which had not come back within 3 s of a newcomer were switched off.
 
-**A lead.** Delete the guess. Give the absent up only once the controllers have really refused a request for its budget, and let the retry in. The first request is then refused, and nobody is dropped in vain.
-`anAudienceThatWasSwitchedOffTogetherGivesItsRoomToTheNextJoin` must change with that: its case of viewer 1 demands the very expiry that this bug is about.
+**Fix.** Both are deleted, and the promise has its old words again. No request ends anybody's session.
 
-**Test.** `StrandedViewersTest.aChangeOfChannelThatFreesWhatItTakesEndsNoSession`, which is expected to fail. The codec's case has none.
+**A lead that we did not take.** The absent could have been given up only after the controllers had really refused a request for its budget. That mends the price, but not the second guess: a fault that spares one newcomer would still drop a whole audience. Parking the absent instead would take their pictures all the same.
+
+**Cost.** The older bug is open again. A join can be refused for the room of viewers that were switched off together, whatever its codec. A refusal is explicit and can be tried again, while a dropped viewer that cannot reach its agent stays dark.
+
+**Tests.** `StrandedViewersTest.aChangeOfChannelThatFreesWhatItTakesEndsNoSession`, which was expected to fail before, and `aJoinTakesNoRoomFromAnAudienceThatMayBeOutOfReach`.

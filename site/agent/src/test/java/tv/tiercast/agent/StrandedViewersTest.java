@@ -84,28 +84,71 @@ class StrandedViewersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 6})
-    void anAudienceThatWasSwitchedOffTogetherGivesItsRoomToTheNextJoin(long joiner) {
-        fillTheSite().forEach(player -> player.reporting = false);
-        rig.run(280_000);
+    @ValueSource(longs = {20_000, 45_000, 60_000})
+    void manyReportsThatGetThroughOneByOneDoNotEndItEither(long apartMs) {
+        fourMore().forEach(other -> other.reporting = false);
+        viewer.reporting = false;
+        for (int blips = 0; blips < 40; blips++) {
+            rig.run(blips == 0 ? 30_000 : apartMs);
+            viewer.reporting = true;
+            rig.run(1_100);
+            viewer.reporting = false;
+        }
+        assertThat(rig.holdings).hasSize(5);
 
-        Player next = joiner == 1 ? viewer : rig.player(joiner);
-        next.ask(6);
-
-        assertThat(next.outcome(5_000).getOutcome()).isEqualTo(ADMITTED);
-        assertThat(rig.holdings).containsOnlyKeys(joiner);
+        viewer.reporting = true;
+        rig.run(250_000);
+        assertThat(rig.holdings).hasSize(5);
+        rig.run(35_000);
+        assertThat(rig.holdings).containsOnlyKeys(1L);
     }
 
     @Test
-    void aJoinTakesNoRoomFromAnAudienceThatHasBeenSilentForLessThan260Seconds() {
-        fillTheSite().forEach(player -> player.reporting = false);
-        rig.run(250_000);
-        Player next = rig.player(6);
-        assertThat(next.tune(6).getReason()).isEqualTo(Reason.BUDGET);
+    void anOutageOutlastsAReportThatGetsThroughAndARestartAfterIt() {
+        fourMore();
+        SimNetwork.Partition cut = rig.world.network().partition(rig.homes, rig.agent);
+        rig.run(60_000);
+        cut.heal();
+        rig.run(100);
+        rig.world.network().partition(rig.homes, rig.agent);
+        rig.run(60_000);
+        rig.agent.restart();
+        rig.run(300_000);
         assertThat(rig.holdings).hasSize(5);
+    }
 
-        rig.run(15_000);
-        assertThat(next.tune(6).getOutcome()).isEqualTo(ADMITTED);
+    @Test
+    void theLastFewViewersExpireOnceTooFewAreLeftToShowAnOutage() {
+        fourMore().forEach(other -> other.reporting = false);
+        viewer.reporting = false;
+        rig.run(60_000);
+        viewer.ask(0);
+        rig.run(300_000);
+        assertThat(rig.holdings).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {250_000, 280_000})
+    void aJoinTakesNoRoomFromAnAudienceThatMayBeOutOfReach(long silentMs) {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(silentMs);
+
+        assertThat(rig.player(6).tune(6).getReason()).isEqualTo(Reason.BUDGET);
+        rig.run(30_000);
+        assertThat(rig.holdings).hasSize(5);
+    }
+
+    @Test
+    void aNewcomerThatKeepsAskingGetsTheRoomOfAnAudienceThatWasSwitchedOff() {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(280_000);
+
+        Player next = rig.player(6);
+        for (int tries = 0; tries < 29; tries++) {
+            next.ask(6);
+            rig.run(10_000);
+        }
+        assertThat(rig.holdings).containsOnlyKeys(6L);
     }
 
     @Test
@@ -135,22 +178,6 @@ class StrandedViewersTest {
     }
 
     @Test
-    void aVisitorDuringAnAbsenceGivesItsRoomUpToo() {
-        fillTheSite().forEach(player -> player.reporting = false);
-        rig.run(25_000);
-        Player visitor = rig.watching(8, 5);
-        rig.run(5_000);
-        visitor.reporting = false;
-        rig.run(295_000);
-
-        Player next = rig.player(6);
-        next.ask(6);
-
-        assertThat(next.outcome(5_000).getOutcome()).isEqualTo(ADMITTED);
-        assertThat(rig.holdings).containsOnlyKeys(6L);
-    }
-
-    @Test
     void aJoinTakesNoRoomFromAnAudienceOfWhichOneShowsThatItWasOutOfReach() {
         List<Player> audience = fillTheSite();
         SimNetwork.Partition cut = rig.world.network().partition(rig.homes, rig.agent);
@@ -159,11 +186,9 @@ class StrandedViewersTest {
         cut.heal();
 
         Player next = rig.player(6);
-        next.ask(6);
-        rig.run(1_000);
+        assertThat(next.tune(6).getReason()).isEqualTo(Reason.BUDGET);
         viewer.reporting = true;
 
-        assertThat(next.outcome(5_000).getReason()).isEqualTo(Reason.BUDGET);
         rig.run(240_000);
         assertThat(rig.holdings).hasSize(5);
     }
@@ -198,8 +223,15 @@ class StrandedViewersTest {
     }
 
     @Test
-    @KnownBug(
-            "a request is priced without the room that it frees, so an audience that is out of reach loses its sessions")
+    @KnownBug("an audience that was switched off together looks like one that is out of reach, and keeps its room")
+    void anAudienceThatWasSwitchedOffTogetherGivesItsRoomToTheNextJoin() {
+        fillTheSite().forEach(player -> player.reporting = false);
+        rig.run(280_000);
+
+        assertThat(rig.player(6).tune(6).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
     void aChangeOfChannelThatFreesWhatItTakesEndsNoSession() {
         fillTheSite().forEach(player -> player.reporting = false);
         rig.run(280_000);

@@ -112,7 +112,7 @@ public final class AgentSite implements Standing {
         ownerDetector.stepBack(lane.clock().nowMs());
     }
 
-    @Override
+    /** What viewers hold. */
     public Ledger delivered() {
         return backlog.delivered();
     }
@@ -261,7 +261,7 @@ public final class AgentSite implements Standing {
         if (caughtUp && !forwarderDown && gate.mend() == null && flowing()) {
             audience.keepPriorities(backlog.installed(), nowMs);
         }
-        audience.advance(uplinkKbps - backlog.delivered().loadKbps(), nowMs);
+        audience.advance(nowMs);
         ownerDetector.advance(shard, backlog.followed(), nowMs);
         briefings.advance(ownerDetector.listeners(), ownership.clockId(), nowMs);
         // Without the table, a claim would be answered with a snapshot, which needs a mend.

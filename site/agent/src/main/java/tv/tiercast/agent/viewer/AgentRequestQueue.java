@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
@@ -104,38 +103,12 @@ final class AgentRequestQueue {
         return ask.pending().build();
     }
 
-    /** The least that the unsettled requests must add to the load; 0 unless a join or a change of channel waits. */
-    long leastKbpsAsked(Ladders ladders) {
-        List<PendingRequest> asks = new ArrayList<>();
-        waiting.forEach(asks::add);
-        asks.removeIf(ask -> ask.settled || ask.isOurs() || ask.isLeave());
-        return asks.isEmpty()
-                ? 0
-                : Stream.concat(asks.stream(), underWay.stream())
-                        .mapToInt(ask -> ask.channel)
-                        .distinct()
-                        .filter(channel -> ladders.floorKbps(channel) > 0
-                                && site.delivered().groups().first(channel) == Ledger.NONE)
-                        .mapToLong(ladders::floorKbps)
-                        .sum();
-    }
-
-    /** Whether a request that is made now would start. */
-    boolean isOpen(long nowMs) {
-        return site.obstacle(nowMs) == null && site.caughtUp() && site.flowing();
-    }
-
-    /**
-     * Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed.
-     *
-     * @param leavesOnly whether all others must wait
-     */
-    void advance(boolean leavesOnly, long nowMs) {
+    /** Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed. */
+    void advance(long nowMs) {
         if (!waiting.isEmpty()) {
             Reason obstacle = site.obstacle(nowMs);
-            boolean open = isOpen(nowMs);
-            waiting.removeIf(
-                    ask -> ask.settled || dispose(ask, open && (!leavesOnly || ask.isLeave()), obstacle, nowMs));
+            boolean open = obstacle == null && site.caughtUp() && site.flowing();
+            waiting.removeIf(ask -> ask.settled || dispose(ask, open, obstacle, nowMs));
         }
         if (!inherited.isEmpty() && site.caughtUp()) {
             inherited.forEach(first -> answerInherited(first.session, nowMs));

@@ -159,13 +159,9 @@ public final class Audience {
         queue.repeatUnderWay(nowMs);
     }
 
-    /** Moves requests along. Those that need the room of absent viewers wait until these have returned or expired. */
-    public void advance(long freeKbps, long nowMs) {
-        boolean needsRoom = silence.sparesAbsentViewers() && queue.leastKbpsAsked(ladders) > Math.max(0, freeKbps);
-        if (needsRoom && queue.isOpen(nowMs) && silence.giveUpAbsentViewers()) {
-            expireAfter(0, nowMs);
-        }
-        queue.advance(needsRoom, nowMs);
+    /** Moves requests along. */
+    public void advance(long nowMs) {
+        queue.advance(nowMs);
     }
 
     /** Tells viewers of their assignments, and repeats what is unconfirmed. */
@@ -183,11 +179,7 @@ public final class Audience {
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
         surveyor.countPeriod(elapsedMs);
-        expireAfter(silence.look(elapsedMs, nowMs), nowMs);
-    }
-
-    private void expireAfter(long elapsedMs, long nowMs) {
-        sessions.run(elapsedMs, silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
+        sessions.run(silence.look(elapsedMs), silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
     }
 
     /** Counts time as a standby, which forgets viewers that have left and expires nobody. */

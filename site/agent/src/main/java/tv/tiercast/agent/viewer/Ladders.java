@@ -59,12 +59,6 @@ public final class Ladders {
         return known(channel) ? rates.kbpsByChannel[channel] : null;
     }
 
-    /** 0 for an unknown channel. */
-    int floorKbps(int channel) {
-        int[] ladder = of(channel);
-        return ladder == null ? 0 : IntStream.of(ladder).min().orElse(0);
-    }
-
     /** The rates that a member's link filter steps through, which leave out those that its device must skip. */
     int @Nullable [] stepsOf(int channel, Session member) {
         if (!known(channel) || lineup == null || rates.kbpsByChannelAndDevice[channel] == null) {

@@ -55,6 +55,7 @@ final class Sessions {
     private long runningMs;
 
     private boolean behind;
+    private boolean heardAny;
     private long forgottenRequestId;
     private long sweepAtMs = SILENCE_MS;
 
@@ -167,6 +168,14 @@ final class Sessions {
     void restartSilence(SessionRow session) {
         session.setHeardAtRunningMs(runningMs);
         session.setBriefedSilenceMs(0);
+        heardAny = true;
+    }
+
+    /** Whether any viewer's silence has ended since the last call. */
+    boolean takeHeardAny() {
+        boolean heard = heardAny;
+        heardAny = false;
+        return heard;
     }
 
     long silentMs(SessionRow session) {
@@ -183,11 +192,7 @@ final class Sessions {
     void resumeSilence(Session member) {
         long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs());
         restartSilence(member);
-        lengthenSilence(member, carriedMs);
-    }
-
-    void lengthenSilence(Session member, long byMs) {
-        member.setHeardAtRunningMs(member.heardAtRunningMs() - byMs);
+        member.setHeardAtRunningMs(member.heardAtRunningMs() - carriedMs);
         sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs() + SILENCE_MS);
     }
 

@@ -3,15 +3,14 @@ package tv.tiercast.agent.viewer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a site's silent and expired viewers for the alarms. It also stops the clock of a <em>stranded</em> viewer: one
  * that may still be writing to a failed agent's address, and has no way to learn of ours. It stops every viewer's clock
- * while the agent seems <em>out of reach</em>: many fell silent together, and nobody has been heard since. That time
- * counts after all if the {@link Absence} says so.
+ * while the agent seems <em>out of reach</em>: many fell silent together, and nobody has been heard since. Viewers
+ * that were switched off together look the same, and are kept too, since an expiry cannot be undone.
  */
 public final class SilenceWatch {
     public static final long SILENT_AFTER_MS = 15_000;
@@ -28,9 +27,8 @@ public final class SilenceWatch {
     private final RetiredKeys retiredKeys;
     private final List<Session> stranded = new ArrayList<>();
     private @Nullable String lastOwner;
-    private @Nullable Absence absence;
     private long gainedAtMs;
-    /** Members that were last heard by then have been silent ever since an absence. */
+    /** Members that were last heard by then have been silent ever since an outage. */
     private long absentSinceMs = Long.MIN_VALUE;
 
     private long countInMs;
@@ -40,6 +38,8 @@ public final class SilenceWatch {
     private long waveEndsMs;
     /** Time that was counted before the agent proved to be out of reach, and that is left out once it is back. */
     private long owedMs;
+    /** For how long nobody has been heard. Unlike the sessions' clock, it never stands still. */
+    private long quietMs;
 
     SilenceWatch(Sessions sessions, AgentAddresses agents, Keyring keyring) {
         this.sessions = sessions;
@@ -69,7 +69,6 @@ public final class SilenceWatch {
         gainedAtMs = sessions.runningMs();
         countInMs = 0;
         silent = 0;
-        absence = null;
         absentSinceMs = Long.MIN_VALUE;
     }
 
@@ -90,15 +89,10 @@ public final class SilenceWatch {
     }
 
     /** Call it as the owner. Returns by how much the sessions' clock may run on. */
-    long look(long periodMs, long siteMs) {
+    long look(long periodMs) {
         long nowMs = sessions.runningMs();
         long elapsedMs = owedMs > 0 ? 0 : periodMs;
-        boolean inReach = owedMs <= 0 || !isOutOfReach(nowMs);
-        owedMs = owedMs > 0 && inReach ? owedMs - periodMs : owedMs;
-        if (absence != null) {
-            absence.pass(periodMs, elapsedMs, inReach);
-            absence = absence.isSettled(sessions.all(), nowMs) ? null : absence;
-        }
+        owedMs = Math.max(0, owedMs - timeInReachMs(periodMs));
         if (lastOwner != null) {
             findStranded(lastOwner);
             lastOwner = null;
@@ -117,62 +111,37 @@ public final class SilenceWatch {
             retiredKeys.count(sessions.all());
             if (silent >= MANY && isOutOfReach(nowMs)) {
                 owedMs = SILENT_AFTER_MS + COUNT_EVERY_MS;
-                if (absence == null || (absence.hasEnded() && fellSilentLast(Long.MIN_VALUE) >= MANY)) {
-                    absence = beginAbsence(siteMs);
-                }
                 absentSinceMs = nowMs - SILENT_AFTER_MS;
-                absence.goOn(absentSinceMs);
             }
         }
         return elapsedMs;
     }
 
-    /** Whether some members are left only because the time of an absence has not counted, and that may yet change. */
-    boolean sparesAbsentViewers() {
-        return absence != null && absence.hasSparedSome(sessions.runningMs());
-    }
-
-    /** Their room is needed, so that time counts after all. Returns false if it is too soon to say that they are gone. */
-    boolean giveUpAbsentViewers() {
-        if (absence == null || !absence.allHadTimeToReturn()) {
-            return false;
+    /** Only the time between two signs of life that are close together shows that many viewers could have been heard. */
+    private long timeInReachMs(long periodMs) {
+        quietMs += periodMs;
+        long inReachMs = 0;
+        if (sessions.takeHeardAny()) {
+            inReachMs = quietMs < SILENT_AFTER_MS ? quietMs : 0;
+            quietMs = 0;
         }
-        for (Session session : sessions.all()) {
-            if (!cannotFindUs(session)) {
-                sessions.lengthenSilence(session, absence.uncountedMs(session));
-            }
-        }
-        absence = null;
-        return true;
-    }
-
-    private Absence beginAbsence(long siteMs) {
-        LongSummaryStatistics heard = sessions.all().stream()
-                .filter(Session::isMember)
-                .mapToLong(Session::heardAtRunningMs)
-                .summaryStatistics();
-        return new Absence(siteMs, heard.getMin(), sessions.runningMs() - SILENT_AFTER_MS);
+        return members < MANY ? periodMs : inReachMs;
     }
 
     private boolean cannotFindUs(Session session) {
         return session.lastAgent != null && !agents.answersAt(session.lastAgent);
     }
 
+    /** Whether many members fell silent with the last viewer that was heard, or have been silent since an outage. */
     private boolean isOutOfReach(long nowMs) {
-        return nowMs - newestMs() >= SILENT_AFTER_MS && fellSilentLast(absentSinceMs) >= MANY;
-    }
-
-    /** How many members fell silent together with the last viewer that was heard, or else by this time. */
-    private long fellSilentLast(long orByMs) {
-        long newestMs = newestMs();
-        return sessions.all().stream()
-                .filter(Session::isMember)
-                .filter(member -> newestMs - heardMs(member) < SILENT_AFTER_MS || heardMs(member) <= orByMs)
-                .count();
-    }
-
-    private long newestMs() {
-        return sessions.all().stream().mapToLong(this::heardMs).max().orElse(sessions.runningMs());
+        long newestMs = sessions.all().stream().mapToLong(this::heardMs).max().orElse(nowMs);
+        return nowMs - newestMs >= SILENT_AFTER_MS
+                && sessions.all().stream()
+                                .filter(Session::isMember)
+                                .mapToLong(this::heardMs)
+                                .filter(heardMs -> newestMs - heardMs < SILENT_AFTER_MS || heardMs <= absentSinceMs)
+                                .count()
+                        >= MANY;
     }
 
     private long heardMs(Session session) {
@@ -203,7 +172,7 @@ public final class SilenceWatch {
         for (Session session : sessions.all()) {
             if (session.isMember()) {
                 members++;
-                silent += nowMs - heardMs(session) >= SILENT_AFTER_MS ? 1 : 0;
+                silent += Math.max(quietMs, nowMs - heardMs(session)) >= SILENT_AFTER_MS ? 1 : 0;
                 if (sessions.silentMs(session) >= SILENT_AFTER_MS) {
                     sessions.passOnSilence(session);
                     if (alone || session.endpoint() == null) { // a note costs a write, and briefs do not

@@ -2,7 +2,6 @@ package tv.tiercast.agent.viewer;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Departures;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.protocol.ledger.Reason;
 
@@ -12,9 +11,6 @@ public interface Standing {
     long clockId();
 
     AgentAddresses whereabouts();
-
-    /** What viewers hold. */
-    Ledger delivered();
 
     /** Those of the installed ledger. */
     Departures departures();
