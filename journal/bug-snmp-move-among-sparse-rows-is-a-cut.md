@@ -8,6 +8,6 @@
 
 **Fix.** The shorter search is undone, and every gap is searched again. The count cannot be mended, since learning which rows have gone takes a walk.
 
-**Cost.** A true cut at such a device again takes about 12 s to count. We judged that better than a false one.
+**Cost.** A true cut at such a device again took about 12 s to count, and [now takes 9 s](bug-snmp-cut-waits-where-rows-are-sparse.md). We judged that better than a false one.
 
 **Test.** The last two cases of `SnmpGaugeTest.aMemberThatMovesAmongSparseRowsIsNoCut`.

@@ -68,10 +68,7 @@ final class SnmpGauge implements CapacityGauge {
                 boolean settled = rows.values().stream().anyMatch(named -> Row.kbpsOf(named) > 0)
                         && ((unbroken && rows.keySet().equals(lastRows.keySet())) || open.hasStayedUp());
                 open.startWalk();
-                if (!open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE)) {
-                    open.findNewRows();
-                }
-                rows = open.read();
+                rows = open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE) ? open.read() : open.readWithNewRows();
                 walkedNs = System.nanoTime();
             } else if (open.isWalking()) {
                 walkedNs = System.nanoTime();

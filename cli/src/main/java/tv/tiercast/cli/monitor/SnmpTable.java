@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,8 +32,6 @@ import org.snmp4j.smi.OctetString;
 import org.snmp4j.smi.UnsignedInteger32;
 import org.snmp4j.smi.VariableBinding;
 import org.snmp4j.util.DefaultPDUFactory;
-import org.snmp4j.util.TreeEvent;
-import org.snmp4j.util.TreeUtils;
 
 /** The rows of a device's IF-MIB that bear some names. */
 final class SnmpTable implements Closeable {
@@ -45,6 +44,7 @@ final class SnmpTable implements Closeable {
     private static final String SILENT = "it does not answer, or refuses the credentials";
 
     private static final int NEXT_AT_ONCE = 32;
+    private static final int BULK_AT_ONCE = 10;
     private static final long SLACK_MS = 2_000;
 
     /**
@@ -97,6 +97,9 @@ final class SnmpTable implements Closeable {
             .build());
     private volatile Index index;
     private volatile boolean walkWaiting;
+    /** A walk rests during a search for new rows, for which a cut is waiting. */
+    private volatile CountDownLatch search = new CountDownLatch(0);
+
     private Future<?> walk = CompletableFuture.completedFuture(null);
 
     SnmpTable(SnmpFile.Session session, List<String> names, Index known) {
@@ -145,11 +148,21 @@ final class SnmpTable implements Closeable {
         return walked.upMs > 0 && upMs() >= walked.upMs + sinceMs * 9 / 10 - SLACK_MS;
     }
 
+    /** Like {@link #read()}, and with the rows that have come since the last walk. */
+    Map<String, List<Row>> readWithNewRows() throws IOException {
+        search = new CountDownLatch(1);
+        try {
+            return read(findNewRows());
+        } finally {
+            search.countDown();
+        }
+    }
+
     /**
      * Looks for the names in the rows that have come since the last walk, by asking what follows each run of known rows.
      * Only a restart may give a known row to another interface (RFC 2863, 3.1.5).
      */
-    void findNewRows() throws IOException {
+    private List<Integer> findNewRows() throws IOException {
         Index walked = index();
         Set<Integer> named = new TreeSet<>(Integer::compareUnsigned);
         named.addAll(walked.named);
@@ -176,13 +189,18 @@ final class SnmpTable implements Closeable {
         }
         // A walk that has ended meanwhile may have passed a row before it came, so this stands until the next one ends.
         index = new Index(walked.all, List.copyOf(named), walked.upMs, walked.beganNs);
+        return List.copyOf(named);
     }
 
     /** The rows that the last walk found, by the names that they bear now. */
     Map<String, List<Row>> read() throws IOException {
+        return read(index().named());
+    }
+
+    private Map<String, List<Row>> read(List<Integer> named) throws IOException {
         List<VariableBinding> cells = ask(
                 PDU.GET,
-                index().named().stream()
+                named.stream()
                         .flatMap(row -> COLUMNS.stream().map(column -> new OID(column).append(row)))
                         .toList());
         Map<String, List<Row>> rows = new HashMap<>();
@@ -202,21 +220,39 @@ final class SnmpTable implements Closeable {
         long upMs = upMs();
         Set<Integer> all = new HashSet<>();
         List<Integer> found = new ArrayList<>();
-        for (TreeEvent part :
-                new TreeUtils(session.snmp(), new DefaultPDUFactory()).getSubtree(session.target(), new OID(IF_NAME))) {
-            if (part.isError()) {
-                throw new IOException(SILENT);
-            }
-            for (VariableBinding name :
-                    part.getVariableBindings() == null ? new VariableBinding[0] : part.getVariableBindings()) {
-                all.add(name.getOid().last());
+        OID column = new OID(IF_NAME);
+        OID last = column;
+        for (boolean more = true; more; ) {
+            Uninterruptibles.awaitUninterruptibly(search);
+            List<VariableBinding> cells = askAfter(last);
+            List<VariableBinding> part = cells.stream()
+                    .takeWhile(cell -> !cell.isException() && cell.getOid().startsWith(column))
+                    .toList();
+            for (VariableBinding name : part) {
+                if (name.getOid().compareTo(last) <= 0) {
+                    throw new IOException("it lists its interfaces out of order");
+                }
+                last = name.getOid();
+                all.add(last.last());
                 if (names.contains(nameIn(name))) {
-                    found.add(name.getOid().last());
+                    found.add(last.last());
                 }
             }
+            more = !part.isEmpty() && part.size() == cells.size();
         }
         index = new Index(all, found, upMs, beganNs);
         return index();
+    }
+
+    private List<VariableBinding> askAfter(OID oid) throws IOException {
+        PDU request = new DefaultPDUFactory(PDU.GETBULK).createPDU(session.target());
+        request.setMaxRepetitions(BULK_AT_ONCE);
+        request.add(new VariableBinding(oid));
+        PDU answer = send(request);
+        if (answer.getErrorStatus() != PDU.noError) {
+            throw refusal(answer);
+        }
+        return List.copyOf(answer.getVariableBindings());
     }
 
     /** Asks in halves for what does not fit one answer. */
@@ -226,19 +262,28 @@ final class SnmpTable implements Closeable {
         }
         PDU request = new DefaultPDUFactory(type).createPDU(session.target());
         oids.forEach(oid -> request.add(new VariableBinding(oid)));
-        PDU answer = session.snmp().send(request, session.target()).getResponse();
-        if (answer == null || answer.getType() == PDU.REPORT) {
-            throw new IOException(SILENT);
-        }
+        PDU answer = send(request);
         if (answer.getErrorStatus() == PDU.tooBig && oids.size() > 1) {
             List<VariableBinding> cells = new ArrayList<>(ask(type, oids.subList(0, oids.size() / 2)));
             cells.addAll(ask(type, oids.subList(oids.size() / 2, oids.size())));
             return cells;
         }
         if (answer.getErrorStatus() != PDU.noError || answer.size() != request.size()) {
-            throw new IOException("it answers '" + answer.getErrorStatusText() + "'");
+            throw refusal(answer);
         }
         return List.copyOf(answer.getVariableBindings());
+    }
+
+    private PDU send(PDU request) throws IOException {
+        PDU answer = session.snmp().send(request, session.target()).getResponse();
+        if (answer == null || answer.getType() == PDU.REPORT) {
+            throw new IOException(SILENT);
+        }
+        return answer;
+    }
+
+    private static IOException refusal(PDU answer) {
+        return new IOException("it answers '" + answer.getErrorStatusText() + "'");
     }
 
     /** Some devices end a name with the NUL of their C string. */

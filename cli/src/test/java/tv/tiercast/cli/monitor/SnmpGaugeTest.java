@@ -3,16 +3,22 @@ package tv.tiercast.cli.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,7 +50,9 @@ class SnmpGaugeTest implements CommandResponder {
 
     private final NavigableMap<OID, Variable> values = new ConcurrentSkipListMap<>();
     private final AtomicInteger askedForNext = new AtomicInteger();
+    private final Queue<Integer> requests = new ConcurrentLinkedQueue<>();
     private volatile boolean walksEnd = true;
+    private volatile long bulkTakesMs;
     private volatile int mostValues = Integer.MAX_VALUE;
     private DefaultUdpTransportMapping port;
     private Snmp device;
@@ -135,6 +143,29 @@ class SnmpGaugeTest implements CommandResponder {
         assertThat(askedForNext).hasValueLessThan(200);
     }
 
+    /** One request of the walk may be on its way as the search begins. */
+    @Test
+    @Timeout(60)
+    void aWalkLeavesTheDeviceToTheSearchAndThenGoesOn() throws Exception {
+        SnmpGauge gauge = gaugeOfSparseRows();
+        walksEnd = true;
+        bulkTakesMs = 2;
+        row(1_024, "b", DOWN);
+        assertThat(gauge.next().kbps()).isEqualTo(100_000);
+
+        List<Integer> asked = List.copyOf(requests);
+        assertThat(asked.subList(asked.indexOf(PDU.GETNEXT), asked.lastIndexOf(PDU.GETNEXT)))
+                .filteredOn(type -> type == PDU.GETBULK)
+                .hasSizeLessThan(2);
+        bulkTakesMs = 0;
+        row(511_488, "b", UP); // in another's row, which only a walk finds
+        long kbps = 100_000;
+        while (kbps == 100_000) {
+            kbps = gauge.next().kbps();
+        }
+        assertThat(kbps).isEqualTo(200_000);
+    }
+
     /** In the last three cases the count is one short, as when another interface has gone. */
     @ParameterizedTest
     @CsvSource({
@@ -219,6 +250,8 @@ class SnmpGaugeTest implements CommandResponder {
         answer.setType(PDU.RESPONSE);
         answer.setRequestID(request.getRequestID());
         askedForNext.addAndGet(request.getType() == PDU.GETNEXT ? request.size() : 0);
+        requests.add(request.getType());
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(request.getType() == PDU.GETBULK ? bulkTakesMs : 0));
         if (request.getType() == PDU.GETBULK && !walksEnd) {
             return;
         } else if (request.size() > mostValues) {
