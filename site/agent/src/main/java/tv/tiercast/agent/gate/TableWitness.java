@@ -31,8 +31,6 @@ final class TableWitness {
     private boolean followedBudgets;
     private boolean followedItself;
     private int mostAgents;
-    private int agents;
-    private boolean leftColleague;
     private boolean reloadedSinceInstall;
     private boolean ownerMayHaveMissedFallback;
     private List<FollowedTable> followedByOthers = List.of();
@@ -43,12 +41,11 @@ final class TableWitness {
 
     /** Even the owner may have missed one that a standby made just before the forwarder restarted. */
     boolean mayHaveMissedFallback() {
-        return !trust().isFirstHand() || reloadedSinceInstall || ownerMayHaveMissedFallback;
+        return !trust().isFirstHand() || (reloadedSinceInstall && mostAgents > 1) || ownerMayHaveMissedFallback;
     }
 
     /** The link to the forwarder has opened or closed. */
     void onLink(boolean up, long installedVersion, long sentVersion) {
-        leftColleague |= agents > 1;
         closedMs = up ? closedMs : NEVER;
         unconfirmedVersion = Math.max(unconfirmedVersion, sentVersion > installedVersion ? sentVersion : 0);
         standbysTurnEndsMs = NEVER;
@@ -60,7 +57,7 @@ final class TableWitness {
         ownerMayHaveMissedFallback |= table.getMayLackFallback() && !(ranAllAlong && mostAgents == 2);
         if (!table.getReloaded() || reading == Reading.OWN) {
             witness(installedVersion);
-            reloadedSinceInstall |= table.getReloaded() && leftColleague;
+            reloadedSinceInstall |= table.getReloaded();
         } else if (reading == Reading.NEWS || trust.restsOnDisk()) {
             trust = TableTrust.AWAITING_STANDBY;
         } else if (trust == TableTrust.WITNESSED) {
@@ -69,7 +66,6 @@ final class TableWitness {
             followedItself = true;
         }
         toldBudgets = table.getTellsBudgets();
-        leftColleague = false;
     }
 
     /** The forwarder has confirmed an install, or passed on another agent's. */
@@ -85,7 +81,6 @@ final class TableWitness {
     }
 
     void onRoster(AgentRoster roster) {
-        agents = roster.getEntriesCount();
         mostAgents = Math.max(mostAgents, roster.getEntriesCount());
         followedByOthers = roster.getEntriesList().stream()
                 .map(entry -> entry.getAttendance().getFollowed())
