@@ -18,4 +18,6 @@ A restarted agent at first still waited the 60 s that a new site gets before `no
 
 **A rolling restart still forgot it,** as the model tester `desk3` showed (`no-standby-becomes-advice.py`). A standby that never owned the site is written down only with the next claim, and restarted controllers had not heard it. They now learn of it from the owner's own alarm (`StatusDataTest.controllersThatNeverHeardAStandbyLearnOfItFromTheOwner`).
 
-**Left.** If the standby is dead, and the owner and all the shard's controllers stop at once before any such claim, nobody remembers it. The alarm is then advice.
+**Left.** If the standby is dead, and the owner and all the shard's controllers stop at once before any such claim, nobody remembers it. The fixer `absence` confirmed that on real processes: the alarm came back after about 50 s as advice, and after 11 s as a warning if the controllers ran on. `StatusDataTest.aStandbyThatHasDiedIsRememberedThoughTheOwnerAndAllControllersStopAtOnce` is expected to fail.
+
+No fix was tried. The fact lives in the ledger's owner, and agents take any record with an owner for a new grant, which restarts the count of requests. So it needs a new field in the ledger or in the forwarder's note. We judged new saved state, in the last session, a greater risk than an alarm of too low a grade.

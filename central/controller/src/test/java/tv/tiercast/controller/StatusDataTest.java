@@ -33,6 +33,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.KnownBug;
 
 /** What controllers gather for {@code status} and {@code why}. */
 class StatusDataTest {
@@ -106,6 +107,25 @@ class StatusDataTest {
         agent = agent.restarted();
         cluster.await("the claim", agent::owns);
         assertThat(agent.ledger.owner().getHadSecondAgent()).isTrue();
+    }
+
+    @Test
+    @KnownBug("a standby is written down only with the next claim, so no_standby is then only advice")
+    void aStandbyThatHasDiedIsRememberedThoughTheOwnerAndAllControllersStopAtOnce() {
+        TestAgent agent = cluster.audience(0, 1);
+        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        standby.standby = true;
+        standby.address = "there:1";
+        cluster.run(1000);
+        standby.machine.kill();
+        cluster.run(15_000);
+
+        cluster.controllers.forEach(Machine::kill);
+        TestAgent next = agent.restarted();
+        cluster.controllers.forEach(Machine::restart);
+        cluster.await("the claim", next::owns);
+
+        assertThat(next.ledger.owner().getHadSecondAgent()).isTrue();
     }
 
     @Test

@@ -17,6 +17,8 @@ import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.KnownBug;
 
 /** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
 class FallbackSafeguardsTest {
@@ -198,19 +200,70 @@ class FallbackSafeguardsTest {
         assertThat(viewer.assignment.getKbps()).isEqualTo(400);
     }
 
+    @Test
+    @KnownBug("an owner cannot tell that its standby stayed away while the forwarder was out of reach")
+    void anOwnerWhoseStandbyHasLeftMakesOneAfterTheForwardersRestart() {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        standby.kill();
+        rig.run(2_000);
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.run(3_000);
+
+        rig.setCapacity(1_000);
+        rig.run(500);
+
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+    }
+
+    @Test
+    void noFallbackReusesTheNumberOfOneByAStandbyThatCameBackUnseen() {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        controllers.grantsClaims = false;
+        controllers.settlesRequests = false;
+        standby.kill();
+        rig.run(2_000);
+        var isolation = isolateTheOwner();
+        standby.restart();
+        viewer.ask(6); // so that it calls the standby
+        rig.run(3_000);
+        rig.setCapacity(1_000);
+        rig.run(1_000);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+        long heardNumber = viewer.assignment.getNumber();
+        loseTheForwardersDiskAnd(standby);
+        isolation.heal();
+        rig.run(5_000);
+
+        rig.setCapacity(500);
+        rig.run(2_000);
+
+        assertThat(rig.holdings.get(1L).getNumber()).isNotEqualTo(heardNumber);
+    }
+
     /** The viewer hears of it and the owner does not. Then the standby and the forwarder's disk are lost. */
     private void loseAFallbackOf(Machine standby) {
-        var isolation = rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.homes));
+        var isolation = isolateTheOwner();
         rig.setCapacity(1_000);
         rig.await("the standby's fallback", 300, () -> viewer.assignment.getKbps() == 800);
         viewer.reporting = false;
         rig.run(5);
+        loseTheForwardersDiskAnd(standby);
+        isolation.heal();
+        rig.run(2_000);
+    }
+
+    private SimNetwork.Partition isolateTheOwner() {
+        return rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.homes));
+    }
+
+    private void loseTheForwardersDiskAnd(Machine standby) {
         standby.kill();
         rig.forwarder.powerLoss();
         rig.forwarder.disk().erase();
         rig.forwarder.restart();
-        isolation.heal();
-        rig.run(2_000);
     }
 
     private static boolean bearsFallback(byte[] frame) {

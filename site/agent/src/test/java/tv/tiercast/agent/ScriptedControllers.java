@@ -83,6 +83,7 @@ final class ScriptedControllers {
     long echoedMs;
 
     boolean served = true;
+    boolean grantsClaims = true;
     boolean answersMends = true;
     boolean settlesRequests = true;
 
@@ -231,6 +232,7 @@ final class ScriptedControllers {
         boolean spent = log.stream().anyMatch(record -> record.getOwner().getClockId() == message.getClockId());
         if (!owner
                 && (spent
+                        || !grantsClaims
                         || (attach.getStandby()
                                 && (attach.getFailedEpoch() < ledger.owner().getEpoch() || isWellElsewhere)
                                 && !(loop.nowMs() - ownerHeardMs >= 3_000 && bidBefore)))) {
