@@ -1,5 +1,7 @@
 package tv.tiercast.checker;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.protocol.forwarder.Holding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
@@ -289,6 +291,35 @@ class LoweringTest {
                     .mends(holds(2, 1, kbps, Reason.HOLD_DOWN));
             assertThat(story.broken()).isEqualTo(kbps == 1_500 ? List.of() : List.of("priority"));
         }
+    }
+
+    @Test
+    void aMendThatARaiseOvertookLowersNobodyWhomItLeavesAsInItsTable() {
+        assertThat(raisedAfterTable1(5.001).commitsMendOf(1, heldDown(1_500)).delivers(holds(2, 1, 4_500, RECOVERY)).broken())
+                .isEmpty();
+    }
+
+    @Test
+    void itDoesLowerAViewerIfItIsDelivered() {
+        assertThat(raisedAfterTable1(5.001).commitsMendOf(1, heldDown(1_500)).delivers().broken())
+                .containsExactly("priority");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5.001, 1, 400", "5.001, 2, 1500", "9, 1, 1500"})
+    void soItDoesBelowItsTableOrIfItWasPlannedAfterTheRaise(double atS, long table, int kbps) {
+        assertThat(raisedAfterTable1(atS).commitsMendOf(table, heldDown(kbps)).delivers(holds(2, 1, 4_500, RECOVERY)).broken())
+                .containsExactly("priority");
+    }
+
+    /** The raise is delivered at 5 s, and the story goes on at the given time. */
+    private static Story raisedAfterTable1(double atS) {
+        Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
+        return story.at(5).delivers(holds(2, 1, 4_500, RECOVERY)).at(atS);
+    }
+
+    private static Holding.Builder heldDown(int kbps) {
+        return holds(2, 1, kbps, Reason.HOLD_DOWN);
     }
 
     private static Story mendedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {

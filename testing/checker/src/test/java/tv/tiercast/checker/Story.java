@@ -221,6 +221,11 @@ final class Story {
         return commits(SiteRecord.newBuilder().setMendId(1), holdings);
     }
 
+    /** The mend answers an owner that had installed this version. */
+    Story commitsMendOf(long installedVersion, Holding.Builder... holdings) {
+        return commits(SiteRecord.newBuilder().setMendId(1).setInstalledVersion(installedVersion), holdings);
+    }
+
     /** The forwarder takes a snapshot of the whole table, in one install with the next record. */
     Story commitsSnapshot(Holding.Builder... holdings) {
         SiteSnapshot.Builder snapshot =

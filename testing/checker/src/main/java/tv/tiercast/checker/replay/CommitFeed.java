@@ -1,5 +1,8 @@
 package tv.tiercast.checker.replay;
 
+import tv.tiercast.protocol.forwarder.Holding;
+import java.util.HashMap;
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -69,7 +72,7 @@ final class CommitFeed {
                     startFromFallback(decision.getRecord(), version + 1 == lastMendVersion, held);
                 }
                 budgetKbps = decision.getBudgetKbps();
-                onRecord(decision.getRecord(), held);
+                onRecord(decision.getRecord(), heldBy(decision.getRecord(), delivery, held));
             }
         }
     }
@@ -117,6 +120,32 @@ final class CommitFeed {
         if (answersFallback || !starts.isEmpty()) {
             commit(Kind.FALLBACK, starts, List.of());
         }
+    }
+
+    /**
+     * A mend starts from the table that it names, and a new owner may install a later raise before the mend comes. A mend
+     * that then leaves the viewer as it is has lowered it only if it goes below what the viewer held in that table.
+     */
+    private Function<ReplayedViewer, Place> heldBy(
+            SiteRecord record, Delivery delivery, Function<ReplayedViewer, Place> held) {
+        if (record.getMendId() == 0 || record.getInstalledVersion() == 0 || !deliversOnlyChanges(delivery)) {
+            return held;
+        }
+        Map<Long, Holding> next = new HashMap<>();
+        delivery.getHoldingsList().forEach(holding -> next.put(holding.getViewer(), holding));
+        return viewer -> {
+            Place now = held.apply(viewer);
+            Holding after = next.get(viewer.id());
+            if (after != null && (after.getChannel() != now.channel() || after.getKbps() < now.kbps())) {
+                return now;
+            }
+            Place then = viewer.heldIn(record.getInstalledVersion(), decidedAfterUs);
+            return then.channel() == now.channel() && then.kbps() < now.kbps() ? then : now;
+        };
+    }
+
+    private boolean deliversOnlyChanges(Delivery delivery) {
+        return !delivery.getWhole() && delivery.getFallbackNumber() == 0 && !site.table().isAheadOf(delivery);
     }
 
     private static boolean isWithdrawn(SiteRecord record, Change change) {

@@ -95,6 +95,16 @@ public final class ReplayedViewer {
         return places;
     }
 
+    /** What it held in that version of the table, or at that time if this is later. */
+    Place heldIn(long version, long atUs) {
+        for (int i = delivered.size() - 1; i >= 0; i--) {
+            if (delivered.get(i).number() <= version || delivered.get(i).sinceUs() < atUs) {
+                return delivered.get(i);
+            }
+        }
+        return Place.NOWHERE;
+    }
+
     /** Whether it was waiting for an answer at some time between these. */
     public boolean hadRequestOpen(long fromUs, long untilUs) {
         for (int i = requests.size() - 1; i >= 0; i--) {
