@@ -11,3 +11,5 @@
 **What is left.** The cure still infers the query from its effect. A static group that first comes within 260 s after a flush costs one drop of the uplink.
 
 **Test.** `RouterPortCureTest`. The tester's script showed the bug before the change and passed after it.
+
+**Seen failing.** A second reader took out, one at a time, the memory of arriving groups, that of groups asked for, the skipped reading and the end of the suspicion. Each failed one of the four cases.

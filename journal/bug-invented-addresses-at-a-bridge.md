@@ -24,3 +24,5 @@
 **Tests.** The controller's `InventedAddressesTest`; `LineupChangeTest.aFallbackOpensNoTierThatTheSiteDoesWithout` and `aViewerThatAnOlderLeaderLeftOnAnInventedAddressIsMoved`; `SiteConcernsTest.aChannelIsServedOnTheTiersThatHaveAddresses`. The two expected failures in `SiteConcernsTest` ran against scripted controllers that do not plan, so no fix in the planner could have passed them. The first now has its controllers commit the mark. The second became `InventedAddressesTest.viewersLeaveInventedAddressesOnlyAtASiteThatSteersVideo`, with real controllers.
 
 The model tester `wire-fixes3` saw that `whatif` still counted such tiers in what a site needs. It now takes the site's own lineup (`SiteReplanTest.aSiteThatSteersVideoNeedsNoTierThatHasNoAddress`).
+
+**Seen failing.** A second reader took out the leader's mark, its keeping over a restart and each of the two ways to clear it, and every case of `InventedAddressesTest` failed for one of these. The lab's `SteeredSiteTest` now plays the whole path with a real forwarder, agent, controllers and client. It fails without the mark, if the agent drops the forwarder's word, and if the agent goes on refusing the channel.

@@ -7,7 +7,7 @@ It is dropped, and its viewer is parked. Nothing is in the audit trail, the log 
 
 **Cause.** The apply counts as a ruling on every channel that it names, changed or not. `GrowingCatalog` drops what clashes with those, `CatalogMerge` marks the lost catalog as taken in all the same, and `HandBack` writes a note only if the configuration changed.
 
-**Beside it,** in one run: an agent of 0.4.0 that was paused across the restore and the apply never handed back a later channel. It probably offers only a catalog that is at least as new as the controllers'. That has no test, since it needs the old program.
+**Beside it,** in one run: an agent of 0.4.0 that was paused across the restore and the apply never handed back a later channel. It replaces its copy with any catalog that comes without `restored_from`, as an applied one does. `LostHistoryTest.itDoesSoThoughANetworkWasAppliedBeforeItReported` is expected to fail. Its agent follows the rules of 0.4.0's `Controllers.onFrame`, and hands the channel back when nothing is applied.
 
 **Leads from reading.** The join does not run `NetworkCheck`, so two sites could end with one name. A site that is added after a loss and never connects keeps retired keys trusted for catalogs (`Seals.isGenuine`).
 

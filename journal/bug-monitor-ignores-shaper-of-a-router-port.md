@@ -13,3 +13,5 @@ Three other ways lost on reading. The nftables table is a surer mark, but readin
 **Cost.** One more netlink request for each reading of a router port. Behind a forwarder of 0.4.0, or on a bridge whose table the operator made larger still, the counters decide, as they did in 0.4.0.
 
 **Tests.** `MonitorIT.whatLeavesByARouterPortCountsWhereNoForwarderSteersTheBridge`. `whatEntersABridgesUplinkCountsThoughMoreLeavesIt` imitated a forwarder by the flag alone, and now sets the size too. `RealNetworkIT`'s story `theSiteNeverPassesForARouter` checks that a real forwarder's uplink is recognised.
+
+**A second reading.** The router-port case fails with `isSteered` taken out. Setting the table's size in the older case had dropped the bridge of a 0.4.0 forwarder from the tests, so that is back as `whatEntersCountsBehindAnOlderForwarderThoughMoreLeaves`, which is expected to fail. To a monitor without privileges such a bridge looks like the operator's own, so both cannot pass. `up0/in` cures it, and so does upgrading the forwarder.

@@ -11,3 +11,5 @@ Refusing to start on ports that share an `IFLA_PHYS_SWITCH_ID` lost on reading. 
 **What is left.** The alarm comes only with the first viewer, and not at all from a driver that forwards in hardware without taking entries. The forwarder still cannot steer such a bridge.
 
 **Test.** `MdbTableTest`, with an answer written after the kernel's header. It has not met a real chip.
+
+**Seen failing.** It fails if the port is not noted, and if the flag for fast leave is taken for the offload's too.

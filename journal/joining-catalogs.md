@@ -55,3 +55,8 @@ These lost on reading.
 `CatalogMergeTest` plays 500 random histories of applies, restores and hand-backs beside a model that forgets no ruling. The `restore` mix now adds a channel and a device after the backup, applies a network without them right after each loss in half of its seeds,
 keeps all sites away in a third, restarts agents before their forwarders, and restores a backup that was taken between two losses. Before the fix, 13 of 200 seeds lost the catalog.
 The mix cannot add a site or retire the audience's key, so those orders are in `OffersTest`.
+
+A second reader saw these tests fail. `CatalogMergeTest` fails without either half of `overrules`, without gaps and without remembered removals. Each newer case of `OffersTest` and `KeptCatalogTest` failed for at least one of 18 such changes to the join, the seals, the awaiting of sites, the undo and the agent's keeping.
+`CatalogKeeperTest` failed without the check of the tag, but passed when an empty message erased the catalog, and when nothing was saved. It now has a case for each.
+
+`OffersTest` once demanded that a joined catalog bear the configuration's new version. That would now be wrong, since it would date the join as an operator's ruling. `covers` alone left the date free, so the test now demands the apply's version, and that an agent would replace its copy with the joined one.

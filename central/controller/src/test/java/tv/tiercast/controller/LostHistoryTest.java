@@ -16,12 +16,16 @@ import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.testing.KnownBug;
 
 /** The controllers go back to a state that a site has left. */
 class LostHistoryTest {
@@ -172,6 +176,36 @@ class LostHistoryTest {
         NetworkConfig config = cluster.operator(0).settings().getConfig();
         assertThat(config.getPolicy().equals(catalog.getPolicy())).isEqualTo(handedBack);
         assertThat(agent.ledger.configVersion()).isEqualTo(config.getVersion());
+    }
+
+    @Test
+    void anAgentOfTheOldReleaseHandsBackALaterChannel() {
+        assertAnOldAgentHandsBackAChannelAfter(() -> {});
+    }
+
+    @Test
+    @KnownBug("an agent of 0.4.0 gives its catalog up for any that was applied, so a later channel is lost")
+    void itDoesSoThoughANetworkWasAppliedBeforeItReported() {
+        assertAnOldAgentHandsBackAChannelAfter(
+                () -> cluster.configure(network -> network.addSites(TestCluster.site(9))));
+    }
+
+    private void assertAnOldAgentHandsBackAChannelAfter(Runnable afterRestore) {
+        int channels = TestCluster.firstSettings().getConfig().getChannelsCount();
+        ChannelConfig later = BuiltIn.network(channels + 1).getChannels(channels);
+        agent.catalogOfOldRelease = SealedCatalog.getDefaultInstance();
+        cluster.configure(network -> network.addChannels(later));
+        cluster.await(
+                "the new catalog", () -> agent.catalogOfOldRelease.getConfig().getChannelsCount() > channels);
+        agent.machine.pause();
+        cluster.found(Generations.restored(TestCluster.firstSettings()));
+        afterRestore.run();
+        agent.machine.resume();
+        cluster.run(10_000);
+
+        assertThat(cluster.operator(0).settings().getConfig().getChannelsList())
+                .extracting(ChannelConfig::getNumber)
+                .contains(later.getNumber());
     }
 
     @Test

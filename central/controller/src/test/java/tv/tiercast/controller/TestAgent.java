@@ -18,6 +18,7 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
@@ -58,6 +59,9 @@ final class TestAgent implements LinkHandler {
     boolean tableUnread;
     boolean restsOnDisk;
     boolean keepsCatalog;
+    /** What it keeps and hands back by the rules of release 0.4.0, if not null. */
+    SealedCatalog catalogOfOldRelease;
+
     Long capacityKbps;
     /** What else its digests say of the link. */
     Digest aboutLink = Digest.getDefaultInstance();
@@ -206,7 +210,24 @@ final class TestAgent implements LinkHandler {
                 presence = shard;
             }
         }
+        if (frame.hasConfig() && catalogOfOldRelease != null) {
+            onConfigInOldRelease(link, frame);
+        }
         frame.getMessagesList().forEach(this::onMessage);
+    }
+
+    private void onConfigInOldRelease(Link link, ControllerFrame frame) {
+        if (!frame.hasRestoredFrom()) {
+            catalogOfOldRelease = SealedCatalog.newBuilder()
+                    .setConfig(frame.getConfig())
+                    .addAllSeals(frame.getConfigSealsList())
+                    .build();
+        } else if (frame.getRestoredFrom() < catalogOfOldRelease.getConfig().getVersion()) {
+            link.send(AgentFrame.newBuilder()
+                    .setCatalog(catalogOfOldRelease)
+                    .build()
+                    .toByteArray());
+        }
     }
 
     @Override

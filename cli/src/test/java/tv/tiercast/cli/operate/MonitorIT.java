@@ -30,6 +30,8 @@ class MonitorIT {
     private static final String SHAPED_IFB = "ip link add ifb0 up type ifb;"
             + " tc qdisc add dev ifb0 root tbf rate 100mbit burst 64k latency 20ms; tc qdisc add dev up0 ingress;"
             + " tc filter add dev up0 ingress prio 9 u32 match u32 0 0 action mirred egress redirect dev ifb0";
+    private static final String UPLOAD = "; ip addr add 192.0.2.2/24 dev up0; ip route add 239.0.0.0/8 dev up0;"
+            + " bash -c 'head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004'";
 
     @TempDir
     static Path home;
@@ -182,9 +184,19 @@ class MonitorIT {
     @Test
     @KnownBug("off a bridge, TV is taken to go the way of most traffic, so the shaper of what enters is passed over")
     void whatEntersCountsAtASiteThatUploadsMoreThanItWatches() throws Exception {
-        String upload = "; ip addr add 192.0.2.2/24 dev up0; ip route add 239.0.0.0/8 dev up0;"
-                + " bash -c 'head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004'";
-        Command monitor = onOwnNetwork(SHAPED_IFB + upload, "up0");
+        Command monitor = onOwnNetwork(SHAPED_IFB + UPLOAD, "up0");
+        monitor.says("TV may use");
+
+        assertThat(monitor.all()).contains("enters up0 is shaped to 100 Mbit/s");
+    }
+
+    @Test
+    @KnownBug(
+            "a forwarder of 0.4.0 marks its uplink only as a router port, so TV is taken to go the way of most traffic")
+    void whatEntersCountsBehindAnOlderForwarderThoughMoreLeaves() throws Exception {
+        String bridge = "; ip link add br0 up type bridge mcast_hash_max 65536; ip link set up0 master br0;"
+                + " bridge link set dev up0 mcast_router 2";
+        Command monitor = onOwnNetwork(SHAPED_IFB + UPLOAD + bridge, "up0");
         monitor.says("TV may use");
 
         assertThat(monitor.all()).contains("enters up0 is shaped to 100 Mbit/s");

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.core.link.LinkFilter.ABSENT;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.testing.KnownBug;
 
 /** Shared loss is an amount, and only a viewer that loses clearly more is blamed. All hold the middle tier. */
 class UpstreamLossTest {
@@ -154,6 +158,60 @@ class UpstreamLossTest {
 
         assertThat(viewer.state)
                 .isEqualTo(offeredMore ? LinkState.of(6000, 0) : LinkState.of(TIER_KBPS, 0, LinkState.THIN));
+    }
+
+    @Test
+    @KnownBug("loss of under 0.1% counts as none while it is in doubt, so old reports decide what a viewer is offered")
+    void oldReportsOfNeighboursGainAViewerWithSlightLossNothing() {
+        assertThat(stateAfterNeighboursLost(500))
+                .isIn(stateAfterNeighboursLost(0), LinkState.of(TIER_KBPS, 0, LinkState.THIN));
+    }
+
+    /** Of a viewer that loses 0.05%, 15 s after its neighbours' last reports. */
+    private static int stateAfterNeighboursLost(int lossPpm) {
+        UpstreamLossTest site = new UpstreamLossTest();
+        site.add(5, atMs -> lossPpm);
+        site.reportSeldom(2_000, 100);
+        Viewer viewer = site.viewers.get(0);
+        viewer.everyMs = 1000;
+        viewer.lossPpm = atMs -> 500;
+        site.runUntil(20_000);
+        site.viewers.subList(1, 5).forEach(neighbour -> neighbour.everyMs = Long.MAX_VALUE);
+        site.runUntil(35_000);
+        return viewer.state;
+    }
+
+    @Test
+    void randomSharedLossLowersNobodyWhoReportsEverySecond() {
+        assertThat(blamedUnderRandomLoss(1_000)).isZero();
+    }
+
+    @Test
+    @KnownBug("a report of one second may miss a slight random loss, so those whose reports show it are blamed")
+    void norAnyoneWhoSeldomReports() {
+        assertThat(blamedUnderRandomLoss(3_000) + blamedUnderRandomLoss(5_000)).isZero();
+    }
+
+    /** Of ten viewers at each of 20 sites. All miss the same 0.3% of a feed's packets, and report on the last second. */
+    private static long blamedUnderRandomLoss(long everyMs) {
+        int packetsPerS = 400;
+        long blamed = 0;
+        for (int seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            BitSet lost = new BitSet();
+            IntStream.range(30 * packetsPerS, 70 * packetsPerS)
+                    .forEach(packet -> lost.set(packet, random.nextInt(1000) < 3));
+            UpstreamLossTest site = new UpstreamLossTest();
+            site.add(10, atMs -> {
+                int sent = (int) (atMs * packetsPerS / 1000);
+                return lost.get(Math.max(0, sent - packetsPerS), sent).cardinality() * 1_000_000 / packetsPerS;
+            });
+            site.reportSeldom(everyMs, everyMs / 10);
+            site.runUntil(70_000);
+            blamed +=
+                    site.viewers.stream().filter(viewer -> viewer.blamedMs >= 0).count();
+        }
+        return blamed;
     }
 
     /** Each second loses 0.5, 1, 2 or 4%. Every order of four seconds is tried, and repeats. */

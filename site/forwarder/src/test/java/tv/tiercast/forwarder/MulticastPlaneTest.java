@@ -302,6 +302,19 @@ class MulticastPlaneTest {
     }
 
     @Test
+    @KnownBug("no gap of over 1 s is learnt, so a left group passes for drained between two such bursts")
+    void aGroupWhoseBurstsAreOverASecondApartCountsAgainstTheLink() {
+        device.burstMs = 1_500;
+        device.leaveMs = 2_000;
+        play(0, place(1, 7, 4_500, REQUESTED));
+        rig.world.runFor(ofMillis(7_500));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
     @KnownBug("a stream above its declared rate raises an alarm, and goes on overfilling the uplink")
     void aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget() {
         Change overRate = place(1, 7, 2_500, REQUESTED).toBuilder()
@@ -390,12 +403,24 @@ class MulticastPlaneTest {
 
     @Test
     void aMoveJustAfterARestartWaitsUntilTheKeyFramesAreKnown() {
+        assertAMoveWaitsAfterARestartAnd(
+                () -> agent.install(ForwarderRig.install(1).setWitnessed(true)));
+    }
+
+    @Test
+    @KnownBug(
+            "a table that no owner has vouched for is not delivered, so a move from it passes for a join and is made at once")
+    void aMoveInTheFirstInstallAfterARestartWaitsToo() {
+        assertAMoveWaitsAfterARestartAnd(() -> {});
+    }
+
+    private void assertAMoveWaitsAfterARestartAnd(Runnable firstWord) {
         List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
         long keyMs = rig.world.nowMs() + 2_700;
         rig.forwarder.kill();
         rig.forwarder.restart();
         agent = rig.connect(Role.AGENT, "0");
-        agent.install(ForwarderRig.install(1).setWitnessed(true));
+        firstWord.run();
         rig.world.runFor(ofMillis(80));
         commit(10_000, place(1, 7, 4_500, OWN_LINK));
         rig.world.runFor(ofSeconds(3));
@@ -645,8 +670,9 @@ class MulticastPlaneTest {
 
     private void commit(long budgetKbps, Change... changes) {
         assertThat(agent.install(ForwarderRig.install(1, ForwarderRig.record(0, ++version, budgetKbps, changes)))
-                        .hasInstalled())
-                .isTrue();
+                        .getInstalled()
+                        .getVersion())
+                .isEqualTo(version);
     }
 
     private String concerns() {

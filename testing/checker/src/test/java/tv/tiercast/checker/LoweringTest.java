@@ -1,7 +1,5 @@
 package tv.tiercast.checker;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import tv.tiercast.protocol.forwarder.Holding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.checker.Story.twoViewers;
@@ -14,12 +12,14 @@ import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 
@@ -295,20 +295,29 @@ class LoweringTest {
 
     @Test
     void aMendThatARaiseOvertookLowersNobodyWhomItLeavesAsInItsTable() {
-        assertThat(raisedAfterTable1(5.001).commitsMendOf(1, heldDown(1_500)).delivers(holds(2, 1, 4_500, RECOVERY)).broken())
+        assertThat(raisedAfterTable1(5.001)
+                        .commitsMendOf(1, heldDown(1_500))
+                        .delivers(holds(2, 1, 4_500, RECOVERY))
+                        .broken())
                 .isEmpty();
     }
 
     @Test
     void itDoesLowerAViewerIfItIsDelivered() {
-        assertThat(raisedAfterTable1(5.001).commitsMendOf(1, heldDown(1_500)).delivers().broken())
+        assertThat(raisedAfterTable1(5.001)
+                        .commitsMendOf(1, heldDown(1_500))
+                        .delivers()
+                        .broken())
                 .containsExactly("priority");
     }
 
     @ParameterizedTest
     @CsvSource({"5.001, 1, 400", "5.001, 2, 1500", "9, 1, 1500"})
     void soItDoesBelowItsTableOrIfItWasPlannedAfterTheRaise(double atS, long table, int kbps) {
-        assertThat(raisedAfterTable1(atS).commitsMendOf(table, heldDown(kbps)).delivers(holds(2, 1, 4_500, RECOVERY)).broken())
+        assertThat(raisedAfterTable1(atS)
+                        .commitsMendOf(table, heldDown(kbps))
+                        .delivers(holds(2, 1, 4_500, RECOVERY))
+                        .broken())
                 .containsExactly("priority");
     }
 

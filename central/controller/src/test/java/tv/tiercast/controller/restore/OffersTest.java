@@ -16,6 +16,7 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.CatalogVersions;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -114,12 +115,21 @@ class OffersTest {
     @Test
     void channelsThatAnOperatorCouldNotSeeComeBackButNoneThatWasRemoved() {
         Settings lost = SettingsEdits.withConfig(backedUp, network(4, 5_000));
-        Settings taken = withCatalogOf(lost, SettingsEdits.withConfig(restored, network(1, 5_000)));
+        Settings applied = SettingsEdits.withConfig(restored, network(1, 5_000));
+        Settings taken = withCatalogOf(lost, applied);
         assertThat(taken.getConfig().getChannelsList())
                 .extracting(ChannelConfig::getNumber)
                 .containsExactly(1, 3, 4);
         assertThat(SettingsEdits.catalogVersions(taken).covers(Seals.catalogOf(lost)))
                 .as("agents may give theirs up")
+                .isTrue();
+        assertThat(Seals.catalogOf(taken).getConfig().getVersion())
+                .as("a join is no ruling, so it has the date of the operator's")
+                .isEqualTo(applied.getConfig().getVersion());
+        assertThat(CatalogVersions.of(Seals.catalogOf(applied)).covers(Seals.catalogOf(taken)))
+                .as("an agent does not take it for the one that it has")
+                .isFalse();
+        assertThat(CatalogVersions.of(Seals.catalogOf(taken)).covers(Seals.catalogOf(applied)))
                 .isTrue();
 
         Settings removed = SettingsEdits.withConfig(taken, network(1, 5_000));

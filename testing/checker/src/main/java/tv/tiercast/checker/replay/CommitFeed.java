@@ -1,18 +1,18 @@
 package tv.tiercast.checker.replay;
 
-import tv.tiercast.protocol.forwarder.Holding;
-import java.util.HashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import tv.tiercast.checker.replay.Commit.Kind;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -145,7 +145,9 @@ final class CommitFeed {
     }
 
     private boolean deliversOnlyChanges(Delivery delivery) {
-        return !delivery.getWhole() && delivery.getFallbackNumber() == 0 && !site.table().isAheadOf(delivery);
+        return !delivery.getWhole()
+                && delivery.getFallbackNumber() == 0
+                && !site.table().isAheadOf(delivery);
     }
 
     private static boolean isWithdrawn(SiteRecord record, Change change) {
