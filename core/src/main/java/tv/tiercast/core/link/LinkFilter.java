@@ -288,7 +288,7 @@ public final class LinkFilter extends LossWindow {
 
     private int freshState(int[] ladderKbps, int count, long nowMs) {
         if (!has(0, CAPACITY) && (!isEnough(count) || mayOverflow(count))) {
-            return undecidedState(ladderKbps);
+            return LinkState.of(keepOrRise(ladderKbps, 0), 0, LinkState.THIN);
         }
         if (!isEnough(count)) {
             double offerKbps = corroborated(ladderKbps, offerKbps(count), count);
@@ -306,20 +306,9 @@ public final class LinkFilter extends LossWindow {
             return LinkState.of(snap(ladderKbps, tierKbps() - 1), 0, LinkState.LOSSY);
         }
         int allowed = allowedKbps(count, nowMs);
-        int state = has(0, CAPACITY)
-                ? measuredState(ladderKbps, allowed, lossPpm, count)
-                : held(ladderKbps, trialKbps(ladderKbps, count, nowMs), allowed, lossPpm, count);
-        // The state leaves out a loss that is in doubt, so the planner would raise the viewer as if it had none.
-        boolean raises = snap(ladderKbps, LinkState.ceilingKbps(state)) > tierKbps();
-        return raises && suffersUnwitnessed(count) ? undecidedState(ladderKbps) : state;
-    }
-
-    /** The viewer keeps its tier, and its claim to more. */
-    private int undecidedState(int[] ladderKbps) {
-        return LinkState.of(keepOrRise(ladderKbps, 0), 0, LinkState.THIN);
-    }
-
-    private int measuredState(int[] ladderKbps, int allowed, int lossPpm, int count) {
+        if (!has(0, CAPACITY)) {
+            return held(ladderKbps, trialKbps(ladderKbps, count, nowMs), allowed, lossPpm, count);
+        }
         double offerKbps = offerKbps(count);
         int state = held(ladderKbps, corroborated(ladderKbps, offerKbps, count), allowed, lossPpm, count);
         // A lone report's one step is not the viewer's goal, so room must be kept for more.

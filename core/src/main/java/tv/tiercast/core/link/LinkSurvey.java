@@ -70,9 +70,7 @@ public final class LinkSurvey {
 
     private void shareLoss(LinkFilter viewer, int channel, int fresh) {
         int sharedLevel = witnesses.sharedLevel(channel);
-        int recentLevel = witnesses.recentLevel(channel);
-        viewer.share(sharedLevel, recentLevel, nowMs);
-        viewer.sharePeak(fresh < LossWindow.SAMPLES ? witnesses.peakLevel(channel, recentLevel) : 0);
+        viewer.share(sharedLevel, witnesses.recentLevel(channel), nowMs);
         if (viewer.losesMoreThanShared(fresh)) {
             viewer.awaitWitnesses(witnesses.possibleLevel(channel, nowMs - viewer.lossSinceMs(fresh)), fresh);
         }

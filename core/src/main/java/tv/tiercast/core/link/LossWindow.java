@@ -9,17 +9,11 @@ abstract class LossWindow extends ReportWindow {
     /** A paced stream that loses this much, and arrives below its rate, does not fit. */
     static final int OVERFLOW_LOSS_PPM = 20_000;
 
-    /** So many loss events are plain to see. */
-    static final int SUFFERED_LOSS_PPM = 1_000;
-
     /** A paced viewer that loses more is lowered whoever shares it. If the uplink has no reading, nothing else makes it fit. */
     private static final int MOST_SHARED_OVERFLOW_PPM = 250_000;
 
     /** The second before a report, and what its date may be off by. */
     static final long REPORT_COVERS_MS = 1_200;
-
-    /** A shared loss may vary from second to second, so it takes this many reports to show that a viewer loses more. */
-    static final int SAMPLES = 3;
 
     /** For how long a slow viewer is expected to report again. */
     private static final int SLOW_TURN_MS = 30_000;
@@ -31,12 +25,6 @@ abstract class LossWindow extends ReportWindow {
 
     /** What the neighbours shared when it last measured, or since, by reports of any age. */
     private static final Column RECENT_LEVEL = LAYOUT.add(6);
-
-    /** What the shared loss reaches in its worse seconds; 0 if the viewer has enough fresh reports to even them out. */
-    private static final Column PEAK_LEVEL = LAYOUT.add(6);
-
-    /** How many reports in a row, before the newest, showed more than that. */
-    private static final Column ABOVE_PEAK = LAYOUT.add(3);
 
     /** The neighbours have yet to say whether they share its loss. */
     private static final Column UNWITNESSED = LAYOUT.add(1);
@@ -54,7 +42,6 @@ abstract class LossWindow extends ReportWindow {
     final void beforeAdding(long measuredMs, int lossPpm) {
         boolean steady = lossPpm(0) >= LinkState.LEAST_LOSS_PPM && !exceeds(lossPpm, LinkState.levelOf(lossPpm(0)));
         set(STEADY_MS, steady ? (int) Math.min(SLOW_TURN_MS, get(STEADY_MS) + measuredMs - measuredMs(0)) : 0);
-        set(ABOVE_PEAK, exceeds(lossPpm(0), get(PEAK_LEVEL)) ? Math.min(SAMPLES - 1, get(ABOVE_PEAK) + 1) : 0);
     }
 
     /** Whether it has reported lately enough, for its habits, to be one of those that may share a loss. */
@@ -90,10 +77,6 @@ abstract class LossWindow extends ReportWindow {
         setCell(RECENT_UNTIL_MS, untilMs);
     }
 
-    final void sharePeak(int level) {
-        set(PEAK_LEVEL, level);
-    }
-
     /** Whether every fresh report shows more loss than its neighbours share. */
     final boolean losesMoreThanShared(int count) {
         return count > 0 && exceeds(leastLossPpm(count), get(SHARED_LEVEL));
@@ -101,9 +84,7 @@ abstract class LossWindow extends ReportWindow {
 
     /** Takes the level that they may have reached since {@link #lossSinceMs}. */
     final void awaitWitnesses(int possibleLevel, int count) {
-        int level = Math.max(Math.max(possibleLevel, get(RECENT_LEVEL)), get(PEAK_LEVEL));
-        boolean mayBeChance = level > 0 && count < SAMPLES && get(ABOVE_PEAK) < SAMPLES - 1;
-        set(UNWITNESSED, mayBeChance || !exceeds(leastLossPpm(count), level));
+        set(UNWITNESSED, !exceeds(leastLossPpm(count), Math.max(possibleLevel, get(RECENT_LEVEL))));
     }
 
     /** The uplink was in doubt for this period. Loss counts once two reports from outside it show as much as any. */
@@ -121,7 +102,6 @@ abstract class LossWindow extends ReportWindow {
     final void shareNothing() {
         set(SHARED_LEVEL, 0);
         set(RECENT_LEVEL, 0);
-        set(PEAK_LEVEL, 0);
     }
 
     /** Loss that is not known to be shared is its own again. */
@@ -133,16 +113,6 @@ abstract class LossWindow extends ReportWindow {
     /** Whether nobody can say yet whose its loss is. */
     final boolean isLossInDoubt() {
         return is(UNWITNESSED) || is(UPLINK_DOUBTED);
-    }
-
-    /** Whether every fresh report shows a plain loss that would be its own by fresh reports alone. */
-    final boolean suffersUnwitnessed(int count) {
-        for (int i = 0; i < count; i++) {
-            if (eventsPpm(i) < SUFFERED_LOSS_PPM) {
-                return false;
-            }
-        }
-        return is(UNWITNESSED);
     }
 
     /** Whether a report is of a stream that did not fit the viewer's own line. */

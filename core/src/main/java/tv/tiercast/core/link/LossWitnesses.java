@@ -11,9 +11,6 @@ final class LossWitnesses {
     private static final int LEVEL_BITS = 5;
     private static final int AGE_BITS = 16;
 
-    /** The worst seconds of a shared loss are taken to be at most so many levels above its best. */
-    private static final int MOST_UNEVEN_LEVELS = 2;
-
     private static final int EVERY_LEVEL = LinkState.LOSS_LEVELS;
 
     // The counts know only these two ages.
@@ -56,26 +53,7 @@ final class LossWitnesses {
         return level(channel, this::all, false);
     }
 
-    /** What the shared loss reaches in its worse seconds, going by each viewer's last report; 0 if none is shared. */
-    int peakLevel(int channel, int recentLevel) {
-        int reached = Math.max(quarterLevel(channel), quarterLevel(WHOLE_SITE));
-        return recentLevel == 0 ? 0 : Math.max(recentLevel, Math.min(reached, recentLevel + MOST_UNEVEN_LEVELS));
-    }
-
-    /** The highest level that two viewers, and one in four, reach. */
-    private int quarterLevel(int channel) {
-        int viewers = all(channel, EVERY_LEVEL);
-        int reaching = 0;
-        for (int level = LinkState.LOSS_LEVELS - 1; level > 0; level--) {
-            reaching += all(channel, level);
-            if (reaching >= 2 && 4 * reaching >= viewers) {
-                return level;
-            }
-        }
-        return 0;
-    }
-
-    /** The same as {@link #recentLevel} if a viewer whose report is older than this may be losing anything. */
+    /** The same if a viewer whose report is older than this may be losing anything. */
     int possibleLevel(int channel, long ageMs) {
         return ageMs >= oldestAgeMs
                 ? recentLevel(channel)

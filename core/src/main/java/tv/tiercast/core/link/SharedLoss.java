@@ -21,6 +21,7 @@ public final class SharedLoss {
     private static final long CHANNEL_MS = 5_000;
 
     private static final long GAP_MS = 2_000;
+    private static final int LOSS_PPM = 1_000;
 
     private final LossCensus census = new LossCensus();
     private final Int2ObjectOpenHashMap<LossSpell> newest = new Int2ObjectOpenHashMap<>(0);
@@ -35,7 +36,7 @@ public final class SharedLoss {
     /** Whether its newest report shows loss, or too little room for its tier. */
     public static boolean suffers(LinkFilter viewer, int kbps, long nowMs) {
         return viewer.count(nowMs) > 0
-                && (viewer.eventsPpm(0) >= LossWindow.SUFFERED_LOSS_PPM
+                && (viewer.eventsPpm(0) >= LOSS_PPM
                         || viewer.has(0, ReportWindow.OVERFLOW)
                         || (viewer.has(0, ReportWindow.CAPACITY) && viewer.kbps(0) < kbps));
     }

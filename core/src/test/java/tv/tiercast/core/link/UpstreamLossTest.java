@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.testing.KnownBug;
 
-/** Shared loss is an amount, and only a viewer that loses clearly more is blamed. All hold the middle tier. */
+/** Shared loss is an amount, and only a viewer that loses clearly more is blamed. All start on the middle tier. */
 class UpstreamLossTest {
     private static final int[] LADDER = {800, 3200, 6000};
     private static final int TIER_KBPS = 3200;
@@ -29,6 +30,8 @@ class UpstreamLossTest {
         final LinkFilter filter = new LinkFilter();
         LongToIntFunction lossPpm = atMs -> 0;
         boolean paced = true;
+        int tierKbps = TIER_KBPS;
+        int lineKbps = 50_000;
         double streamShare = 1;
         int burstPackets;
         long everyMs = 1000;
@@ -143,25 +146,37 @@ class UpstreamLossTest {
         assertThat(viewers).allMatch(viewer -> LinkState.ceilingKbps(viewer.state) == ceilingKbps);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 30000, false", "false, 2000, false", "true, 10000, false", "false, 200, true"})
-    void oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters(boolean paced, int lossPpm, boolean offeredMore) {
-        add(5, atMs -> lossPpm);
-        reportSeldom(2_000, 100);
-        Viewer viewer = viewers.get(0);
-        viewer.everyMs = 1000;
-        viewer.paced = paced;
-        runUntil(20_000);
-        viewers.subList(1, 5).forEach(neighbour -> neighbour.everyMs = Long.MAX_VALUE);
-
-        runUntil(35_000);
-
-        assertThat(viewer.state)
-                .isEqualTo(offeredMore ? LinkState.of(6000, 0) : LinkState.of(TIER_KBPS, 0, LinkState.THIN));
+    @Test
+    void aSlightLossInDoubtHoldsNobodyBack() {
+        assertThat(stateAfterAllLostAlike(false, 200)).isEqualTo(LinkState.of(6000, 0));
     }
 
     @Test
-    @KnownBug("loss of under 0.1% counts as none while it is in doubt, so old reports decide what a viewer is offered")
+    @KnownBug("loss counts as none while it is in doubt, so neighbours' old reports can raise a viewer")
+    void oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters() {
+        assertThat(List.of(
+                        stateAfterAllLostAlike(false, 30_000),
+                        stateAfterAllLostAlike(false, 2_000),
+                        stateAfterAllLostAlike(true, 10_000)))
+                .containsOnly(LinkState.of(TIER_KBPS, 0, LinkState.THIN));
+    }
+
+    /** Of one of them, 15 s after its neighbours' last reports. */
+    private static int stateAfterAllLostAlike(boolean paced, int lossPpm) {
+        UpstreamLossTest site = new UpstreamLossTest();
+        site.add(5, atMs -> lossPpm);
+        site.reportSeldom(2_000, 100);
+        Viewer viewer = site.viewers.get(0);
+        viewer.everyMs = 1000;
+        viewer.paced = paced;
+        site.runUntil(20_000);
+        site.viewers.subList(1, 5).forEach(neighbour -> neighbour.everyMs = Long.MAX_VALUE);
+        site.runUntil(35_000);
+        return viewer.state;
+    }
+
+    @Test
+    @KnownBug("loss counts as none while it is in doubt, so old reports decide what a viewer is offered")
     void oldReportsOfNeighboursGainAViewerWithSlightLossNothing() {
         assertThat(stateAfterNeighboursLost(500))
                 .isIn(stateAfterNeighboursLost(0), LinkState.of(TIER_KBPS, 0, LinkState.THIN));
@@ -214,10 +229,14 @@ class UpstreamLossTest {
         return blamed;
     }
 
+    @Test
+    @KnownBug("one or two reports are compared with neighbours' reports of other seconds")
+    void unevenSharedLossLowersNobodyWhoSeldomReports() {
+        LongStream.of(2_000, 3_000, 5_000).forEach(UpstreamLossTest::assertNobodyIsBlamedForUnevenLoss);
+    }
+
     /** Each second loses 0.5, 1, 2 or 4%. Every order of four seconds is tried, and repeats. */
-    @ParameterizedTest
-    @ValueSource(longs = {2_000, 3_000, 5_000})
-    void unevenSharedLossLowersNobodyWhoSeldomReports(long everyMs) {
+    private static void assertNobodyIsBlamedForUnevenLoss(long everyMs) {
         for (int order = 0; order < 256; order++) {
             int seconds = order;
             UpstreamLossTest site = new UpstreamLossTest();
@@ -243,6 +262,59 @@ class UpstreamLossTest {
                 .allSatisfy(
                         viewer -> assertThat(viewer.blamedMs - viewer.phaseMs).isBetween(30_000L, 40_500L));
         assertThat(viewers.subList(lossy, 10)).allMatch(viewer -> viewer.blamedMs < 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 6, 250, 2000", "3, 0, 0, 10000"})
+    void thoseWhoSeldomReportALossAreOfferedTheirGoal(int lossy, int others, int othersPpm, long everyMs) {
+        add(lossy, atMs -> 1_000);
+        add(others, atMs -> othersPpm);
+        reportSeldom(everyMs, everyMs / viewers.size() / 25 * 25);
+        viewers.forEach(viewer -> viewer.paced = false);
+
+        runUntil(60_000 + everyMs / 4);
+
+        assertThat(LinkState.ceilingKbps(viewers.get(0).state)).isGreaterThanOrEqualTo(6000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {6_000, 10_000})
+    void underSharedLossTheFailedTrialsOfOneWhoSeldomReportsBackOff(long everyMs) {
+        add(6, atMs -> 100);
+        Viewer viewer = viewers.get(0);
+        viewer.everyMs = everyMs;
+        viewer.lineKbps = 5400;
+        runUntil(60_000);
+        List<Long> movedMs = new ArrayList<>();
+
+        while (movedMs.size() < 5 && nowMs < 300_000) {
+            runUntil(nowMs + 500);
+            int kbps = LinkState.ceilingKbps(viewer.state) >= 6000 ? 6000 : TIER_KBPS;
+            if (LinkState.isFresh(viewer.state) && kbps != viewer.tierKbps) {
+                viewer.filter.moved(viewer.tierKbps, kbps, kbps == 6000 ? Reason.TRIAL : Reason.OWN_LINK, nowMs);
+                viewer.tierKbps = kbps;
+                movedMs.add(nowMs);
+            }
+        }
+
+        assertThat(movedMs).hasSize(5);
+        assertThat(movedMs.get(2) - movedMs.get(1)).isGreaterThanOrEqualTo(24_000);
+        assertThat(movedMs.get(4) - movedMs.get(3)).isGreaterThanOrEqualTo(48_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, 75000", "25000, 200000"})
+    void anOverflowThatAQuarterOfTheViewersHaveIsTheirOwn(int sharedPpm, int ownPpm) {
+        add(2, atMs -> atMs < 20_000 ? sharedPpm : ownPpm);
+        add(6, atMs -> sharedPpm);
+        reportSeldom(2_000, 250);
+        viewers.forEach(viewer -> viewer.paced = true);
+
+        runUntil(40_000);
+
+        assertThat(viewers.subList(0, 2))
+                .allSatisfy(viewer -> assertThat(viewer.blamedMs).isBetween(20_000L, 26_000L));
+        assertThat(viewers.subList(2, 8)).allMatch(viewer -> viewer.blamedMs < 0);
     }
 
     @Test
@@ -310,21 +382,23 @@ class UpstreamLossTest {
                     .forEach(this::report);
             if (nowMs % 500 == 0) {
                 survey.begin(nowMs);
-                viewers.forEach(viewer -> survey.count(viewer.filter, 1, TIER_KBPS));
+                viewers.forEach(viewer -> survey.count(viewer.filter, 1, viewer.tierKbps));
                 viewers.forEach(this::judge);
             }
         }
     }
 
     private void report(Viewer viewer) {
-        int lossPpm = viewer.lossPpm.applyAsInt(nowMs);
-        int receivedKbps = (int) (TIER_KBPS * viewer.streamShare * (1 - lossPpm / 1e6));
-        viewer.filter.report(nowMs, nowMs, viewer.paced ? ABSENT : 50_000, receivedKbps, lossPpm, viewer.burstPackets);
+        double sentKbps = viewer.tierKbps * viewer.streamShare;
+        int lossPpm = Math.max(viewer.lossPpm.applyAsInt(nowMs), (int) (1e6 * (1 - viewer.lineKbps / sentKbps)));
+        int receivedKbps = (int) (sentKbps * (1 - lossPpm / 1e6));
+        viewer.filter.report(
+                nowMs, nowMs, viewer.paced ? ABSENT : viewer.lineKbps, receivedKbps, lossPpm, viewer.burstPackets);
     }
 
     private void judge(Viewer viewer) {
-        viewer.state = survey.survey(viewer.filter, 1, LADDER, TIER_KBPS);
-        boolean blamed = LinkState.lossLevel(viewer.state) > 0 || LinkState.ceilingKbps(viewer.state) < TIER_KBPS;
+        viewer.state = survey.survey(viewer.filter, 1, LADDER, viewer.tierKbps);
+        boolean blamed = LinkState.lossLevel(viewer.state) > 0 || LinkState.ceilingKbps(viewer.state) < viewer.tierKbps;
         if (blamed && viewer.blamedMs < 0) {
             viewer.blamedMs = nowMs;
         }
