@@ -71,7 +71,7 @@ public final class Budgets {
         boolean otherToken = next.getLinkReading()
                 && !next.getWho().isEmpty()
                 && (!next.getWho().equals(known.getWho())
-                        || (next.getToken() != 0 && next.getToken() != known.getToken()));
+                        || (next.getToken() != 0 && known.getToken() != 0 && next.getToken() != known.getToken()));
         if (otherToken) {
             return next.getMadeWallMs() > known.getMadeWallMs();
         }

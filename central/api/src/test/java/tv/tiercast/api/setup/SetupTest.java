@@ -47,6 +47,14 @@ class SetupTest {
     }
 
     @Test
+    void aFoundingHasNoFieldThatTheLastReleaseRefuses() throws IOException {
+        ClusterKeys keys = ClusterKeys.create(folder, THREE);
+        assertThat(Files.readString(keys.controllerKeys(0).resolve(ClusterKeys.FOUNDING)))
+                .contains("sha256")
+                .doesNotContain("kept");
+    }
+
+    @Test
     void nothingThatExistsIsOverwritten() {
         ClusterKeys keys = ClusterKeys.create(folder, THREE);
         ClientProfile profile = ClientProfile.load(keys.profile());
