@@ -11,12 +11,12 @@ It is dropped, and its viewer is parked. Nothing is in the audit trail, the log 
 
 **Leads from reading.** The join does not run `NetworkCheck`, so two sites could end with one name. A site that is added after a loss and never connects keeps retired keys trusted for catalogs (`Seals.isGenuine`).
 
-**Fix.** `YieldingMerge` asks [the unruled network](joining-catalogs.md#the-unruled-network) what the file only repeated. A repeated item that is in the way takes its date from before the apply, so that the lost catalog changes or removes it.
-What clashes with a real change still stays out, and gets a `left out` audit entry, which names the rollback that brings it back.
+**Fix.** What clashes with the operator's network stays out, and gets a `left out` audit entry. The entry names the rollback that gives [the network that the sites had](joining-catalogs.md#the-unruled-network).
+
+**A fix that was undone.** `YieldingMerge` let a lost catalog change or remove an item that the operator's file had only repeated. It [removed a watched channel](bug-late-site-removes-a-watched-channel.md).
 
 **What lost, on reading.** Borrowing the missing score mends only the device. Letting an apply rule only on what it changes breaks the documented rule.
 
-**Cost.** A channel that the operator's file named can be removed, if the lost cluster had removed it and reused its groups or name. After a real clash the item's viewers are parked and the sites give up their copies; the controllers' copy lasts as long as the undo.
-An item that an earlier hand-back has changed no longer counts as repeated, and nor does one after a second loss. Both cases are audited.
+**Cost.** The item's viewers are parked until the operator rolls back, and the sites give up their copies. The controllers' copy lasts as long as the undo.
 
-**Tests.** In `OffersTest`: `aRepeatedChannelGivesWayToTheLostOneThatTookItsGroups`, `aRepeatedChannelGivesWayToTheOneThatHasALostDevicesScore` and `whatMustStayOutIsAuditedAndCanBeRolledBackTo`. They failed on the old code, and the tester's script passes.
+**Tests.** In `OffersTest`: `anAppliedChannelStaysThoughALostOneTookItsGroups`, `aLostDeviceThatAnAppliedChannelHasNoScoreForComesBackWithTheUndo` and `whatMustStayOutIsAuditedAndCanBeRolledBackTo`.

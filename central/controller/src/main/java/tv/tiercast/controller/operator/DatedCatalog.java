@@ -69,20 +69,6 @@ public record DatedCatalog(NetworkConfig config, CatalogHistory history) {
         return itemsOf(config);
     }
 
-    /** The items that the other has too, with the same contents. */
-    public List<String> itemsAlikeIn(DatedCatalog other) {
-        Set<DeviceConfig> devices = Set.copyOf(other.config.getDevicesList());
-        Set<ChannelConfig> channels = Set.copyOf(other.config.getChannelsList());
-        return Stream.concat(
-                        config.getDevicesList().stream()
-                                .filter(devices::contains)
-                                .map(DatedCatalog::item),
-                        config.getChannelsList().stream()
-                                .filter(channels::contains)
-                                .map(DatedCatalog::item))
-                .toList();
-    }
-
     public CatalogVersions versions() {
         return new CatalogVersions(config.getVersion(), history);
     }

@@ -58,9 +58,7 @@ final class HandBack {
     void takeCatalog(SealedCatalog kept) {
         if (!catalog.versions().covers(kept)) {
             DatedCatalog theirs = new DatedCatalog(kept.getConfig(), kept.getHistory());
-            CatalogMerge.Joined joined = unruled == null
-                    ? CatalogMerge.of(catalog, theirs)
-                    : YieldingMerge.of(catalog, theirs, unruled.catalog());
+            CatalogMerge.Joined joined = CatalogMerge.of(catalog, theirs);
             CatalogMerge.Joined undone = unruled == null ? joined : unruled.takeCatalog(theirs);
             catalog = joined.catalog();
             leftOut.addAll((UnruledNetworks.isRunning(before) ? undone : joined).leftOut());
@@ -99,8 +97,11 @@ final class HandBack {
     Settings result(LongSupplier random) {
         NetworkConfig present = before.getConfig();
         boolean undone = UnruledNetworks.isRunning(before);
+        Set<Integer> unnamed = unruled == null ? Set.of() : unruled.makeNamesDistinct();
         if (unruled != null && undone) {
             follow(unruled, present.getVersion() + 1);
+        } else {
+            unnamed = SiteNames.makeDistinct(sites, origins);
         }
         NetworkConfig config = catalog.config().toBuilder()
                 .setVersion(present.getVersion())
@@ -131,9 +132,15 @@ final class HandBack {
         }
         leftOut.removeAll(catalog.items());
         if (!leftOut.isEmpty()) {
-            note(next, "left out", describeLeftOut(), 0);
+            noteLeftOut(
+                    next,
+                    Concerns.few(List.copyOf(leftOut))
+                            + ", which an agent had kept: a name or a group is taken, or a measured score is missing");
         }
-        if (!changedSites.isEmpty()) {
+        if (!unnamed.isEmpty()) {
+            noteLeftOut(next, "the names of sites " + setOf(unnamed) + ": a later version gave them to other sites");
+        }
+        if (!changedSites.isEmpty() || !unnamed.isEmpty()) {
             next.setTicketKeysVersion(next.getTicketKeysVersion() + 1);
         }
         if (!overriddenSites.isEmpty()) {
@@ -216,13 +223,12 @@ final class HandBack {
                         + (ofSites.isEmpty() ? "" : ", and " + ofSites);
     }
 
-    private String describeLeftOut() {
-        String what = Concerns.few(List.copyOf(leftOut))
-                + ", which an agent had kept: a name or a group is taken, or a measured score is missing";
-        return unruled == null || UnruledNetworks.isRunning(before)
-                ? what
-                : what + ". For the network that the sites had: tiercast config rollback "
+    private void noteLeftOut(Settings.Builder next, String what) {
+        String remedy = unruled == null || UnruledNetworks.isRunning(before)
+                ? ""
+                : ". For the network that the sites had: tiercast config rollback "
                         + before.getUnruled().getVersions(0);
+        note(next, "left out", what + remedy, 0);
     }
 
     private static SiteSet setOf(Set<Integer> sites) {

@@ -1,6 +1,7 @@
 package tv.tiercast.controller.restore;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import tv.tiercast.controller.operator.DatedCatalog;
 import tv.tiercast.controller.operator.SiteOrigin;
@@ -49,6 +50,11 @@ final class UnruledHandBack {
                     origin.setConfigVersion(kept.getConfigVersion()).build());
             sites.compute(kept.getSite(), (site, ours) -> kept.hasConfig() ? kept.getConfig() : null);
         }
+    }
+
+    /** Returns the sites that have lost their names. */
+    Set<Integer> makeNamesDistinct() {
+        return SiteNames.makeDistinct(sites, origins);
     }
 
     UnruledNetwork result() {

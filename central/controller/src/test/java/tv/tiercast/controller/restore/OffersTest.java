@@ -367,7 +367,7 @@ class OffersTest {
     }
 
     @Test
-    void aRepeatedChannelGivesWayToTheLostOneThatTookItsGroups() {
+    void anAppliedChannelStaysThoughALostOneTookItsGroups() {
         NetworkConfig.Builder later = network(2, 5_000).toBuilder();
         later.getChannelsBuilder(0).setName("renamed");
         later.getChannelsBuilder(1).setNumber(3).setName("successor");
@@ -375,12 +375,15 @@ class OffersTest {
                 SettingsEdits.withConfig(backedUp, later.build()),
                 SettingsEdits.withConfig(restored, network(2, 9_000)));
         assertThat(taken.getConfig().getChannelsList())
-                .as("the first is in nobody's way, so the operator's stands")
-                .containsExactly(backedUp.getConfig().getChannels(0), later.getChannels(1));
+                .isEqualTo(backedUp.getConfig().getChannelsList());
+        assertThat(taken.getUnauditedList())
+                .extracting(TakenBack::getDetail)
+                .anyMatch(detail -> detail.startsWith("channel 3"));
+        assertThat(undone(taken).getConfig().getChannelsList()).isEqualTo(later.getChannelsList());
     }
 
     @Test
-    void aRepeatedChannelGivesWayToTheOneThatHasALostDevicesScore() {
+    void aLostDeviceThatAnAppliedChannelHasNoScoreForComesBackWithTheUndo() {
         NetworkConfig.Builder measured = network(2, 5_000).toBuilder();
         measured.getChannelsBuilder(1).getTiersBuilderList().forEach(tier -> {
             tier.setCodec("mpeg2");
@@ -392,8 +395,34 @@ class OffersTest {
         Settings backup = SettingsEdits.withConfig(backedUp, first);
         Settings lost = SettingsEdits.withConfig(backup, measured.build());
         Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup));
-        assertThat(contents(withCatalogOf(lost, SettingsEdits.withConfig(again, first))))
-                .isEqualTo(contents(lost));
+        Settings taken = withCatalogOf(lost, SettingsEdits.withConfig(again, first));
+        assertThat(contents(taken)).isEqualTo(contents(backup));
+        assertThat(taken.getUnauditedList())
+                .extracting(TakenBack::getDetail)
+                .anyMatch(detail -> detail.startsWith("device wall"));
+        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
+    }
+
+    @Test
+    void aNameThatTwoSitesClaimGoesToTheLaterOne() {
+        Settings lost = SettingsEdits.withConfig(backedUp, named("", "north"));
+        Settings taken = withSiteOf(lost, 1, SettingsEdits.withConfig(restored, named("north")));
+        assertThat(taken.getConfig().getSitesList())
+                .isEqualTo(named("north", "").getSitesList());
+        assertThat(taken.getUnauditedList())
+                .extracting(TakenBack::getDetail)
+                .anyMatch(detail -> detail.startsWith("the names of sites 1"));
+        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
+    }
+
+    @Test
+    void sitesThatHadSwappedTheirNamesGetThemBack() {
+        Settings backup = SettingsEdits.withConfig(backedUp, named("north", "south"));
+        Settings lost = SettingsEdits.withConfig(backup, named("south", "north"));
+        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup));
+        Settings half = withSiteOf(lost, 1, again);
+        assertThat(half.getConfig().getSitesList()).isEqualTo(named("", "north").getSitesList());
+        assertThat(contents(withSiteOf(lost, 0, half))).isEqualTo(contents(lost));
     }
 
     @Test
@@ -411,11 +440,24 @@ class OffersTest {
         assertThat(contents(undone(taken))).isEqualTo(contents(lost));
     }
 
-    private Settings undone(Settings settings) {
+    static Settings undone(Settings settings) {
         return SettingsEdits.rolledBack(
                 settings,
-                restored.getConfig().getVersion(),
+                settings.getUnruled().getVersions(0),
                 settings.getUnruled().getConfig());
+    }
+
+    private static NetworkConfig named(String... sites) {
+        NetworkConfig.Builder network = network(2).toBuilder();
+        for (String name : sites) {
+            int id = network.getSitesCount();
+            network.addSitesBuilder()
+                    .setId(id)
+                    .setName(name)
+                    .setUplinkKbps(5_000)
+                    .setTvShare(1);
+        }
+        return network.build();
     }
 
     private static NetworkConfig changedThroughout() {
@@ -466,7 +508,7 @@ class OffersTest {
         return network.build();
     }
 
-    private static ClusterView view(Settings settings) {
+    static ClusterView view(Settings settings) {
         Placement alone = new Placement(List.of(0), -1);
         return new ClusterView(
                 new Directory(
