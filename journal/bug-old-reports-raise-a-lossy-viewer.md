@@ -14,3 +14,5 @@ A whole fix needs a state that says "plan with this loss, but do not lower".
 **Cost.** Where fewer than three viewers ever have fresh reports together, a shared loss of 0.1% keeps them from rising.
 
 **Test.** `UpstreamLossTest.oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters`. The tester's script passes.
+
+`UpstreamLossTest.oldReportsOfNeighboursGainAViewerWithSlightLossNothing` is expected to fail. A viewer that loses 0.05% is planned as if it lost nothing, only because of neighbours' reports that are 15 s old. It shows the planner's input, and no move: the ceiling is the same either way.

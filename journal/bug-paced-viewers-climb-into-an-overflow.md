@@ -14,3 +14,4 @@
 The note is not saved, so a restart of the agent allows one more step. A viewer that is given its goal at once can still stay in a shared overflow of up to 25%.
 
 **Test.** `UpstreamLossTest.sharedLossEndsTrialsOnlyIfItCameWithARaise`. The tester's script passes, with all viewers stopping on 4,000.
+`pacedViewersLeaveATierThatOverflowsAllTheirLines` shows that they stay there, and is expected to fail.

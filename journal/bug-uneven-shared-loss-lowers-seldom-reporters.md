@@ -17,3 +17,4 @@ That level is the one that three viewers in four reach, so it is that of the los
 **Still open.** A random 0.3%, with reports of one second every 3 or 5 s, still lowers viewers: 10 and 6 of 10, where it was 10 and 9. The likely cause is that seconds with no lost packet make the shared level 0.
 
 **Tests.** `UpstreamLossTest.unevenSharedLossLowersNobodyWhoSeldomReports`. The tester's script moved 10, 10 and 3 viewers at three sites before the fix, and moves none now.
+`norAnyoneWhoSeldomReports` shows the random 0.3%, and is expected to fail. With the fix in place, 311 of its 400 viewers were blamed, and none if they reported every second.

@@ -147,6 +147,18 @@ class UpstreamLossTest {
     }
 
     @Test
+    @KnownBug("an overflow of lines that are all alike looks like a feed's loss, so paced viewers stay in it")
+    void pacedViewersLeaveATierThatOverflowsAllTheirLines() {
+        add(4, atMs -> atMs < 10_000 ? 0 : 100_000);
+        runUntil(9_975);
+        viewers.forEach(viewer -> viewer.filter.moved(800, TIER_KBPS, Reason.TRIAL, nowMs));
+
+        runUntil(60_000);
+
+        assertThat(viewers).allMatch(viewer -> LinkState.ceilingKbps(viewer.state) < TIER_KBPS);
+    }
+
+    @Test
     void aSlightLossInDoubtHoldsNobodyBack() {
         assertThat(stateAfterAllLostAlike(false, 200)).isEqualTo(LinkState.of(6000, 0));
     }

@@ -26,6 +26,7 @@ import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
 import tv.tiercast.runtime.real.RealPlatform;
+import tv.tiercast.testing.KnownBug;
 
 class SiteCertificatesTest {
     @TempDir
@@ -61,6 +62,20 @@ class SiteCertificatesTest {
         first.close();
 
         address = new ForwarderNode(node(pki, Role.FORWARDER, "forwarder"), settings).address();
+        assertThat(new Caller(stolen, address).next()).isEqualTo("failed");
+    }
+
+    @Test
+    @Timeout(120)
+    @KnownBug("a forwarder hears of revocations only from agents, so it lets a thief in until one has told it")
+    void aRevokedAgentStaysOutThoughNoOtherHasCalled() throws Exception {
+        Pki pki = Pki.create(folder.resolve("ca"));
+        RealPlatform stolen = node(pki, Role.AGENT, "stolen");
+        pki.revoke("stolen", Instant.now().plusSeconds(1));
+        ForwarderSettings settings =
+                new ForwarderSettings(Address.loopback(0), folder.resolve("data"), SiteSet.parse("0"));
+        Address address = new ForwarderNode(node(pki, Role.FORWARDER, "forwarder"), settings).address();
+
         assertThat(new Caller(stolen, address).next()).isEqualTo("failed");
     }
 
