@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.agent.viewer.BrokenSessions;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.WebSettings;
@@ -253,16 +255,36 @@ class WebPlayersTest {
         settled("/v1/tune", TUNE);
         Address next = site.startAgent(WebSettings.PLAIN);
         awaitReply("/v1/assignment", reply -> reply.status == 307);
-        Thread.sleep(4_100);
-        URI onwards = URI.create(call("/v1/report", "{'bandwidth_kbps': 9000}").location);
+        String location;
+        try (Socket player = postSlowly("/v1/report", "{'bandwidth_kbps': 9000}", 4_100)) {
+            location = new String(readThroughJson(player), UTF_8).replaceFirst("(?is).*location: (\\S+).*", "$1");
+        }
         origin = "http://" + next;
 
-        assertThat(call("/v1/report?" + onwards.getRawQuery(), "{'bandwidth_kbps': 9000}")
+        assertThat(call("/v1/report?" + URI.create(location).getRawQuery(), "{'bandwidth_kbps': 9000}")
                         .body
                         .path("unmeasured")
                         .asText())
                 .contains("ms old");
         expect(400, "waited_ms", call("/v1/report?waited_ms=-1", "{}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"/v1/report | {\"bandwidth_kbps\": 9000}", "/v1/cmcd | mtp=9000,br=3000,bl=20000"})
+    void thePauseBetweenTwoRedirectedReportsIsNotTakenForAWait(String path, String report) throws Exception {
+        settled("/v1/tune", TUNE);
+        Address next = site.startAgent(WebSettings.PLAIN);
+        awaitReply("/v1/assignment", reply -> reply.status == 307);
+        call(path, report);
+        Thread.sleep(4_100);
+        URI onwards = URI.create(call(path, report).location);
+        origin = "http://" + next;
+        Reply reply = call(path + "?" + onwards.getRawQuery(), report);
+
+        assertThat(reply.status).isEqualTo(200);
+        assertThat(reply.body.get("unmeasured")).isNull();
     }
 
     @Test
@@ -398,15 +420,8 @@ class WebPlayersTest {
 
     @Test
     void aTuneThatWasHeldUpIsPlacedWithoutItsBandwidth() throws Exception {
-        URI agent = URI.create(origin);
-        String body = json("{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}");
-        try (Socket player = new Socket(agent.getHost(), agent.getPort())) {
-            String head = "POST /v1/tune HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer " + ticket
-                    + "\r\nContent-Length: " + body.length() + "\r\n\r\n";
-            player.getOutputStream().write((head + body.substring(0, body.length() - 1)).getBytes(UTF_8));
-            Thread.sleep(5_500);
-            player.getOutputStream().write('}');
-
+        try (Socket player = postSlowly("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}", 5_500)) {
+            readThroughJson(player);
             site.await(cluster -> !cluster.settled.isEmpty());
         }
         site.script(cluster -> assertThat(cluster.settled.get(0).getLink()).isEqualTo(LinkState.NONE));
@@ -592,6 +607,19 @@ class WebPlayersTest {
 
     private static void say(WebSocket socket, String singleQuoted) {
         socket.sendText(json(singleQuoted), true).join();
+    }
+
+    /** The body's last byte is held up. */
+    private Socket postSlowly(String path, String singleQuoted, long heldMs) throws IOException, InterruptedException {
+        URI agent = URI.create(origin);
+        String body = json(singleQuoted);
+        String head = "POST " + path + " HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer " + ticket
+                + "\r\nContent-Length: " + body.length() + "\r\n\r\n";
+        Socket player = new Socket(agent.getHost(), agent.getPort());
+        player.getOutputStream().write((head + body.substring(0, body.length() - 1)).getBytes(UTF_8));
+        Thread.sleep(heldMs);
+        player.getOutputStream().write('}');
+        return player;
     }
 
     /** Reads one HTTP message, whose body is a JSON object. */

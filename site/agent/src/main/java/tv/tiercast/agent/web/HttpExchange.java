@@ -88,6 +88,8 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
             String agent = message.getRedirect().getAddress();
             FullHttpResponse moved = Responses.json(HttpResponseStatus.TEMPORARY_REDIRECT, PlayerJson.whither(message));
             moved.headers().set(HttpHeaderNames.LOCATION, onwards.urlAt(agent, passUntilS));
+            // A player with a fixed URL comes back with its next report, which would be dated from this response.
+            keepsConnection = false;
             finish(moved);
             return;
         }
