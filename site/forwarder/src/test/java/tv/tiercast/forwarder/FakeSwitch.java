@@ -40,6 +40,8 @@ final class FakeSwitch implements MulticastSwitch {
     long mutedUntilMs;
     /** How far apart a flow's packets come. */
     long burstMs = 1;
+    /** For how long of that time they keep coming. */
+    long burstLastsMs = 1;
 
     /** The channels whose packets come evenly, whatever the others do. */
     final Set<Integer> pacedChannels = new HashSet<>();
@@ -117,9 +119,10 @@ final class FakeSwitch implements MulticastSwitch {
         for (Flow flow : flowsUntilMs.keySet()) {
             Flow real = new Flow(flow.group(), SOURCE);
             long gapMs = pacedChannels.contains(flow.group() >> 16 & 0xFF) ? 1 : burstMs;
+            long lastsMs = Math.min(gapMs, burstLastsMs);
             boolean sends =
-                    world.nowMs() % gapMs == 0 && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
-            bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) : 0, Long::sum);
+                    world.nowMs() % gapMs < lastsMs && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
+            bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) / lastsMs : 0, Long::sum);
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }

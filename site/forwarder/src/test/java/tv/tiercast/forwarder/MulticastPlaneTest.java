@@ -283,6 +283,69 @@ class MulticastPlaneTest {
         assertThat(device.gets("p1")).containsExactly(2_500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"400, 600", "260, 990", "300, 200", "900, 100", "2000, 500", "3000, 1000"})
+    void aGroupWithLongBurstsCountsUntilItHasDrainedAtEveryVisit(long onMs, long offMs) {
+        device.burstMs = onMs + offMs;
+        device.burstLastsMs = onMs;
+        device.pacedChannels.addAll(List.of(5, 6, 8));
+        device.leaveMs = 2_000;
+        play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
+        for (long watchedMs : List.of(9_300L, 150L, 2_700L, 21_100L, 5_900L)) {
+            commit(7_000, place(1, 7, 4_500, REQUESTED));
+            rig.world.runFor(ofMillis(watchedMs + (watchedMs < 9_000 ? 2_100 : 0)));
+            commit(7_000, place(1, 8, 2_500, REQUESTED));
+            rig.world.runFor(ofSeconds(15));
+
+            assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
+            assertThat(device.gets("p1")).containsExactly(2_500);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 350, 900, 1_700})
+    void aNewGroupIsTakenToPauseLikeTheSitesOthers(long watchedMs) {
+        device.burstMs = 1_000;
+        device.burstLastsMs = 400;
+        leaveANewGroup(watchedMs);
+    }
+
+    @Test
+    @KnownBug("a group that is left before it has paused twice is taken to be like the site's others")
+    void aNewGroupThatAlonePausesCountsAgainstTheLink() {
+        device.burstMs = 1_000;
+        device.burstLastsMs = 400;
+        device.pacedChannels.addAll(List.of(5, 6, 8));
+        leaveANewGroup(350);
+    }
+
+    private void leaveANewGroup(long watchedMs) {
+        device.leaveMs = 2_000;
+        play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
+        commit(7_000, place(1, 7, 4_500, REQUESTED));
+        rig.world.runFor(ofMillis(watchedMs));
+        commit(7_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
+    void twoStallsAreForgottenOnceTheStreamHasRunEvenly() {
+        play(0, place(1, 7, 4_500, REQUESTED));
+        for (int stall = 0; stall < 2; stall++) {
+            device.mutedFromMs = rig.world.nowMs();
+            device.mutedUntilMs = device.mutedFromMs + 900;
+            rig.world.runFor(ofSeconds(2));
+        }
+        rig.world.runFor(ofSeconds(10));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofMillis(20));
+
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
     @Test
     void oneLongSilenceIsNotTakenForTheGapBetweenBursts() {
         device.mutedFromMs = rig.world.nowMs() + 100;

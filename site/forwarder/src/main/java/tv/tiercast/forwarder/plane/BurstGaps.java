@@ -7,14 +7,15 @@ import java.util.Map;
 /**
  * How long each flow falls silent while it is being sent. Many encoders send a picture at a time, and a left flow must not
  * pass for stopped between two. The switch gives only counts, so they are read closely for a moment: when a flow first
- * comes, and then now and again. What was learnt of a flow stands until it has been watched anew.
+ * comes, and then now and again. What was learnt of a flow stands until it has been watched anew. A watch may fall
+ * within one long burst, and {@link LongPauses} makes up for that.
  */
 final class BurstGaps {
     static final long POLL_US = 3_000;
+    static final long LONGEST_GAP_US = 1_000_000;
 
     private static final long SHORTEST_WATCH_US = 250_000;
     private static final long WATCH_EVERY_US = 5_000_000;
-    private static final long LONGEST_GAP_US = 1_000_000;
 
     /** It runs from a flow's next packet, for long enough to see its longest silence twice. */
     private static final class Watch {
@@ -58,6 +59,7 @@ final class BurstGaps {
     }
 
     private final UplinkMeter meter;
+    private final LongPauses pauses;
     private final Map<Flow, Long> gapsUs = new HashMap<>();
     private final Map<Flow, Watch> watches = new HashMap<>();
     private long usualUs;
@@ -65,6 +67,7 @@ final class BurstGaps {
 
     BurstGaps(UplinkMeter meter) {
         this.meter = meter;
+        pauses = new LongPauses(meter);
     }
 
     /** Call it about once a second, with the flows that are joined and arrive. */
@@ -74,23 +77,29 @@ final class BurstGaps {
             flows.forEach(flow -> watches.putIfAbsent(flow, new Watch(nowUs)));
         }
         onJoined(flows, nowUs);
+        pauses.findUsual();
     }
 
     void onJoined(Collection<Flow> flows, long nowUs) {
         for (Flow flow : flows) {
+            pauses.onJoined(flow, nowUs);
             if (!gapsUs.containsKey(flow)) {
                 watches.putIfAbsent(flow, new Watch(nowUs));
             }
         }
     }
 
-    /** While this holds, {@link #poll} is due every {@link #POLL_US}. */
-    boolean isWatching() {
-        return !watches.isEmpty();
+    /** How often {@link #poll} is due at present; {@link Long#MAX_VALUE} for never. */
+    long pollEveryUs() {
+        if (!watches.isEmpty()) {
+            return POLL_US;
+        }
+        return pauses.isWatching() ? LongPauses.POLL_US : Long.MAX_VALUE;
     }
 
     /** A watch that is cut short may have missed the longest silence, so it can only raise the gap. */
     void onLeft(Flow flow) {
+        pauses.onLeft(flow);
         Watch watch = watches.remove(flow);
         if (watch != null && watch.gapUs() > learntUs(flow)) {
             gapsUs.put(flow, watch.gapUs());
@@ -100,6 +109,7 @@ final class BurstGaps {
     /** Returns whether a watch has ended. */
     boolean poll(long nowUs) {
         meter.read(nowUs);
+        pauses.look(nowUs);
         watches.forEach((flow, watch) -> {
             watch.look(meter.movedUs(flow), nowUs);
             if (watch.isOver(nowUs) && watch.hasBegun()) {
@@ -108,18 +118,26 @@ final class BurstGaps {
         });
         boolean ended = watches.values().removeIf(watch -> watch.isOver(nowUs));
         if (ended) {
-            usualUs = gapsUs.values().stream()
-                    .sorted()
-                    .skip(gapsUs.size() / 2)
-                    .findFirst()
-                    .orElse(0L);
+            usualUs = median(gapsUs.values());
         }
         return ended;
     }
 
-    /** With room for what the polls miss. */
+    /** The rough figure counts only where it shows that the close watch has missed the gap. */
     long gapUs(Flow flow) {
-        return learntUs(flow) * 9 / 8 + 2 * POLL_US;
+        long closeUs = withRoom(learntUs(flow), POLL_US);
+        long pauseUs = pauses.pauseUs(flow);
+        return pauseUs > closeUs ? withRoom(pauseUs, LongPauses.POLL_US) : closeUs;
+    }
+
+    /** 0 of none. */
+    static long median(Collection<Long> figures) {
+        return figures.stream().sorted().skip(figures.size() / 2).findFirst().orElse(0L);
+    }
+
+    /** For jitter, and for what the polls miss. */
+    private static long withRoom(long gapUs, long pollUs) {
+        return gapUs * 9 / 8 + 2 * pollUs;
     }
 
     /** A flow that has not been watched is taken to be like the site's others. */

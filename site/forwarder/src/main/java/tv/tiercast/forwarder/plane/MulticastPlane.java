@@ -40,7 +40,8 @@ public final class MulticastPlane implements DataPlane {
     private @Nullable Holdings holdings;
     private Loop.@Nullable Timer timer;
     private boolean started;
-    private boolean pollsBursts;
+    private Loop.@Nullable Timer burstPoll;
+    private long burstPollInUs = Long.MAX_VALUE;
     private List<Concern> concerns = List.of();
 
     /** @param ports each viewer's port, which is asked again every second */
@@ -148,14 +149,18 @@ public final class MulticastPlane implements DataPlane {
     }
 
     private void pollBurstsSoon() {
-        if (bursts.isWatching() && !pollsBursts) {
-            pollsBursts = true;
-            loop.schedule(BurstGaps.POLL_US, MICROSECONDS, this::pollBursts);
+        if (bursts.pollEveryUs() < burstPollInUs) {
+            if (burstPoll != null) {
+                burstPoll.cancel();
+            }
+            burstPollInUs = bursts.pollEveryUs();
+            burstPoll = loop.schedule(burstPollInUs, MICROSECONDS, this::pollBursts);
         }
     }
 
     private void pollBursts() {
-        pollsBursts = false;
+        burstPoll = null;
+        burstPollInUs = Long.MAX_VALUE;
         if (bursts.poll(clockUs.getAsLong())) {
             step(); // a waiting swap may now have to begin sooner
         }
