@@ -23,6 +23,7 @@ final class PendingRises {
      * @param dueMs for whatever is new
      */
     void follow(long budgetKbps, long grantedKbps, long dueMs) {
+        rises.removeIf(rise -> rise.kbps <= grantedKbps);
         long atMs = dueMs;
         while (!rises.isEmpty() && (last().kbps >= budgetKbps || last().dueMs >= atMs)) {
             atMs = Math.min(atMs, rises.remove(rises.size() - 1).dueMs);
@@ -49,18 +50,38 @@ final class PendingRises {
         return kbps;
     }
 
-    void saveIn(UplinkHold.Builder hold) {
+    void saveAsEarly(UplinkHold.Builder hold) {
         hold.setOfferedKbps(rises.isEmpty() ? 0 : rises.get(0).kbps).setEarlyWaveMs(nextDueMs());
         rises.stream().skip(1).forEach(rise -> hold.addFurtherKbps(rise.kbps).addFurtherWaveMs(rise.dueMs));
     }
 
-    void restore(UplinkHold saved) {
+    void restoreEarly(UplinkHold saved) {
         rises.clear();
         if (saved.getEarlyWaveMs() != NEVER) {
             follow(saved.getOfferedKbps(), saved.getEarlyKbps(), saved.getEarlyWaveMs());
         }
         for (int i = 0; i < Math.min(saved.getFurtherKbpsCount(), saved.getFurtherWaveMsCount()); i++) {
             follow(saved.getFurtherKbps(i), saved.getEarlyKbps(), saved.getFurtherWaveMs(i));
+        }
+    }
+
+    /** The last of the late rises is always to what the early wave has, which is all that release 0.4.0 saves. */
+    void saveAsLate(UplinkHold.Builder hold) {
+        hold.setLateWaveMs(nextDueMs());
+        for (int i = 1; i < rises.size(); i++) {
+            hold.addLateStepKbps(rises.get(i - 1).kbps).addFurtherLateWaveMs(rises.get(i).dueMs);
+        }
+    }
+
+    void restoreLate(UplinkHold saved) {
+        rises.clear();
+        long dueMs = saved.getLateWaveMs();
+        for (int i = 0; i < Math.min(saved.getLateStepKbpsCount(), saved.getFurtherLateWaveMsCount()); i++) {
+            follow(saved.getLateStepKbps(i), saved.getLateKbps(), dueMs);
+            dueMs = saved.getFurtherLateWaveMs(i);
+        }
+        if (dueMs != NEVER) {
+            follow(saved.getEarlyKbps(), saved.getLateKbps(), dueMs);
         }
     }
 

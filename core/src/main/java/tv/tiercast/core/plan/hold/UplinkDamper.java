@@ -36,7 +36,7 @@ final class UplinkDamper {
     private long earlyKbps = NEVER;
     private long lateKbps = NEVER;
     private final PendingRises rises = new PendingRises();
-    private long lateWaveMs = NEVER;
+    private final PendingRises lateRises = new PendingRises();
 
     /** {@code phase}, from 0 to 1, is the site's place among those that recover together. */
     UplinkDamper(double phase) {
@@ -56,17 +56,17 @@ final class UplinkDamper {
         earlyKbps = trusting ? budgetKbps : Math.min(earlyKbps, budgetKbps);
         lateKbps = trusting ? budgetKbps : Math.min(lateKbps, budgetKbps);
         rises.follow(budgetKbps, earlyKbps, lastRiseMs + HOLD_MS[strikes] + spreadMs);
+        lateRises.follow(earlyKbps, lateKbps, nowMs + WAVE_GAP_MS);
         boolean wave = false;
         for (long dueMs = rises.nextDueMs(); nowMs >= dueMs; dueMs = rises.nextDueMs()) {
-            lateWaveMs = Math.min(lateWaveMs, dueMs + WAVE_GAP_MS);
             earlyKbps = rises.takeDue(dueMs);
+            lateRises.follow(earlyKbps, lateKbps, dueMs + WAVE_GAP_MS);
             recovered |= scarce && uncutLoadKbps > 0; // a rise that follows no cut is no recovery
             wave = true;
         }
         // After the early wave, which would otherwise hold this one back when both are due at once.
-        if (nowMs >= lateWaveMs) {
-            lateKbps = earlyKbps;
-            lateWaveMs = NEVER;
+        if (nowMs >= lateRises.nextDueMs()) {
+            lateKbps = lateRises.takeDue(nowMs);
             wave = true;
         }
         return wave;
@@ -95,9 +95,9 @@ final class UplinkDamper {
                 .setUncutLoadKbps(uncutLoadKbps)
                 .setBittenKbps(bittenKbps)
                 .setEarlyKbps(earlyKbps)
-                .setLateKbps(lateKbps)
-                .setLateWaveMs(lateWaveMs);
-        rises.saveIn(hold);
+                .setLateKbps(lateKbps);
+        rises.saveAsEarly(hold);
+        lateRises.saveAsLate(hold);
         return hold.build();
     }
 
@@ -112,12 +112,12 @@ final class UplinkDamper {
         bittenKbps = saved.getBittenKbps();
         earlyKbps = saved.getEarlyKbps();
         lateKbps = saved.getLateKbps();
-        rises.restore(saved);
-        lateWaveMs = saved.getLateWaveMs();
+        rises.restoreEarly(saved);
+        lateRises.restoreLate(saved);
     }
 
     long nextWaveMs() {
-        return Math.min(rises.nextDueMs(), lateWaveMs);
+        return Math.min(rises.nextDueMs(), lateRises.nextDueMs());
     }
 
     private void countStrikes(long newBudgetKbps, long loadKbps, boolean scarce, long nowMs) {
