@@ -13,4 +13,10 @@
 **What is left to try.** Runs could be counted under a random prefix that each leader draws, so that no number is given twice. But every term that grants a token then costs a run, and the bound comes back.
 Sites could keep the marks of the *live* tokens, of which there are at most 200, with the version of that list. A restored token that a later list lacks was revoked. But an operator who restores too old a backup and then the right one would lose every token between the two. Or a full list that lacks the backup's newest mark could revoke every token but those of `--keep`, which would lock out an operator who has named none.
 
+**A last look,** on reading; nothing was built. The rule was that no fix may revoke a token that the operator did not.
+
+- With marks alone, no fix is possible. They are random, so a note of bounded size cannot tell ever more revoked ones from live ones. Once it has forgotten a token, two histories give the restored cluster the same input: the token was revoked long ago, or it was granted where this site never heard of it.
+- A floor by creation time guesses between those two. It takes a restored token for revoked if it is older than the newest forgotten one and is missing from the site's list of live tokens. That also hits a token granted under a clock that was behind while the site was away, and one granted during a roll-back to 0.4.0, which neither dates tokens nor keeps such a list.
+- Runs under a random prefix for each leader never guess, and are the only sound idea that we have. They move the bound from 500 revocations to some hundreds of terms with grants, and do nothing for the unnumbered tokens of 0.4.0. They change the settings, the sealed note and the hand-back, and would leave the bug open, so we did not risk them in the last session.
+
 **Test.** `RevokedTokensTest`, which is expected to fail.
