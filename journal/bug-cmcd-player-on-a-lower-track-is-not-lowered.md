@@ -1,6 +1,6 @@
 # A CMCD player on a lower track keeps its tier where the rungs are close
 
-**This bug is open again.** The fix below [lowered healthy DASH players, and was undone](bug-dash-player-on-its-own-track-is-lowered.md), with its test. The script `tools/known-bugs/web/cmcd-player-on-a-lower-track-is-not-lowered.py` is back. The rest is the record of that attempt.
+**This bug is open again.** The fix below [lowered healthy DASH players, and was undone](bug-dash-player-on-its-own-track-is-lowered.md), with its test. `CmcdTest.aTrackWithSeparateSoundIsToldFromACloseTierAbove` is expected to fail. The rest is the record of that attempt.
 
 **Found by** the model tester `tester-player-fixes`. It came with [the fix for the opposite fault](bug-cmcd-player-on-its-own-track-is-lowered.md). 0.4.0 lowers no such player at all.
 

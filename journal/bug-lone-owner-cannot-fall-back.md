@@ -18,4 +18,4 @@ It brings the reused number back. The standby leaves, and the owner sees that. T
 
 **What the doubt buys.** Less than it seems. The viewer that heard the lost fallback is on a group that is not sent in either case, until the controllers answer. The bar only keeps one number from naming two assignments. By the code, an owner that has never seen a second agent has no doubt, so a site's very first standby can still cause that; we did not play it.
 
-**Tests.** `tools/known-bugs/site/lone-owner-cannot-fall-back.py` and `FallbackSafeguardsTest.anOwnerWhoseStandbyHasLeftMakesOneAfterTheForwardersRestart` are expected to fail. `noFallbackReusesTheNumberOfOneByAStandbyThatCameBackUnseen` fails with the reverted fix.
+**Tests.** `FallbackSafeguardsTest.anOwnerWhoseStandbyHasLeftMakesOneAfterTheForwardersRestart` is expected to fail. `noFallbackReusesTheNumberOfOneByAStandbyThatCameBackUnseen` fails with the reverted fix.

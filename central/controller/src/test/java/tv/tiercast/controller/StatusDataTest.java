@@ -33,7 +33,6 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.KnownBug;
 
 /** What controllers gather for {@code status} and {@code why}. */
 class StatusDataTest {
@@ -110,14 +109,17 @@ class StatusDataTest {
     }
 
     @Test
-    @KnownBug("a standby is written down only with the next claim, so no_standby is then only advice")
-    void aStandbyThatHasDiedIsRememberedThoughTheOwnerAndAllControllersStopAtOnce() {
+    void aLostStandbyIsRememberedThoughTheOwnerAndAllControllersStopAtOnce() {
         TestAgent agent = cluster.audience(0, 1);
         TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
         standby.standby = true;
         standby.address = "there:1";
         cluster.run(1000);
         standby.machine.kill();
+        agent.vitals = NodeVitals.newBuilder()
+                .setRole("agent")
+                .addConcerns(Concern.newBuilder().setName(Concerns.NO_STANDBY))
+                .build();
         cluster.run(15_000);
 
         cluster.controllers.forEach(Machine::kill);

@@ -8,6 +8,7 @@ import tv.tiercast.controller.operator.Takeover;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.protocol.site.Attach;
@@ -34,6 +35,7 @@ final class OwnershipClaims {
     private @Nullable Claim claim;
     private boolean ownerIsOfEarlierRelease;
     private boolean heardSecondAgent;
+    private boolean lostStandby;
     private long firstBidMs = Long.MIN_VALUE / 2;
     private long lastBidMs = Long.MIN_VALUE / 2;
 
@@ -46,7 +48,7 @@ final class OwnershipClaims {
     void onOwner(ReplicatedSite.Origin origin, FromSite message) {
         // The owner may know of a standby that died before this controller started.
         for (NodeVitals node : message.getDigest().getVitalsList()) {
-            heardSecondAgent |= node.getConcernsList().stream()
+            lostStandby |= node.getConcernsList().stream()
                     .anyMatch(concern -> concern.getName().equals(Concerns.NO_STANDBY) && !concern.getAdvice());
         }
         AgentLink link = origin.link();
@@ -108,6 +110,13 @@ final class OwnershipClaims {
         return claim != null && claim.grantable;
     }
 
+    /** Notes a lost standby, so that its alarm outlasts the owner and the controllers. Only a claim can change the owner. */
+    Budget withLostStandby(Budget budget) {
+        return lostStandby && !budget.getLostStandby() && !log.ledger().owner().getHadSecondAgent()
+                ? budget.toBuilder().setLostStandby(true).build()
+                : budget;
+    }
+
     /** The owner that the waiting claim would make. */
     @Nullable
     Owner nextOwner() {
@@ -128,7 +137,8 @@ final class OwnershipClaims {
             Takeover last = Takeover.lastOf(present);
             next.setEarlierReplaced(last.replaced()).setEarlierSinceWallMs(last.wallMs());
         }
-        return next.setHadSecondAgent(present.getHadSecondAgent() || heardSecondAgent)
+        boolean lost = withLostStandby(log.ledger().budget()).getLostStandby();
+        return next.setHadSecondAgent(present.getHadSecondAgent() || heardSecondAgent || lost)
                 .setCertificate(attach.getCertificate())
                 .setCertificateEndsWallS(attach.getCertificateEndsWallS())
                 .setReplaced(sameAgent ? "" : replaced)

@@ -298,7 +298,7 @@ public final class SiteLead {
         if (fleet.lineup().version() >= ledger.configVersion()) {
             budget = withRealAddresses(Budgets.withBase(budget, fleet.baseKbps(site.id())), fleet.lineup());
         }
-        budget = withSitesReading(budget);
+        budget = withSitesReading(site.claims.withLostStandby(budget));
         budget = Budgets.expire(
                 AdoptedBudget.marked(budget, site.declarations.addTo(budget), unreportedIn(fleet)), wallMs);
         // Only readings need the share, so it starts no record at a site that has none.
