@@ -53,12 +53,12 @@ class Viewer:
         self.book = {name: addresses(name) for name in (agent, standby) if name}  # as each name was last found
         self.agent, self.standby_names = self.book[agent][0], [standby] if standby else []
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
-        self.agent_name, self.look_up_at = agent, now() + LOOK_UP_EVERY_S
+        self.agent_name, self.looked_up_at = agent, now()
         self.look_ups: dict[str, threading.Thread] = {}  # those under way
         self.redirected = False  # until an agent has welcomed us
         self.former_name = agent  # of the agent that we write to, while a redirect's name has no address
         self.moved_to: list[tuple[str, int]] = []  # the name's addresses, while the agent's is not among them
-        self.at_stand_in = False
+        self.may_have_left_owner = False  # for a stand-in, or after a name
         self.standby_id = self.check_in_nonce = self.check_in_at = 0
         self.asked: list[tuple[str, int]] = []  # the standbys that the last check-in went to
         self.checked_in: set[int] = set()  # the ids of those that have answered the open check-in
@@ -89,8 +89,12 @@ class Viewer:
                     pass  # a malformed datagram is dropped, like a lost one
 
     def send_what_is_due(self):
-        if now() >= self.look_up_at:  # reports get no reply, so nothing else would show that a name has moved
-            self.look_up(self.agent_name, *self.standby_names)
+        names = [self.agent_name, *self.standby_names]
+        silent = any(retry and now() - retry.since >= LOST_S for retry in (self.hello, self.request))
+        in_doubt = silent or not all(name in self.book for name in names)
+        # Reports get no reply, so a name is also looked up when all seems well.
+        if now() - self.looked_up_at >= (LOST_S if in_doubt else LOOK_UP_EVERY_S):
+            self.look_up(*names)
         for name in [name for name, thread in self.look_ups.items() if not thread.is_alive()]:
             del self.look_ups[name]
             if name == self.agent_name:
@@ -98,7 +102,7 @@ class Viewer:
         if self.standbys() != self.asked:
             self.check_in_at = 0  # a look-up has found another
         if self.moved_to and self.hello and now() - self.hello.since >= LOST_S:
-            self.agent, self.moved_to = self.moved_to[0], []
+            self.agent, self.moved_to, self.may_have_left_owner = self.moved_to[0], [], True
         if self.clock_id is None or now() - self.welcomed_at > RESYNC_S:
             self.greet()
         if self.clock_id is not None and self.channel is not None and not self.request:
@@ -122,7 +126,7 @@ class Viewer:
         for name in set(names) - set(self.look_ups):
             self.look_ups[name] = threading.Thread(target=find, args=(name,), daemon=True)
             self.look_ups[name].start()
-        self.look_up_at = now() + (LOOK_UP_EVERY_S if all(name in self.book for name in names) else LOST_S)
+        self.looked_up_at = now()
 
     def follow_name(self):
         agents = self.book.get(self.agent_name)
@@ -175,7 +179,7 @@ class Viewer:
             self.hello, self.redirected = None, False
             self.agent_name = self.agent_name if self.agent_name in self.book else self.former_name
             if welcome.get(10):  # its epoch, so that an agent that it has replaced cannot call us back
-                self.epoch, self.at_stand_in = welcome[10], False
+                self.epoch, self.may_have_left_owner = welcome[10], False
             self.clock_id, self.welcome_ms, self.welcomed_at = welcome.get(2, 0), welcome.get(3, 0), now()
         assignment = message.get(ASSIGNMENT)
         if assignment and assignment.get(1, 0) > self.held_number:
@@ -185,7 +189,7 @@ class Viewer:
             self.send(CONFIRM, number(1, self.site_us() // 1000))
         if ANSWER in message:
             self.settle(message[ANSWER])
-        if REDIRECT in message and message[REDIRECT].get(2, 0) >= self.epoch + (0 if self.at_stand_in else 1):
+        if REDIRECT in message and message[REDIRECT].get(2, 0) >= self.epoch + (0 if self.may_have_left_owner else 1):
             self.move_to(message[REDIRECT].get(1, b"").decode(), message[REDIRECT][2])
         if STANDBY in message:
             self.hear_standby(message[STANDBY], repeated(parse(body)[STANDBY], 5))
@@ -209,7 +213,7 @@ class Viewer:
     def move_to(self, name, epoch, stand_in=False):
         self.former_name = self.agent_name if self.agent_name in self.book else self.former_name
         self.agent_name, self.moved_to, self.redirected = name, [], True
-        self.epoch, self.at_stand_in, self.hello = epoch, stand_in, None
+        self.epoch, self.may_have_left_owner, self.hello = epoch, stand_in, None
         self.stand_by_at(self.standby_names + [self.former_name], 0)  # it may come back as a standby
         self.follow_name()
         self.greet()
@@ -220,6 +224,8 @@ class Viewer:
             self.request = None  # the channel is still wanted, so a new request follows
         elif ours and answer.get(3) in (ADMITTED, REFUSED):
             self.request, self.channel, self.answer = None, None, answer
+        elif ours:
+            self.request.since = now()  # it is pending, so the agent is there
 
     def report(self):
         return number(1, self.site_us() // 1000) + number(2, self.bandwidth_kbps)

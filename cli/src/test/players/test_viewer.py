@@ -13,6 +13,7 @@ from wire import HEADER, TAG_BYTES, Ticket, fixed64, nested, number, parse
 
 TICKET = "tc1.CCoQBxgDKAE.0jq3kE95BVBbkdg1b1qJTQ"
 OWNER, STANDBY, ELSEWHERE = (("127.0.0.%d" % host, 7500) for host in (1, 2, 3))
+EPOCH = 1
 
 
 class OpenTicket(Ticket):
@@ -23,11 +24,11 @@ class OpenTicket(Ticket):
 
 
 class Network:
-    """The viewer's socket and clock. Only the agents in `alive` answer, and only a Hello."""
+    """The viewer's socket and clock. Only the agents in `alive` answer, and only a Hello. Those in `idle` redirect to the owner."""
 
     def __init__(self):
         self.seconds, self.offline, self.alive = 1000.0, False, {OWNER}
-        self.sent, self.inbox = [], []
+        self.sent, self.inbox, self.idle = [], [], set()
 
     def sendto(self, datagram, agent):
         if self.offline:
@@ -36,7 +37,10 @@ class Network:
         self.sent.append((agent, message))
         if example.HELLO in message and agent in self.alive:
             welcome = fixed64(1, parse(message[example.HELLO])[2]) + fixed64(2, 9) + number(3, int(self.seconds * 1000))
+            welcome += number(10, EPOCH)
             self.inbox.append(nested(example.WELCOME, welcome) + nested(example.STANDBY, nested(1, b"standby:7500") + fixed64(2, 1)))
+        if agent in self.idle:
+            self.inbox.append(nested(example.REDIRECT, nested(1, b"owner:7500") + number(2, EPOCH)))
 
     def recv(self, size):
         return self.inbox.pop(0)
@@ -82,6 +86,18 @@ class ExampleTest(unittest.TestCase):
     def test_it_follows_the_name_of_an_agent_that_has_gone(self):
         self.names["agent"], self.network.alive = [ELSEWHERE], {ELSEWHERE}
         self.assertEqual(self.run_for(25)[-1], ELSEWHERE)
+
+    def test_it_looks_the_name_up_after_two_seconds_without_a_reply(self):
+        self.names["agent"], self.network.alive = [ELSEWHERE], {ELSEWHERE}
+        self.viewer.tune(5, within_s=0.1)
+        self.assertEqual(self.run_for(7)[-1], ELSEWHERE)
+
+    def test_it_follows_the_redirect_back_after_following_the_name_away_from_the_owner(self):
+        self.names.update(agent=[ELSEWHERE], owner=[OWNER])
+        self.network.alive = set()
+        self.assertEqual(self.run_for(25)[-1], ELSEWHERE)
+        self.network.alive, self.network.idle = {OWNER}, {ELSEWHERE}
+        self.assertEqual(self.run_for(5)[-1], OWNER)
 
     def test_it_stays_while_the_name_still_has_its_agent(self):
         self.names["agent"], self.network.alive = [ELSEWHERE, OWNER], set()

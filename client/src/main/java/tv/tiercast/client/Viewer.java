@@ -244,7 +244,11 @@ public final class Viewer {
     }
 
     private void followName() {
+        InetSocketAddress before = agents.agent();
         agents = agents.foundAt(book.addressesOf(agentName), standbys);
+        if (!agents.agent().equals(before)) {
+            session.onNameFollowed();
+        }
     }
 
     private void followStandbys() {

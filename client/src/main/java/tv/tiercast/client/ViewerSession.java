@@ -73,7 +73,8 @@ public final class ViewerSession {
     private long anchorSiteUs;
     private long resyncAtUs = NEVER;
     private long followedEpoch;
-    private boolean atStandIn;
+    /** It has gone to a stand-in or after a name, so the owner of the epoch that it knows may have it back. */
+    private boolean mayHaveLeftOwner;
     /** From a redirect to its Welcome. The new agent can take no request or Confirm that is dated on the old one's clock. */
     private boolean moving;
 
@@ -129,6 +130,11 @@ public final class ViewerSession {
     /** Whether the agent has not replied for so long that its name may be followed elsewhere. */
     boolean hasLostAgent(long nowUs) {
         return helloIsLost(nowUs) || requestIsLost(nowUs);
+    }
+
+    /** The host has followed a silent agent's name to another address, where the site may not be. */
+    void onNameFollowed() {
+        mayHaveLeftOwner = true;
     }
 
     /** The host has found the agent at another address, so no pause need be sat out. */
@@ -253,7 +259,8 @@ public final class ViewerSession {
             onAssignment(message.getAssignment());
         }
         long epoch = message.getRedirect().getEpoch();
-        boolean leaving = message.hasRedirect() && (epoch > followedEpoch || (epoch == followedEpoch && atStandIn));
+        boolean leaving =
+                message.hasRedirect() && (epoch > followedEpoch || (epoch == followedEpoch && mayHaveLeftOwner));
         if (welcomed && !leaving && !moving && (synced || message.hasAssignment())) {
             send(envelope().setConfirm(Confirm.newBuilder().setSentMs(siteMs(nowUs))));
         }
@@ -291,7 +298,7 @@ public final class ViewerSession {
         if (welcome.getEpoch() != 0) {
             // An agent that has been replaced, and does not know it yet, must not call us back.
             followedEpoch = welcome.getEpoch();
-            atStandIn = false;
+            mayHaveLeftOwner = false;
         }
         helloAtUs = NEVER;
         onReplyAfter(waitedUs, nowUs);
@@ -361,7 +368,7 @@ public final class ViewerSession {
     private void moveTo(String address, long epoch, boolean standIn, long nowUs) {
         parse(address).ifPresent(agent -> {
             followedEpoch = epoch;
-            atStandIn = standIn;
+            mayHaveLeftOwner = standIn;
             host.onRedirect(agent);
             checkIns.restart();
             moving = true;

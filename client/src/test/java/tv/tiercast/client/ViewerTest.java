@@ -34,6 +34,7 @@ import tv.tiercast.simulator.World;
 
 class ViewerTest {
     private static final Address AGENT = Address.loopback(7500);
+    private static final long EPOCH = 1;
 
     private final World world = new World(3);
     private final Platform agent = world.machine("agent").boot();
@@ -108,6 +109,22 @@ class ViewerTest {
         world.runFor(Duration.ofSeconds(4));
 
         assertThat(left).isCompleted();
+    }
+
+    @Test
+    void aViewerThatFollowedTheNameAwayFromTheOwnerFollowsTheRedirectBack() {
+        InetSocketAddress[] named = {AGENT.resolve()};
+        Viewer watcher = watcherByName(named);
+        Address other = Address.loopback(7501);
+        ToViewer.Builder back = ToViewer.newBuilder();
+        back.getRedirectBuilder().setAddress(AGENT.toString()).setEpoch(EPOCH);
+        agent.network().bind(other, agent.newLoop("other"), (from, data, length) -> send(from, back));
+        named[0] = other.resolve();
+        world.network().setDatagramFaults(new DatagramFaults(1, 0, 0, Duration.ZERO));
+        world.runFor(Duration.ofSeconds(10));
+        world.network().setDatagramFaults(new DatagramFaults(0, 0, 0, Duration.ZERO));
+
+        world.runUntil("the change", Duration.ofSeconds(10), watcher.tune(6)::isDone);
     }
 
     @Test
@@ -319,6 +336,7 @@ class ViewerTest {
             reply.setWelcome(Welcome.newBuilder()
                     .setNonce(message.getHello().getNonce())
                     .setClockId(1)
+                    .setEpoch(EPOCH)
                     .setNowMs(1_000));
             if (standby != null) {
                 reply.getStandbyBuilder().setId(1).setAddress(standby.toString());
